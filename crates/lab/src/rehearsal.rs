@@ -205,7 +205,7 @@ impl Run {
         let Some(mut progress) = anchor.end(now) else { return };
         for verified in &mut progress.verified {
             if self.clients.end_at_its_length(verified) {
-                anchor.engine.release(verified.stream, now);
+                anchor.engine.finish(verified.stream, now);
             }
         }
         self.outcome.counts += progress.counts;

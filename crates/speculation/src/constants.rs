@@ -43,10 +43,9 @@ pub(crate) mod passes {
     /// Chosen in rehearsals. Where peers give a stream nearly all its tokens, this share of the anchor's own
     /// drafts for it would only repeat theirs.
     pub(crate) const PEERS_OVERLAP: f32 = 0.65;
-    /// Chosen. Peers are not worth having if they add less than this share to the anchor's own accepted tokens.
-    /// At the fast cost they add 3%, and their messages take more than that.
-    pub(crate) const LEAST_PEERS_SHARE: f32 = 0.1;
-    /// Chosen. This many streams get peers even then, to show when they have become useful.
+    /// Measured. What each stream that has a peer adds to the time between two passes, in which the model waits.
+    pub(crate) const JOB_PRICE: Seconds = Seconds(25e-6);
+    /// Chosen. This many streams get peers even while those are not worth that, to show when they are again.
     pub(crate) const SAMPLED_STREAMS: usize = 12;
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.

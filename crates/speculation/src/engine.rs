@@ -127,6 +127,13 @@ impl Engine {
         }
     }
 
+    /// Drops a stream that has had the last token of its reply. [`Self::advance`] does this by itself for
+    /// every end that it can see.
+    pub fn finish(&mut self, stream: StreamId, now: Instant) {
+        self.streams.get(&stream).inspect(|stream| self.scheduler.reply_ended(stream, now));
+        self.release(stream, now);
+    }
+
     /// Drops a stream, if it is here.
     pub fn release(&mut self, stream: StreamId, now: Instant) {
         let Some(stream) = self.streams.remove(&stream) else { return };
@@ -242,11 +249,13 @@ impl Engine {
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
-        let PassOutput { plan, outcomes } = output;
+        let PassOutput { plan, outcomes, sampling } = output;
         self.was_cancelled = outcomes.is_empty();
         if self.was_cancelled {
             return Progress::default();
         }
+        let work: Duration = outcomes.iter().map(|outcome| outcome.time).sum();
+        self.scheduler.sampling.record(work.into(), sampling.into());
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
         let mut own_tokens = Vec::new();
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
@@ -268,6 +277,7 @@ impl Engine {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.add_own_drafts(time.for_own, time.baseline * own as f32);
                 stream.timing.add_peers_tokens(tokens.len().saturating_sub(1 + own));
+                stream.timing.add_prefill((time.baseline - time.plain) * tokens.len() as f32);
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }
@@ -309,7 +319,7 @@ impl Engine {
         self.peers.verified(stream, &verified.tokens, self.scheduler.conditions(), now);
         self.own.iter_mut().for_each(|own| own.score(stream, &verified.tokens));
         if verified.finish.is_some() {
-            self.release(part.stream, now);
+            self.finish(part.stream, now);
         }
         Some(verified)
     }

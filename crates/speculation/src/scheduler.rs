@@ -19,6 +19,7 @@ mod fairness;
 mod offers;
 mod pass_time;
 mod prefill;
+mod relief;
 mod sampling;
 mod slack;
 mod waste_cap;
@@ -34,12 +35,13 @@ use self::draft_budget::{DraftBudget, Entrant};
 use self::draft_passes::{DraftPasses, Need, Prices};
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
+use self::relief::Relief;
 use self::sampling::SamplingQueue;
-use self::slack::Limits;
-use self::waste_cap::WasteCap;
+use self::slack::{Limits, Terms};
+use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
-    LEAST_NET_SHARE, LEAST_PEERS_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR,
-    SAMPLED_STREAMS, SMOOTHING,
+    JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, SAMPLED_STREAMS,
+    SMOOTHING,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
@@ -56,8 +58,9 @@ pub(crate) struct Scheduler {
     policy: Policy,
     cost: CostModel,
     prefill: PrefillQueue,
-    sampling: SamplingQueue,
+    pub(crate) sampling: SamplingQueue,
     waste_cap: WasteCap,
+    relief: Relief,
     usual: Averages,
     pub(crate) draft_passes: DraftPasses,
     /// What the streams' TPOTs are compared with, to give them their weights.
@@ -80,6 +83,7 @@ impl Scheduler {
             prefill,
             sampling,
             waste_cap,
+            relief: Relief::default(),
             usual,
             draft_passes,
             typical_tpot,
@@ -123,16 +127,15 @@ impl Scheduler {
         now: Instant,
     ) -> Option<DraftPlan> {
         let Averages { pass, decoding, weighted_tokens, .. } = self.usual;
-        if decoding == Seconds::ZERO {
+        if decoding == Seconds::ZERO || !self.waste_cap.allows_own_drafts() {
             return None;
         }
         // A draft pass is worth only what it adds to the drafts that the pass would verify without it.
         let ready = streams.values().filter(|stream| stream.is_ready());
         let mut entrants =
             Vec::from_iter(ready.map(|it| self.entrant(it, 1, peers, Some(own), now)));
-        let context = entrants.iter().map(|it| *it.stream.cached).sum();
-        let budget =
-            self.budget(streams, PassShape { tokens: entrants.len(), prefill: 0, context }, now);
+        let shape = PassShape::decoding(entrants.iter().map(|it| it.stream));
+        let budget = self.budget(streams, shape, self.limits(streams, None, now), now);
         let purchase = budget.spend(&mut entrants);
         let prices = Prices {
             rate: purchase.rate(),
@@ -167,7 +170,9 @@ impl Scheduler {
             entrants.push(entrant);
         }
         if self.cost.is_settled() {
-            let purchase = self.budget(streams, PassShape::of(&plan), now).spend(&mut entrants);
+            let limits = self.limits(streams, own, now);
+            let budget = self.budget(streams, PassShape::of(&plan), limits, now);
+            let purchase = budget.spend(&mut entrants);
             purchase.add_to(&mut plan, &entrants);
         }
         plan.expected = self.cost.time(PassShape::of(&plan)).duration();
@@ -195,22 +200,37 @@ impl Scheduler {
     }
 
     /// The prices and the limits for the drafts of a pass that has this `shape` without them.
-    fn budget(&self, streams: &Streams, shape: PassShape, now: Instant) -> DraftBudget<'_> {
+    fn budget(
+        &self,
+        streams: &Streams,
+        shape: PassShape,
+        limits: Limits,
+        now: Instant,
+    ) -> DraftBudget<'_> {
         DraftBudget {
             cost: &self.cost,
             shape,
             weight: delayed(streams).map(|it| self.net_weight(it, now)).sum(),
             spent: self.draft_passes.spent.total,
             prefill_a_token: self.usual.prefill_a_token(),
-            limits: self.limits(streams),
+            limits,
         }
     }
 
     /// What the streams' slack and the waste cap allow, after the draft passes since the last pass.
-    fn limits(&self, streams: &Streams) -> Limits {
-        let timings = streams.values().filter(|it| it.is_decoding()).map(|it| &it.timing);
-        let (spent, has_model) = (self.draft_passes.spent, self.draft_passes.has_model());
-        let slack = Limits::of(timings, self.usual.baseline, self.policy.tolerance, has_model);
+    /// `drafted` has what those passes made, once no more of them will run.
+    fn limits(&self, streams: &Streams, drafted: Option<&OwnDrafts>, now: Instant) -> Limits {
+        let decoding = streams.values().filter(|stream| stream.is_decoding());
+        let (shape, spent) = (PassShape::decoding(decoding.clone()), self.draft_passes.spent);
+        let terms = Terms {
+            baseline: self.usual.baseline,
+            relief: self.relief.time(shape.streams, &self.cost, now),
+            tolerance: self.policy.tolerance,
+            plain: self.cost.time(shape).min(self.usual.baseline),
+        };
+        let has_own_draft = |it| drafted.is_some_and(|own| own.steps(it).next().is_some());
+        let each = decoding.map(|it| terms.limits(&it.timing, has_own_draft(it)));
+        let slack = each.fold(Limits::NONE, Limits::min);
         let verifying = slack.verifying - spent.total / MAX_COST_ERROR;
         Limits {
             verifying: verifying.min(self.time_before_moved_streams_are_late(streams)),
@@ -283,9 +303,9 @@ impl Scheduler {
         elapsed: Duration,
     ) -> PassTime {
         let spent = std::mem::take(&mut self.draft_passes.spent);
-        let time = PassTime::new(counts, elapsed.into(), spent, &self.cost, &self.usual);
+        let time = PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
         if self.cost.is_settled() {
-            self.settle_waste_cap(counts, &time);
+            self.settle_waste_cap(counts, &time, spent.reading);
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());
@@ -296,16 +316,26 @@ impl Scheduler {
         time
     }
 
-    /// Charges the waste cap for the peers' drafts in a pass, and credits what they saved.
-    fn settle_waste_cap(&mut self, counts: &TokenCounts, time: &PassTime) {
+    /// Charges the waste cap for the drafts in a pass, and credits what they saved.
+    fn settle_waste_cap(&mut self, counts: &TokenCounts, time: &PassTime, reading: Seconds) {
         let token = time.plain / counts.decode.max(1) as f32;
         // A lie costs little to verify, but the anchor did not draft where it believed one.
         let forgone =
             token * if self.draft_passes.has_model() { counts.let_down as f32 } else { 0.0 };
         // The prefill that a right token brings sooner is part of its price, but is not wasted.
-        let accepted = counts.draft_accepted - counts.unaided_accepted;
-        let saved = (token + self.usual.prefill_a_token()) * accepted as f32;
-        self.waste_cap.settle(time.for_peers + forgone, saved, time.plain, &self.cost);
+        let saved = |accepted: usize| (token + self.usual.prefill_a_token()) * accepted as f32;
+        let from_peers = counts.draft_accepted - counts.unaided_accepted;
+        let for_own = time.for_own - reading + self.waste_cap.instalment(reading);
+        let gained = Balance {
+            peers: saved(from_peers) - time.for_peers - forgone,
+            own: saved(counts.unaided_accepted) - for_own,
+        };
+        self.waste_cap.settle(gained, time.plain, &self.cost);
+    }
+
+    /// Notes that a stream has had the last token of its reply.
+    pub(crate) fn reply_ended(&mut self, stream: &Stream, now: Instant) {
+        self.relief.reply_ended(stream, now);
     }
 
     /// Takes in the passes that were run before any stream's.
@@ -360,9 +390,9 @@ impl Scheduler {
         now: Instant,
     ) -> Vec<Option<Demand>> {
         let total = self.weight_of_all(streams, now);
-        // Peers that cannot keep up with the anchor's own drafts would only cost it their messages.
-        let are_outrun = self.draft_passes.has_model()
-            && self.peers_tokens < LEAST_PEERS_SHARE * self.usual.own_tokens;
+        // A job is not worth its price if the anchor could draft as many tokens itself in that time.
+        let are_outrun =
+            self.usual.drafting * self.peers_tokens < JOB_PRICE * self.usual.own_tokens;
         let last_to_serve = sampled(streams).last().filter(|_| are_outrun);
         let demand = |stream: &Stream| {
             let is_served = last_to_serve.is_none_or(|last| stream.id <= last.id);

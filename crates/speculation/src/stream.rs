@@ -60,6 +60,8 @@ pub(crate) struct Timing {
     pub(crate) taken: Seconds,
     /// What they would have taken with no drafts for any stream.
     pub(crate) baseline: Seconds,
+    /// The part of `baseline` that is other streams' prefill.
+    pub(crate) prefill: Seconds,
     /// What the anchor's own drafts have cost it, less the part of their savings that peers may not spend.
     pub(crate) lost_to_own_drafts: Seconds,
     /// The tokens that it has lately gained from peers in each pass.
@@ -285,6 +287,13 @@ impl Timing {
     pub(crate) fn add_own_drafts(&mut self, cost: Seconds, saved: Seconds) {
         if self.first_token_at.is_some() {
             self.lost_to_own_drafts += cost - saved * OWN_SAVINGS_KEPT;
+        }
+    }
+
+    /// Notes how much of the baseline is prefill, in a pass that is about to be [recorded](Self::record).
+    pub(crate) fn add_prefill(&mut self, prefill: Seconds) {
+        if self.first_token_at.is_some() {
+            self.prefill += prefill;
         }
     }
 

@@ -47,6 +47,8 @@ pub struct PassOutput {
     pub(crate) plan: PassPlan,
     /// One for each segment, or none at all if the pass was cancelled.
     pub(crate) outcomes: Vec<Outcome>,
+    /// How long the pass waited for all its segments to be sampled.
+    pub(crate) sampling: Duration,
 }
 
 /// What a pass gave one segment.
@@ -193,9 +195,10 @@ impl PassPlan {
             part.sampler.prefetch(&segment.drafts);
         }
         if !model.forward_unless(&self.batch, &self.cancelled) {
-            return PassOutput { outcomes: Vec::new(), plan: self };
+            return PassOutput { outcomes: Vec::new(), sampling: Duration::ZERO, plan: self };
         }
         let outcomes: Vec<_> = self.batch.iter().map(|_| OnceLock::new()).collect();
+        let sampling_began = clock.now();
         // Each stream has its own sampler, so the order of these calls cannot change a token.
         model.verify_each(&self.batch, &|index, logits| {
             let began = clock.now();
@@ -203,8 +206,9 @@ impl PassPlan {
             let outcome = Outcome { tokens, path, time: clock.now() - began };
             outcomes[index].get_or_init(|| outcome).path.clone()
         });
+        let sampling = clock.now() - sampling_began;
         let outcomes: Option<_> = outcomes.into_iter().map(OnceLock::into_inner).collect();
-        PassOutput { outcomes: outcomes.expect("every segment was verified"), plan: self }
+        PassOutput { outcomes: outcomes.expect("every segment was verified"), sampling, plan: self }
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the latest passes have been like.
 
-use super::pass_time::PassTime;
+use super::pass_time::{PassTime, PerToken};
 use crate::constants::passes::SMOOTHING;
 use crate::seconds::Seconds;
 use crate::verify::TokenCounts;
@@ -17,10 +17,12 @@ pub(super) struct Averages {
     pub(super) tokens_each: f32,
     /// The same, with each stream counted by its weight. Streams that are far ahead hardly affect it.
     pub(super) weighted_tokens: f32,
-    /// The part of `tokens_each` that the anchor's own drafts add.
-    pub(super) own_tokens: f32,
     /// The tokens that all streams together gain in a pass.
     pub(super) tokens_in_all: f32,
+    /// The part of those that the anchor's own drafts add.
+    pub(super) own_tokens: f32,
+    /// What its draft model takes before a pass.
+    pub(super) drafting: Seconds,
     /// The TPOT that streams would have with no drafts.
     pub(super) baseline: Seconds,
 }
@@ -35,6 +37,10 @@ impl Averages {
     /// if that client asks again, it brings this much prefill sooner.
     pub(super) fn prefill_a_token(&self) -> Seconds {
         (self.pass - self.decoding) / self.tokens_in_all.max(1.0)
+    }
+
+    pub(super) fn per_token(&self) -> PerToken {
+        PerToken { passes: self.tokens_each.max(1.0).recip(), prefill: self.prefill_a_token() }
     }
 
     /// The share of a pass that goes on prefill.
@@ -54,7 +60,8 @@ impl Averages {
         mix(&mut self.decoding.0, decoding.0);
         mix(&mut self.tokens_each, counts.tokens_each());
         mix(&mut self.weighted_tokens, weighted_tokens);
-        mix(&mut self.own_tokens, counts.unaided_accepted as f32 / counts.decode as f32);
+        mix(&mut self.own_tokens, counts.unaided_accepted as f32);
+        mix(&mut self.drafting.0, time.own_drafts.0);
         mix(&mut self.tokens_in_all, counts.tokens_each() * counts.decode as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }
@@ -72,7 +79,8 @@ mod tests {
         let counts = TokenCounts { prompt, decode: 10, draft_accepted: 10, ..Default::default() };
         let (spent, cost) =
             (Spent { total: ms(5.0), ..Spent::default() }, costs(ms(20.0), ms(1.0), ms(0.0)));
-        let time = PassTime::new(&counts, ms(40.0 + prompt as f32), spent, &cost, usual);
+        let time =
+            PassTime::new(&counts, ms(40.0 + prompt as f32), spent, &cost, usual.per_token());
         (0..passes).for_each(|_| usual.add(&counts, 2.0, &time));
     }
 

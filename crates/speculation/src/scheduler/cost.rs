@@ -14,18 +14,24 @@ use std::time::Duration;
 use model::DraftWork;
 
 use crate::seconds::Seconds;
+use crate::stream::Stream;
 use crate::verify::{PassPlan, TokenCounts};
 
 /// How much of its weight an old pass keeps when a new one is timed.
 const MEMORY: f64 = 0.998;
 /// The line may bend at 2, 4, and so on, this many times.
 const BENDS: usize = 8;
-/// A constant, tokens and context; then prefill's difference from other tokens, and the bends.
+/// A constant, tokens and context.
 const LINE_TERMS: usize = 3;
-const TERMS: usize = LINE_TERMS + 1 + BENDS;
+/// Two terms follow those: what a prompt's token and a stream's own token cost beyond a draft token.
+const FIRST_BEND: usize = LINE_TERMS + 2;
+const TERMS: usize = FIRST_BEND + BENDS;
 /// Tokens and context are counted in these units, so that the terms are of like size.
 const TOKEN_UNIT: f64 = 100.0;
 const CONTEXT_UNIT: f64 = 50_000.0;
+/// Streams have a smaller unit, so the ridge holds their term less. While passes have no drafts, a draft token
+/// is then priced like a prompt's. If it were priced like a stream's, none would pay, and the fit could not learn.
+const STREAM_UNIT: f64 = 20.0;
 /// Holds a term of the line where it was while the passes seen say nothing about it.
 const INERTIA: f64 = 1e-4;
 /// Any other term is drawn towards its prior value, as if by this many passes.
@@ -40,6 +46,10 @@ const OUTLIER: f32 = 1.5;
 const LASTING_PASSES: usize = 8;
 /// If they are further out than this many times, the fit is wrong and the machine is not to blame.
 const GREATEST_CHANGE: f32 = 20.0;
+/// The share of the difference by which one pass moves the estimate of the machine's noise.
+const NOISE_SMOOTHING: f32 = 0.01;
+/// Noise reaches this many times the mean shortfall, which is two standard deviations if it is normal.
+const NOISE_SHORTFALLS: f32 = 5.0;
 /// No token is taken to cost less.
 const CHEAPEST_TOKEN: Seconds = Seconds(1e-7);
 
@@ -49,24 +59,34 @@ pub(super) struct PassShape {
     pub(super) tokens: usize,
     /// How many of them need no logits.
     pub(super) prefill: usize,
+    /// How many of them are the first in a stream's tree. Each also pays for reaching its KV cache, and for sampling.
+    pub(super) streams: usize,
     pub(super) context: usize,
 }
 
 impl PassShape {
-    pub(super) const ONE_TOKEN: Self = Self { tokens: 1, prefill: 0, context: 0 };
+    pub(super) const ONE_TOKEN: Self = Self { tokens: 1, prefill: 0, streams: 1, context: 0 };
 
     pub(super) fn of(plan: &PassPlan) -> Self {
         let prefill = plan.batch.iter().map(|it| it.tokens.len() - usize::from(it.samples)).sum();
-        Self { tokens: plan.tokens(), prefill, context: plan.context_tokens() }
+        let streams = plan.batch.iter().filter(|segment| segment.samples).count();
+        Self { tokens: plan.tokens(), prefill, streams, context: plan.context_tokens() }
+    }
+
+    /// A pass that gives each of these streams one token.
+    pub(super) fn decoding<'a>(streams: impl Iterator<Item = &'a Stream> + Clone) -> Self {
+        let (tokens, context) = (streams.clone().count(), streams.map(|it| *it.cached).sum());
+        Self { tokens, prefill: 0, streams: tokens, context }
     }
 
     pub(super) fn counted(counts: &TokenCounts) -> Self {
         let tokens = counts.prompt + counts.decode + counts.drafts();
-        Self { tokens, prefill: counts.prompt, context: counts.context }
+        Self { tokens, prefill: counts.prompt, streams: counts.decode, context: counts.context }
     }
 
     pub(super) fn drafted(work: DraftWork) -> Self {
-        Self { tokens: work.tokens, prefill: work.tokens - work.paths, context: work.context }
+        let DraftWork { tokens, paths, context } = work;
+        Self { tokens, prefill: tokens - paths, context, ..Self::ONE_TOKEN }
     }
 
     fn features(self) -> [f64; TERMS] {
@@ -76,7 +96,8 @@ impl PassShape {
             1 => tokens / TOKEN_UNIT,
             2 => self.context as f64 / CONTEXT_UNIT,
             3 => self.prefill as f64 / TOKEN_UNIT,
-            _ => (tokens / f64::from(1 << (term - 4)) - 1.0).clamp(0.0, 1.0),
+            4 => self.streams.saturating_sub(1) as f64 / STREAM_UNIT,
+            _ => (tokens / f64::from(1 << (term - FIRST_BEND)) - 1.0).clamp(0.0, 1.0),
         })
     }
 }
@@ -92,6 +113,11 @@ pub(super) struct CostModel {
     largest_pass: usize,
     /// For each of the latest outliers in a row, its time divided by what was expected.
     outliers: Vec<f32>,
+    /// The mean share by which passes have been quicker than expected, with the slower ones counted as zero.
+    /// It measures the machine's noise in a way that costly drafts cannot inflate.
+    shortfall: f32,
+    /// How much longer than an outlier a pass may take, and still count in full.
+    overrun: Seconds,
 }
 
 impl CostModel {
@@ -110,10 +136,17 @@ impl CostModel {
         Seconds(terms.map(|(feature, term)| feature * term).sum::<f64>().max(0.0) as f32)
     }
 
+    /// Whether passes of this shape often take as long or as short a `time` by chance.
+    pub(super) fn is_within_noise(&self, shape: PassShape, time: Seconds) -> bool {
+        let noise = (NOISE_SHORTFALLS * self.shortfall).min(OUTLIER - 1.0);
+        (time / self.time(shape).nonzero() - 1.0).abs() <= noise
+    }
+
     /// What one more draft token adds to a pass of `tokens`.
     pub(super) fn further_token(&self, tokens: usize) -> Seconds {
         let bend = tokens.max(1).ilog2() as usize;
-        let bent = self.terms.get(4 + bend).map_or(0.0, |term| term / f64::from(1 << bend));
+        let bent =
+            self.terms.get(FIRST_BEND + bend).map_or(0.0, |term| term / f64::from(1 << bend));
         Seconds((self.terms[1] / TOKEN_UNIT + bent) as f32).max(CHEAPEST_TOKEN)
     }
 
@@ -145,9 +178,11 @@ impl CostModel {
 
     pub(super) fn observe(&mut self, shape: PassShape, mut time: Seconds) {
         if self.is_settled() && shape.tokens <= self.largest_pass {
-            self.follow_change_of_speed(time / self.time(shape).nonzero());
-            // A pass during which the process was stopped says little about the model.
-            time = time.min(self.time(shape) * OUTLIER + Seconds(0.001));
+            let ratio = time / self.time(shape).nonzero();
+            let rate = NOISE_SMOOTHING.max(1.0 / self.passes as f32);
+            self.shortfall += rate * ((1.0 - ratio).max(0.0) - self.shortfall);
+            self.follow_change_of_speed(ratio);
+            time = self.believed(time, self.time(shape));
         }
         self.passes = self.passes.saturating_add(1);
         self.largest_pass = self.largest_pass.max(shape.tokens);
@@ -159,6 +194,18 @@ impl CostModel {
             }
         }
         self.solve(RIDGE);
+    }
+
+    /// How much of its `time` a pass counts for. One that overruns says little about the model, since the
+    /// process may have been stopped. But if passes overrun again and again the fit is too low, so each time
+    /// lets the next count for more. Overruns in a row count as one time, until they have scaled the fit.
+    fn believed(&mut self, time: Seconds, expected: Seconds) -> Seconds {
+        let most = expected * OUTLIER + Seconds(0.001) + self.overrun;
+        if time > most && self.outliers.len() <= 1 {
+            self.overrun = (most - expected) * 2.0;
+        }
+        self.overrun = self.overrun * (1.0 - NOISE_SMOOTHING);
+        time.min(most)
     }
 
     /// Scales all that has been learned if the machine has become much slower or faster. The regression
@@ -209,130 +256,4 @@ impl CostModel {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::assert_near;
-
-    fn fitted(shapes: impl Fn(usize) -> PassShape, truth: impl Fn(PassShape) -> f32) -> CostModel {
-        let mut cost = CostModel::default();
-        for (pass, shape) in (0..400).map(shapes).enumerate() {
-            cost.observe(shape, Seconds(if pass == 200 { 30.0 } else { truth(shape) }));
-        }
-        cost
-    }
-
-    #[test]
-    fn the_cost_of_a_token_is_learned_despite_a_pause() {
-        let truth = |it: PassShape| 0.021 + 63e-6 * it.tokens as f32 + 117e-9 * it.context as f32;
-        let shape = |pass| PassShape {
-            tokens: 133 + pass * 37 % 500,
-            prefill: pass * 37 % 500 * (pass % 2),
-            context: 70_000 + pass * 53 % 4_000,
-        };
-        let cost = fitted(shape, truth);
-        assert!((cost.further_token(400).0 / 63e-6 - 1.0).abs() < 0.05);
-        assert!((cost.prefill_token().0 / 63e-6 - 1.0).abs() < 0.05);
-        assert!((cost.time(shape(7)).0 / truth(shape(7)) - 1.0).abs() < 0.01);
-    }
-
-    #[test]
-    fn a_lasting_change_in_the_machines_speed_is_followed_within_a_few_passes() {
-        let truth = |it: PassShape| 0.02 + 1e-3 * it.tokens as f32;
-        let shape = |pass| PassShape { tokens: 1 + pass * 37 % 300, ..PassShape::ONE_TOKEN };
-        let mut cost = fitted(shape, truth);
-        for (passes, slowdown, believed) in
-            [(7, 5.0, 1.0), (1, 1.0, 1.0), (8, 5.0, 5.0), (8, 1.0, 1.0)]
-        {
-            (0..passes).map(shape).for_each(|it| cost.observe(it, Seconds(slowdown * truth(it))));
-            let error = cost.time(shape(4)).0 / (believed * truth(shape(4)));
-            assert!((0.9..1.1).contains(&error), "{error} after {passes} passes at {slowdown}");
-        }
-    }
-
-    #[test]
-    fn a_fit_that_expects_passes_to_take_no_time_is_not_taken_for_a_slower_machine() {
-        let shape = |pass| PassShape { tokens: 300 + pass % 100, ..PassShape::ONE_TOKEN };
-        let mut cost = fitted(shape, |it| 1e-3 * (it.tokens - 250) as f32);
-        assert_eq!(cost.time(PassShape::ONE_TOKEN), Seconds::ZERO);
-        (0..100).for_each(|_| cost.follow_change_of_speed(1e7));
-        assert_near(cost.prefill_token().0, 1e-3);
-    }
-
-    #[test]
-    fn tokens_that_a_memory_bound_pass_takes_for_nothing_are_priced_so() {
-        let truth = |it: PassShape| 0.038_f32.max(0.0024 * it.tokens as f32);
-        let cost =
-            fitted(|pass| PassShape { tokens: 1 + pass * 7 % 64, ..PassShape::ONE_TOKEN }, truth);
-        assert!(cost.further_token(10).0 < 0.0006 && cost.further_token(40).0 > 0.002);
-    }
-
-    #[test]
-    fn an_anchor_that_runs_only_small_passes_still_knows_that_large_ones_are_cheap() {
-        // Each token uses a sixteenth of the experts, and reading them all takes 0.3 s.
-        let truth = |tokens: usize| {
-            0.02 + 0.3 * (1.0 - (15.0f32 / 16.0).powi(tokens as i32)) + 0.001 * tokens as f32
-        };
-        let mut cost = CostModel::default();
-        let sizes = (0..=BENDS).map(|power| 1 << power);
-        cost.calibrate(&sizes.map(|it| (it, Seconds(truth(it)).duration())).collect::<Vec<_>>());
-        for tokens in (0..20_000).map(|pass| 1 + pass % 4) {
-            cost.observe(PassShape { tokens, ..PassShape::ONE_TOKEN }, Seconds(truth(tokens)));
-        }
-        assert!(cost.further_token(2).0 > 0.015 && cost.further_token(100).0 < 0.002);
-        assert!((cost.overhead().0 / 0.32 - 1.0).abs() < 0.2, "{:?}", cost.overhead());
-    }
-
-    #[test]
-    fn a_prompts_tokens_are_priced_apart_from_those_that_need_logits() {
-        let truth = |it: PassShape| 0.02 + 3e-4 * it.tokens as f32 - 2e-4 * it.prefill as f32;
-        let shape = |pass| {
-            let prefill = pass * 37 % 500;
-            PassShape { tokens: 300 + pass * 53 % 200 + prefill, prefill, context: 0 }
-        };
-        let cost = fitted(shape, truth);
-        assert_near(cost.prefill_token().0, 1e-4);
-        assert!((cost.further_token(400).0 / 3e-4 - 1.0).abs() < 0.05);
-    }
-
-    #[test]
-    fn a_pass_that_is_larger_than_any_before_is_believed_however_long_it_took() {
-        let mut cost = fitted(|_| PassShape::ONE_TOKEN, |_| 0.02);
-        let large = PassShape { tokens: cost.largest_safe_pass(), ..PassShape::ONE_TOKEN };
-        cost.observe(large, Seconds(5.0));
-        assert!(cost.time(large) > Seconds(3.0) && cost.largest_safe_pass() == 4 * large.tokens);
-    }
-
-    #[test]
-    fn the_line_can_bend_as_late_as_256_tokens() {
-        let truth = |it: PassShape| 0.02 + 1e-3 * (it.tokens + it.tokens.min(256)) as f32;
-        let cost =
-            fitted(|pass| PassShape { tokens: 1 + pass * 37 % 600, ..PassShape::ONE_TOKEN }, truth);
-        assert!(
-            (1.7e-3..2.3e-3).contains(&cost.further_token(200).0),
-            "{:?}",
-            cost.further_token(200)
-        );
-        assert!(
-            (0.8e-3..1.2e-3).contains(&cost.further_token(300).0),
-            "{:?}",
-            cost.further_token(300)
-        );
-    }
-
-    #[test]
-    fn passes_of_less_than_a_millisecond_are_learned_too() {
-        let cost = fitted(|_| PassShape::ONE_TOKEN, |_| 5e-4);
-        assert_near(cost.time(PassShape::ONE_TOKEN).0, 5e-4);
-    }
-
-    #[test]
-    fn a_prompts_tokens_are_priced_like_others_again_after_a_long_time_with_no_prompt() {
-        let truth = |it: PassShape| 0.02 + 3e-4 * it.tokens as f32 - 2e-4 * it.prefill as f32;
-        let shape =
-            |pass: usize| PassShape { tokens: 300 + pass * 53 % 200, prefill: 0, context: 0 };
-        let mut cost = fitted(|pass| PassShape { prefill: pass * 37 % 300, ..shape(pass) }, truth);
-        assert!(cost.prefill_token().0 < 1.5e-4);
-        (0..6_000).map(shape).for_each(|it| cost.observe(it, Seconds(truth(it))));
-        assert_near(cost.prefill_token().0, 3e-4);
-    }
-}
+mod tests;

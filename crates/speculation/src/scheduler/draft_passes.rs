@@ -33,6 +33,8 @@ pub(crate) struct DraftPasses {
     beside_peers: f32,
     /// The share of the latest planned pass's paths that go on from a peer's token.
     after_peers: f32,
+    /// What the latest planned pass should spend on text that is new to the draft model.
+    reading: Seconds,
 }
 
 /// Time that the draft model has taken.
@@ -41,6 +43,8 @@ pub(super) struct Spent {
     pub(super) total: Seconds,
     /// The part that went on from peers' tokens, which is wasted if they have lied.
     pub(super) after_peers: Seconds,
+    /// The part of the rest that went on reading new texts, which later passes repay.
+    pub(super) reading: Seconds,
 }
 
 /// What a draft pass is weighed against.
@@ -97,7 +101,9 @@ impl DraftPasses {
         let (shape, elapsed) = (PassShape::drafted(work), Seconds::from(elapsed).nonzero());
         self.cost.observe(shape, elapsed);
         self.spent.total += elapsed;
+        let reading = std::mem::take(&mut self.reading).min(elapsed);
         self.spent.after_peers += elapsed * self.after_peers;
+        self.spent.reading += reading * (1.0 - self.after_peers);
     }
 
     /// The next draft pass, if there is one that pays.
@@ -121,6 +127,9 @@ impl DraftPasses {
         let after_peers: usize =
             chosen.iter().map(|bid| bid.after_peers.min(bid.paths.len())).sum();
         self.after_peers = after_peers as f32 / paths.max(1) as f32;
+        let new_tokens =
+            chosen.iter().map(|bid| (bid.unread as f32 - prices.tokens_a_pass).max(0.0));
+        self.reading = self.cost.prefill_token() * new_tokens.sum();
         let mut plan = DraftPlan::default();
         for bid in chosen {
             own.add(&mut plan, bid.stream, bid.window, bid.unread, bid.paths);
@@ -245,7 +254,11 @@ impl Need<'_> {
         let tree = &self.offers;
         let chance = |offer: &Offer| if offer.is_barred { 0.0 } else { offer.chance };
         let chances = tree.products(NodeId::ROOT, chance);
-        let open = tree.nodes().filter(|&node| !tree[node].is_extended_by_anchor);
+        let is_likely = |node: NodeId| {
+            self.weight * chances[node.index()] > prices.of(prices.verifying + token)
+        };
+        let open =
+            tree.nodes().filter(|&node| is_likely(node) && !tree[node].is_extended_by_anchor);
         let gains = open.map(|node| {
             let covered: f32 = tree.children(node).map(|(child, _)| chance(&tree[child])).sum();
             let value = self.weight * chances[node.index()] * (1.0 - covered);
@@ -255,7 +268,7 @@ impl Need<'_> {
         let room = self.stream.room_for_drafts().min(MAX_DEPTH);
         let paying = gains.filter(|&(_, gain)| gain > 0.0).filter_map(|(node, gain)| {
             // To go on from a peer's draft, the draft model must first run all of it.
-            let depth = tree.path(node).len();
+            let depth = tree.depth(node);
             let on_the_way = if tree[node].source == Some(DraftSource::Peer) {
                 depth.saturating_sub(1)
             } else {

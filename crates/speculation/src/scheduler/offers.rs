@@ -1,7 +1,7 @@
 //! All the draft tokens that are on offer for one stream, from every source, as one tree.
 
 use model::Token;
-use protocol::drafting::MAX_DEPTH;
+use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
 use protocol::serving::DraftSource;
 
 use crate::own_drafts::OwnDrafts;
@@ -50,6 +50,7 @@ fn lay_over(mut tree: Tree<Offer>, stream: &Stream, own: Option<&OwnDrafts>) -> 
         tree[place].source = Some(DraftSource::Anchor);
     }
     let Some(own) = own else { return tree };
+    tree.reserve(own.steps(stream).count() * MAX_CHOICES);
     for (path, choices) in own.steps(stream) {
         // The peer's token that this step follows may have gone since, with its peer.
         let Some(place) = tree.find(path) else { continue };

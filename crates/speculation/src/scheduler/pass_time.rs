@@ -2,7 +2,6 @@
 
 use protocol::report::TimeUse;
 
-use super::averages::Averages;
 use super::cost::{CostModel, PassShape};
 use super::draft_passes::Spent;
 use crate::constants::passes::MAX_COST_ERROR;
@@ -14,7 +13,7 @@ pub(crate) struct PassTime {
     /// What the clock showed.
     elapsed: Seconds,
     /// What the pass would have taken with neither prefill nor drafts.
-    pub(super) plain: Seconds,
+    pub(crate) plain: Seconds,
     /// What its prefill added.
     pub(super) prefill: Seconds,
     /// What its draft tokens were expected to add.
@@ -30,6 +29,15 @@ pub(crate) struct PassTime {
     pub(super) for_peers: Seconds,
 }
 
+/// What usually goes with one token of a reply.
+#[derive(Clone, Copy)]
+pub(super) struct PerToken {
+    /// The passes that a stream needs for it, which drafts make fewer than one.
+    pub(super) passes: f32,
+    /// The prefill that it brings.
+    pub(super) prefill: Seconds,
+}
+
 impl PassTime {
     /// The pass took `elapsed`, after the anchor's draft model had `spent` some time on it.
     pub(super) fn new(
@@ -37,22 +45,27 @@ impl PassTime {
         elapsed: Seconds,
         spent: Spent,
         cost: &CostModel,
-        usual: &Averages,
+        usual: PerToken,
     ) -> Self {
         let shape = PassShape::counted(counts);
         let undrafted = PassShape { tokens: shape.tokens - counts.drafts(), ..shape };
         let plain = cost.time(PassShape { tokens: counts.decode, prefill: 0, ..shape });
         let prefill = (cost.time(undrafted) - plain).max(Seconds::ZERO);
         let drafts_expected = (cost.time(shape) - plain - prefill).max(Seconds::ZERO);
-        // Drafts are blamed for all the rest of the time, unless it is so long that the machine must be.
-        let verifying =
-            (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR);
+        // Noise can be many times what a few draft tokens cost, so it is not blamed on them. Any greater
+        // surprise is, unless it is so long that the machine must be to blame.
+        let verifying = match cost.is_within_noise(shape, elapsed) {
+            true => drafts_expected,
+            false => {
+                (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR)
+            }
+        };
         // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
         // each pass, so the baseline is charged less prefill.
-        let baseline = plain + prefill / usual.tokens_each.max(1.0);
+        let baseline = plain + prefill * usual.passes;
         let price = |drafting: Seconds, verified: usize, accepted: usize| {
             let share = verified as f32 / counts.drafts().max(1) as f32;
-            drafting + verifying * share + usual.prefill_a_token() * accepted as f32
+            drafting + verifying * share + usual.prefill * accepted as f32
         };
         let own_drafts = spent.total;
         let for_own =
@@ -108,10 +121,9 @@ mod tests {
     /// The anchor's draft model took 8 ms before it, 2 of them after peers' tokens. Streams usually gain 4
     /// tokens a pass, each of which brings 1 ms of prefill.
     fn time_of(counts: &TokenCounts, elapsed: Seconds) -> PassTime {
-        let mut usual = Averages::default();
-        (usual.pass, usual.tokens_each, usual.tokens_in_all) = (ms(40.0), 4.0, 40.0);
-        let spent = Spent { total: ms(8.0), after_peers: ms(2.0) };
-        PassTime::new(counts, elapsed, spent, &costs(ms(20.0), ms(1.0), ms(0.0)), &usual)
+        let usual = PerToken { passes: 0.25, prefill: ms(1.0) };
+        let spent = Spent { total: ms(8.0), after_peers: ms(2.0), ..Spent::default() };
+        PassTime::new(counts, elapsed, spent, &costs(ms(20.0), ms(1.0), ms(0.0)), usual)
     }
 
     fn took(elapsed: Seconds) -> PassTime {

@@ -1,6 +1,6 @@
 //! Limits the time that costly sampling settings can take from other streams.
 //!
-//! Sampling runs on the model's thread, so every stream waits for it. With a large vocabulary, `top_p`
+//! Sampling runs on the model's threads, so every stream waits for it. With a large vocabulary, `top_p`
 //! at a high temperature and log probabilities make a token ten times as costly to sample as usual.
 //! So each stream's sampling is timed, and what it takes beyond an ordinary stream's is its *excess*.
 //! All streams' excess together may take a fixed share of a pass. If they need more, costly streams
@@ -24,23 +24,39 @@ use crate::stream::{Stream, Streams};
 const SHARE: f32 = LoadReport::PREFILL_SHARE;
 
 #[derive(Debug, Default)]
-pub(super) struct SamplingQueue {
+pub(crate) struct SamplingQueue {
     /// The excess that each account has lately been allowed. Older passes count for less.
     recent: BTreeMap<AccountId, Seconds>,
     /// The least that any stream's token has ever taken. No caller can make this larger.
     cheapest_ever: Option<Seconds>,
+    /// What all streams' sampling has lately taken together, and how long the passes waited for it.
+    work: Seconds,
+    wait: Seconds,
 }
 
 impl SamplingQueue {
+    /// Notes that the streams of a pass sampled for `work` in all, which lengthened it by `wait`.
+    pub(crate) fn record(&mut self, work: Seconds, wait: Seconds) {
+        self.work += (work - self.work) * SMOOTHING;
+        self.wait += (wait - self.wait) * SMOOTHING;
+    }
+
+    /// How much sampling fits in `time`. A real model samples several streams at once.
+    fn work_in(&self, time: Seconds) -> Seconds {
+        time * (self.work / self.wait.nonzero()).max(1.0)
+    }
+
     /// Decides how many tokens each stream may sample in the next pass, if a pass usually takes `pass`.
     pub(super) fn allot(&mut self, streams: &mut Streams, pass: Seconds) {
-        let mut left = pass * SHARE;
+        let mut left = self.work_in(pass * SHARE);
         let mut queue = self.in_turn(streams);
         let token_each = queue.iter().fold(Seconds::ZERO, |sum, &(excess, _)| sum + excess);
-        let tokens = ((left / token_each.nonzero()) as usize).max(1);
+        let even_share = left / token_each.nonzero();
         // The stream that overruns the share still runs, so that even the costliest makes progress.
         for (excess, stream) in &mut queue {
             let has_turn = left > Seconds::ZERO;
+            // One stream's tokens are sampled one after another, however many threads there are.
+            let tokens = (even_share.min(pass * SHARE / *excess) as usize).max(1);
             stream.sampling.allowed_tokens = Some(if has_turn { tokens } else { 0 });
             if has_turn {
                 left -= *excess;
@@ -65,7 +81,7 @@ impl SamplingQueue {
             // An account that slows no other's reply needs only to keep its passes short for newcomers.
             let slows_others = streams.values().any(|it| it.is_decoding() && it.account != account);
             let time = if slows_others { pass * SHARE } else { LONGEST_PREFILL };
-            (time / costliest).ceil().max(1.0)
+            (self.work_in(time) / costliest).ceil().max(1.0)
         };
         let mut left = BTreeMap::new();
         waiting.retain(|(stream, _)| {

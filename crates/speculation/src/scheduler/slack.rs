@@ -25,31 +25,44 @@ impl Limits {
         peers_in_all: Seconds::FOREVER,
     };
 
-    /// What these streams can spare. `baseline` is the present TPOT with no drafts.
+    /// The limits that keep within both of these.
+    pub(super) fn min(self, other: Self) -> Self {
+        Self {
+            verifying: self.verifying.min(other.verifying),
+            verifying_peers: self.verifying_peers.min(other.verifying_peers),
+            peers_in_all: self.peers_in_all.min(other.peers_in_all),
+        }
+    }
+}
+
+/// What every stream's limits in one pass are worked out from.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// The present TPOT with no drafts.
+    pub(super) baseline: Seconds,
+    /// What the replies that peers have [ended early](super::relief) would add to that.
+    pub(super) relief: Seconds,
+    /// What the next pass would take with neither drafts nor prefill.
+    pub(super) plain: Seconds,
+    pub(super) tolerance: f32,
+}
+
+impl Terms {
+    /// What one stream can spare.
     ///
-    /// Peers choose which streams they help, so their drafts must fit in the least slack. An anchor's
-    /// draft model helps every stream, and the one that is furthest behind needs it most. So if the anchor
-    /// has one, its own drafts need only fit in the median slack.
-    pub(super) fn of<'a>(
-        timings: impl Iterator<Item = &'a Timing>,
-        baseline: Seconds,
-        tolerance: f32,
-        has_draft_model: bool,
-    ) -> Self {
-        let (mut limits, mut reserves) = (Self::NONE, Vec::new());
-        for timing in timings {
-            reserves.push(safe_to_verify(timing, baseline));
-            let timing = &timing.without_own_drafts();
-            let verifying = earned(timing, baseline).min(safe_to_verify(timing, baseline));
-            limits.verifying_peers = limits.verifying_peers.min(verifying);
-            limits.peers_in_all =
-                limits.peers_in_all.min(left(timing, baseline, tolerance) * SLACK_SHARE);
+    /// The anchor drafts no more than every stream can bear to have verified. If a stream is past its
+    /// limit all the same, holding back what has been drafted for it would only make it later.
+    pub(super) fn limits(self, timing: &Timing, has_own_draft: bool) -> Limits {
+        let Self { baseline, relief, tolerance, plain } = self;
+        let reserve = safe_to_verify(timing, plain);
+        let is_catching_up = has_own_draft && reserve < Seconds::ZERO;
+        let timing = &timing.without_own_drafts();
+        Limits {
+            verifying: if is_catching_up { Seconds::FOREVER } else { reserve },
+            verifying_peers: (earned(timing, baseline) + relief * (1.0 + PROMISED_TOLERANCE))
+                .min(safe_to_verify(timing, plain)),
+            peers_in_all: left(timing, baseline, tolerance) * SLACK_SHARE,
         }
-        if !reserves.is_empty() {
-            let rank = if has_draft_model { reserves.len() / 2 } else { 0 };
-            limits.verifying = *reserves.select_nth_unstable_by(rank, |a, b| a.0.total_cmp(&b.0)).1;
-        }
-        limits
     }
 }
 
@@ -64,9 +77,10 @@ fn earned(timing: &Timing, baseline: Seconds) -> Seconds {
     with_loan(timing, baseline, PROMISED_TOLERANCE, 0).max(baseline * PROMISED_TOLERANCE)
 }
 
-/// What a stream can spare even if verifying turns out to cost far more than was expected.
-fn safe_to_verify(timing: &Timing, baseline: Seconds) -> Seconds {
-    left(timing, baseline, PROMISED_TOLERANCE) / MAX_COST_ERROR
+/// What a stream can spare even if verifying turns out to cost far more than was expected. Prefill earns
+/// none of this, because passes that take longer meet more prompts in proportion.
+fn safe_to_verify(timing: &Timing, plain: Seconds) -> Seconds {
+    (left(timing, plain, PROMISED_TOLERANCE) - timing.prefill * PROMISED_TOLERANCE) / MAX_COST_ERROR
 }
 
 /// The next pass earns the slack of one token. A young stream may also borrow that of its first

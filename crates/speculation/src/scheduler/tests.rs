@@ -32,7 +32,7 @@ pub(super) fn costs(pass: Seconds, token: Seconds, context_token: Seconds) -> Co
     for number in 0..200 {
         let (tokens, context) = (1 + number * 37 % 300, number * 53 % 50 * 1_000);
         let time = pass + token * tokens as f32 + context_token * context as f32;
-        cost.observe(PassShape { tokens, prefill: 0, context }, time);
+        cost.observe(PassShape { tokens, context, ..PassShape::ONE_TOKEN }, time);
     }
     cost
 }
@@ -132,14 +132,60 @@ fn the_waste_cap_never_holds_back_drafts_that_are_right() {
 }
 
 #[test]
-fn the_anchor_stops_drafting_while_most_streams_have_no_slack() {
+fn the_waste_cap_stops_the_anchors_own_draft_model_too_until_it_has_refilled() {
+    let mut anchor = Anchor::new(1);
+    let mut own = anchor.draft_model();
+    assert!(anchor.plans_own_drafts(&mut own));
+    anchor.scheduler.draft_passes.learn(DraftWork::default(), ms(110.0).duration());
+    anchor.pass(false);
+    assert!(!anchor.plans_own_drafts(&mut OwnDrafts::new(1_000_000)));
+    (0..200).for_each(|_| _ = anchor.pass(false));
+    assert!(anchor.plans_own_drafts(&mut OwnDrafts::new(1_000_000)));
+}
+
+#[test]
+fn the_anchor_stops_drafting_while_any_stream_is_past_the_limit_of_promise_4() {
     let mut anchor = Anchor::new(3);
-    let drafts = [0, 1].map(|stream| {
+    let drafts = [Seconds::ZERO, Seconds(-1.0)].map(|slack| {
         let mut own = anchor.draft_model();
-        anchor.set_slack(stream, Seconds(-1.0));
+        anchor.set_slack(0, slack);
         anchor.plans_own_drafts(&mut own)
     });
     assert_eq!(drafts, [true, false]);
+}
+
+#[test]
+fn a_new_stream_allows_more_drafts_for_as_long_as_replies_that_ended_early_would_have_run() {
+    let mut anchor = Anchor::new(8);
+    for stream in 1..6 {
+        let peer = anchor.scene.hire(stream);
+        anchor.scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
+        anchor.fall_behind(stream);
+    }
+    let now = anchor.scene.now;
+    anchor.scene.stream(0).timing = Timing { first_token_at: Some(now), ..Timing::default() };
+    // A fifth of a pass is 5.6 ms, and each early reply would add 1 ms to that pass.
+    let drafts = [0.0, 1.0, -3.0, 2.0, 2.0].map(|saved| {
+        let mut stream = crate::fixtures::decoding(owned(9, 20), now);
+        (stream.timing.baseline, stream.timing.taken) = (Seconds(20.0), Seconds(20.0 - saved));
+        anchor.scheduler.reply_ended(&stream, now);
+        anchor.scheduler.limits(&anchor.scene.streams, None, now).verifying_peers
+    });
+    let later = anchor.scheduler.limits(&anchor.scene.streams, None, now + Duration::from_secs(1));
+    let expected = [5.6, 6.8, 6.8, 6.8, 8.0, 5.6];
+    let limits = drafts.into_iter().chain([later.verifying_peers]);
+    limits.zip(expected).for_each(|(limit, expected)| assert_near(limit.0, ms(expected).0));
+}
+
+#[test]
+fn noise_is_not_blamed_on_a_few_draft_tokens_but_a_far_greater_delay_is() {
+    let mut anchor = Anchor::new(1);
+    let counts = TokenCounts { decode: 178, draft_accepted: 2, ..Default::default() };
+    let mut blamed = |time| anchor.scheduler.learn(&counts, 1.0, ms(time).duration()).for_peers.0;
+    let mut mean = || (0..200).map(|pass| blamed([180.0, 220.0][pass % 2])).sum::<f32>() / 200.0;
+    mean();
+    assert!((0.0015..0.0025).contains(&mean()));
+    assert!(blamed(280.0) > 0.015);
 }
 
 #[test]
@@ -225,7 +271,8 @@ fn what_the_anchor_has_drafted_after_peers_tokens_counts_against_both_limits() {
         let mut anchor = Anchor::new(1).with_drafts();
         anchor.set_slack(0, slack);
         assert_eq!(anchor.drafts(), 3);
-        anchor.scheduler.draft_passes.spent = Spent { total: taken, after_peers: taken };
+        anchor.scheduler.draft_passes.spent =
+            Spent { total: taken, after_peers: taken, ..Spent::default() };
         assert_eq!(anchor.drafts(), 0);
     }
 }
@@ -282,7 +329,9 @@ fn a_stream_that_is_behind_demands_more_of_the_peers_and_a_private_one_nothing()
 fn only_a_few_streams_get_peers_while_those_add_nothing_to_the_anchors_own_drafts() {
     let mut anchor = Anchor::new(20);
     anchor.draft_model();
-    anchor.scheduler.usual.own_tokens = 2.0;
+    // The anchor drafts a fifth of a token in the time that one job costs it.
+    anchor.scheduler.usual.own_tokens = 40.0;
+    anchor.scheduler.usual.drafting = JOB_PRICE * 200.0;
     let served = [0.1, 0.5].map(|from_peers| {
         (0..20).for_each(|stream| anchor.scene.stream(stream).timing.from_peers = from_peers);
         (0..100).for_each(|_| {
@@ -386,13 +435,13 @@ fn a_stream_with_no_slack_and_no_drafts_does_not_bar_what_the_anchor_has_drafted
 }
 
 #[test]
-fn streams_with_no_slack_have_the_anchors_drafts_verified_while_half_the_streams_have_some() {
+fn streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified() {
     let mut anchor = Anchor::new(8);
     let mut own = anchor.draft_model();
     for stream in 0..8 {
         own.add_step(anchor.scene.stream(stream), "", &[('x', 0.9)]);
+        anchor.set_slack(stream, Seconds(-1.0));
     }
-    (0..4).for_each(|stream| anchor.set_slack(stream, Seconds(-1.0)));
     for drafting in [Seconds::ZERO, ms(15.0)] {
         anchor.scheduler.draft_passes.spent.total = drafting;
         let Scene { streams, peers, now, .. } = &anchor.scene;

@@ -167,6 +167,24 @@ fn four_very_short_replies_keep_promise_4_when_a_poor_draft_models_drafts_cost_t
 }
 
 #[test]
+fn own_drafts_that_suddenly_cost_ten_times_more_make_no_reply_a_fifth_slower_than_with_no_drafts() {
+    for (streams, reply_tokens, accuracy) in
+        [(1, 8, 0.8), (1, 16, 0.5), (1, 32, 0.5), (4, 8, 0.8), (4, 16, 0.5)]
+    {
+        for (seed, peers) in (0..6).flat_map(|seed| [(seed, 0), (seed, 4)]) {
+            let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(accuracy);
+            let mut rehearsal = Rehearsal { anchor, ..Rehearsal::new(seed) };
+            for streams in [1, 1, 1, 4, 1] {
+                rehearsal.wave(streams, quiet_seconds, 0.1);
+            }
+            (rehearsal.reply_tokens, rehearsal.surcharge) = (reply_tokens, 9.0 * 0.0115);
+            let time = rehearsal.wave(streams, quiet_seconds, 0.9);
+            assert!(time < 1.2, "{time} for {streams} of {reply_tokens} tokens, with seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn caution_leaves_a_lone_stream_its_gain() {
     let times = (0..6).map(|seed| Rehearsal::at_ease(seed, 1).wave(1, quiet_seconds, 0.1));
     let mean = times.sum::<f64>() / 6.0;

@@ -150,7 +150,7 @@ fn a_prompt_whose_tokens_are_cheaper_than_others_does_not_make_drafts_look_dear(
             let tokens = 1 + number * 37 % 300;
             let prefill = number % 2 * (tokens - 1);
             let time = ms(19.0 + tokens as f32 - 0.05 * prefill as f32);
-            cost.observe(PassShape { tokens, prefill, context: 0 }, time);
+            cost.observe(PassShape { tokens, prefill, ..PassShape::ONE_TOKEN }, time);
         }
         cost
     };

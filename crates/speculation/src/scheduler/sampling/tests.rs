@@ -22,13 +22,15 @@ fn request(seed: usize, model: &Target) -> Request {
 /// account and the time that one of its tokens takes to sample. Returns each stream's tokens, and the
 /// longest of the passes in the second half of the run.
 fn serve(streams: &[(u64, Seconds)]) -> (Vec<Vec<Token>>, Seconds) {
-    serve_with_latecomers(streams, &[])
+    serve_with_latecomers(streams, &[], 1)
 }
 
-/// The same, with `latecomers` that arrive halfway through the run, and each want only one token.
+/// The same, with `latecomers` that arrive halfway through the run, and each want only one token. The model
+/// samples on so many `threads`.
 fn serve_with_latecomers(
     first: &[(u64, Seconds)],
     latecomers: &[(u64, Seconds)],
+    threads: u32,
 ) -> (Vec<Vec<Token>>, Seconds) {
     let streams = [first, latecomers].concat();
     let mut model = Target::new(Weights::built_in());
@@ -47,12 +49,13 @@ fn serve_with_latecomers(
             }
         }
         let mut output = engine.plan(now).unwrap().run(&mut model, &Clock::stopped());
-        let mut elapsed = ms(12.0).duration();
         for (part, outcome) in output.plan.parts.iter().zip(&mut output.outcomes) {
             let token = streams[part.stream.0 as usize].1;
             outcome.time = (token * outcome.tokens.len() as f32).duration();
-            elapsed += outcome.time;
         }
+        let times = output.outcomes.iter().map(|outcome| outcome.time);
+        output.sampling = (times.clone().sum::<Duration>() / threads).max(times.max().unwrap());
+        let elapsed = ms(12.0).duration() + output.sampling;
         now += elapsed;
         longest = if pass < PASSES / 2 { Duration::ZERO } else { longest.max(elapsed) };
         for verified in engine.advance(output, elapsed, now).verified {
@@ -81,6 +84,15 @@ fn costly_streams_take_turns_and_hardly_slow_an_ordinary_one_however_many_accoun
 }
 
 #[test]
+fn costly_streams_take_no_turns_if_the_models_threads_sample_them_all_within_the_share() {
+    let streams = [&[(0, ORDINARY)][..], &[(1, ms(1.5)); 16]].concat();
+    let fewest_tokens = |threads| {
+        serve_with_latecomers(&streams, &[], threads).0.iter().map(Vec::len).min().unwrap()
+    };
+    assert!(fewest_tokens(1) < PASSES / 2 && fewest_tokens(8) > PASSES - 30);
+}
+
+#[test]
 fn an_account_with_one_costly_stream_gets_as_many_turns_as_one_with_forty() {
     let (replies, _) = serve(&[&[(0, ORDINARY), (1, COSTLY)][..], &[(2, COSTLY); 40]].concat());
     assert!(replies[1].len() > PASSES * 4 / 10, "it had {} tokens", replies[1].len());
@@ -89,7 +101,7 @@ fn an_account_with_one_costly_stream_gets_as_many_turns_as_one_with_forty() {
 #[test]
 fn a_flood_of_costly_first_tokens_is_spread_over_many_passes() {
     let latecomers = [&[(1, COSTLY); 100][..], &[(2, ORDINARY)]].concat();
-    let (replies, longest) = serve_with_latecomers(&[(0, ORDINARY)], &latecomers);
+    let (replies, longest) = serve_with_latecomers(&[(0, ORDINARY)], &latecomers, 1);
     // All hundred would take 700 ms.
     assert!(longest < ms(12.5) + COSTLY * 2.0, "a pass took {longest:?}");
     assert!(replies[1..].iter().all(|reply| reply.len() == 1));
