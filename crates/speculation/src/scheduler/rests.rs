@@ -59,6 +59,7 @@ fn without<'a>(budget: &DraftBudget<'a>, resting: &[Entrant]) -> DraftBudget<'a>
     let context: usize = resting.iter().map(|entrant| *entrant.stream.cached).sum();
     let smaller = PassShape {
         tokens: shape.tokens - resting.len(),
+        streams: shape.streams - resting.len(),
         context: shape.context - context,
         ..shape
     };
