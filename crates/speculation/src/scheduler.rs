@@ -137,12 +137,13 @@ impl Scheduler {
         let shape = PassShape::decoding(entrants.iter().map(|it| it.stream));
         let budget = self.budget(streams, shape, self.limits(streams, None, now), now);
         let purchase = budget.spend(&mut entrants);
+        let verifying = budget.price_after(&purchase);
         let prices = Prices {
             rate: purchase.rate(),
-            verifying: budget.price_after(&purchase),
+            verifying,
             tokens_a_pass: weighted_tokens,
-            // Half of the slack that is left must remain for verifying what the pass drafts.
-            limit: (purchase.left.verifying * MAX_COST_ERROR / 2.0)
+            // One token's slack, and half of the rest, must remain for verifying what the pass drafts.
+            limit: ((purchase.left.verifying - budget.at_risk(verifying)) * MAX_COST_ERROR / 2.0)
                 .min(decoding)
                 .min(self.time_before_moved_streams_are_late(streams)),
         };

@@ -70,7 +70,7 @@ impl DraftBudget<'_> {
             }
             let entrant = &mut entrants[best.entrant];
             let offer = &mut entrant.offers[best.node];
-            if !purchase.pay(price, self.prefill_a_token * best.chance, offer.is_own) {
+            if !purchase.pay(price, self.at_risk(price), self.prefill_a_token * best.chance, offer.is_own) {
                 offer.is_barred = true;
                 continue;
             }
@@ -86,6 +86,12 @@ impl DraftBudget<'_> {
     pub(super) fn price_after(&self, purchase: &Purchase) -> Seconds {
         self.cost.further_token(self.shape.tokens + purchase.tokens.len())
     }
+
+    /// What a token of this `price` takes of the reserve against wrong prices. The fit is least sure where it
+    /// says that further tokens are nearly free, so none counts for less than a prompt's.
+    pub(super) fn at_risk(&self, price: Seconds) -> Seconds {
+        price.max(self.cost.prefill_token())
+    }
 }
 
 impl Purchase {
@@ -94,16 +100,16 @@ impl Purchase {
         self.value / self.time.nonzero().0
     }
 
-    /// Pays for a token that takes `verifying` and brings `prefill`, if the limits allow that.
-    fn pay(&mut self, verifying: Seconds, prefill: Seconds, is_own: bool) -> bool {
+    /// Pays for a token that takes `verifying`, puts some time `at_risk` and brings `prefill`, if the limits allow that.
+    fn pay(&mut self, verifying: Seconds, at_risk: Seconds, prefill: Seconds, is_own: bool) -> bool {
         let left = &mut self.left;
         let peers_may =
             verifying <= left.verifying_peers && verifying + prefill <= left.peers_in_all;
-        if verifying > left.verifying || !(is_own || peers_may) {
+        if at_risk > left.verifying || !(is_own || peers_may) {
             return false;
         }
         self.time += verifying;
-        left.verifying -= verifying;
+        left.verifying -= at_risk;
         if !is_own {
             left.verifying_peers -= verifying;
             left.peers_in_all -= verifying + prefill;
