@@ -131,7 +131,7 @@ impl Plan<'_> {
                 prefill,
                 tpot: self.tpot(anchor, holding, all_prefill),
                 slowness: anchor.slowness,
-                pass: self.plain_pass(holding, all_prefill),
+                pass: self.plain_pass(anchor.holding.with(stream), all_prefill),
                 streams: holding.streams,
                 speed_up: anchor.report.speed_up,
             })
