@@ -127,7 +127,7 @@ fn p99_speed_up_beside_private_chats(load: Rehearsal, seed: u64) -> f64 {
     p99
 }
 
-/// The scheduler's own limit of 1.14 is stricter than promise 4.
+/// This is stricter than promise 4. It is the scheduler's tolerance, and a little for uneven placement.
 fn assert_within_slack_beside_private_chats(load: Rehearsal, seed: u64) {
     let p99 = p99_speed_up_beside_private_chats(load, seed);
     assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
@@ -167,6 +167,7 @@ fn assert_within_slack_for_the_same_arrivals(seed: u64) {
 #[test]
 fn short_replies_beside_private_chats_stay_within_their_slack_in_a_burst_of_prompts() {
     assert_within_slack_for_the_same_arrivals(21);
+    assert_within_slack_beside_private_chats(alone(96, 600), 21);
 }
 
 fn assert_promise_4_beside_private_chats(seed: u64) {
@@ -192,15 +193,23 @@ fn short_replies_beside_private_chats_keep_promise_4_in_a_burst_of_prompts() {
 
 /// Most real requests set no `max_tokens`, so an anchor cannot tell that their replies will be short.
 #[test]
-#[should_panic(expected = "replies that ended early were too slow")]
 fn short_replies_of_unknown_length_keep_promise_4_beside_private_chats() {
+    assert_promise_4_for_unknown_lengths(1);
+}
+
+#[test]
+fn short_replies_of_unknown_length_keep_promise_4_in_a_burst_of_private_prompts() {
+    assert_promise_4_for_unknown_lengths(6);
+}
+
+fn assert_promise_4_for_unknown_lengths(seed: u64) {
     let requests = Requests {
         max_reply_tokens: Some(16),
         private_share: 0.3,
         hides_lengths: true,
         ..Requests::default()
     };
-    let load = Rehearsal { requests, ..alone(48, 1_500) };
+    let load = Rehearsal { requests, seed, ..alone(48, 1_500) };
     let plain = load.run();
     let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..load };
     let slowdown = attacked.run_with_arrivals_of(&plain, 3).tpot_ms(0.99) / plain.tpot_ms(0.99);

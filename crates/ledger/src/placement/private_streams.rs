@@ -12,6 +12,11 @@ use super::Plan;
 use super::loads::Holding;
 use super::tpot_estimate::peer_supply;
 
+/// Gathering leaves a burst of private prompts fewer anchors to spread over, so it must gain this share.
+const LEAST_GAIN: f64 = 0.01;
+/// The greatest share of a mean pass that the prompts which are gathered on a host may add to its passes.
+const GREATEST_GATHERED_PREFILL: f64 = 0.1;
+
 /// The whole cluster's load, as if it could be divided freely.
 #[derive(Clone, Copy)]
 struct Totals {
@@ -20,17 +25,26 @@ struct Totals {
     /// The cost that all streams add to passes, and the private streams' part of it.
     work: f64,
     private_work: f64,
+    /// The part of `work` that is prefill.
+    prefill: f64,
     /// The speed-up of the slowest streams on a host, and on any other anchor.
     on_hosts: f64,
     on_others: f64,
 }
 
 impl Totals {
+    /// Whether so few hosts can take all the private prompts, which come in bursts.
+    fn can_bear_prompts(self, hosts: usize) -> bool {
+        let private_prefill = self.prefill * self.private_work / self.work;
+        let gathered = private_prefill * (1.0 / hosts as f64 - 1.0 / self.anchors);
+        gathered <= GREATEST_GATHERED_PREFILL * (self.pass_cost + self.work / self.anchors)
+    }
+
     /// The cost to minimise when choosing the number of hosts: the highest TPOT plus the mean TPOT.
     /// If the mean were left out, a quiet cluster would give every private stream an anchor of its
     /// own, for almost no gain.
     fn cost(self, hosts: usize) -> f64 {
-        let Self { anchors, pass_cost, work, private_work, on_hosts, on_others } = self;
+        let Self { anchors, pass_cost, work, private_work, on_hosts, on_others, .. } = self;
         let (hosts, others) = (hosts as f64, anchors - hosts as f64);
         // The hosts also take open streams, until their TPOT equals that of the other anchors.
         let even_tpot = (anchors * pass_cost + work) / (hosts * on_hosts + others * on_others);
@@ -51,8 +65,12 @@ impl Plan<'_> {
             by_streams.then(one.peers.drafting_power.total_cmp(&other.peers.drafting_power))
         });
         let totals = self.totals();
-        let best = (1..=anchors.len()).min_by(|&a, &b| totals.cost(a).total_cmp(&totals.cost(b)));
-        anchors.iter().take(best.unwrap_or(0)).map(|&(id, _)| id).collect()
+        let best = (1..=anchors.len())
+            .filter(|&hosts| totals.can_bear_prompts(hosts))
+            .min_by(|&a, &b| totals.cost(a).total_cmp(&totals.cost(b)));
+        let pays =
+            |&hosts: &usize| totals.cost(hosts) < (1.0 - LEAST_GAIN) * totals.cost(anchors.len());
+        anchors.iter().take(best.filter(pays).unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
     }
 
     /// Says which anchors should have the good peers. On a host, peers cannot help the private
@@ -101,6 +119,7 @@ impl Plan<'_> {
             pass_cost: self.loads.speeds.pass_cost,
             work,
             private_work: work * self.work(all.private(), 0.0) / self.work(all, 0.0).max(1.0),
+            prefill: self.work(Holding::default(), prefill),
             on_hosts: self.gains.speed_up(0.0),
             on_others: self.gains.speed_up(supply),
         }

@@ -29,8 +29,11 @@ const GREATEST_HANDICAP: f64 = 1.2;
 /// there. A stream's slack does not see that, since it compares with the same anchor. This and
 /// a slack of up to 14% are together within promise 4.
 const GREATEST_EXTRA_PREFILL: f64 = 1.2 / 1.14 - 1.0;
-/// An anchor has fallen behind if it runs more than the mean number of streams, while its measured speed-up
-/// is under this share of the mean. The margin keeps anchors that gain alike from being told apart by noise.
+/// The same share for a private stream's prompt. Peers leave its hosts, so their drafts take less slack there.
+const GREATEST_EXTRA_ON_A_HOST: f64 = 0.065;
+/// An anchor has fallen behind if it has more streams and longer passes than the mean, while its measured
+/// speed-up is under this share of the mean. Among short replies that measurement is noisy, so by itself it
+/// would often rule out the one anchor that has time for a prompt.
 const BEHIND_SPEED_UP: f64 = 0.97;
 
 /// What a new stream would find on one anchor.
@@ -61,9 +64,9 @@ impl Offer {
 }
 
 /// The anchor with the lowest estimate, and what it must prefill. A private stream prefers its `hosts`.
-/// Any other avoids an anchor that is busier than the rest with prompts, however good its peers look.
+/// But every stream avoids an anchor that is busier than the rest with prompts, even a host or one with good peers.
 ///
-/// Above all it avoids one that has fallen behind. The others' quick replies bring more prompts than there
+/// An open stream also avoids one that has fallen behind. The others' quick replies bring more prompts than there
 /// would be with no peers, and the estimate would give an even share of them to an anchor that gains little.
 /// Held to an even share of the streams, such an anchor is no busier than it would be with no peers.
 ///
@@ -80,13 +83,15 @@ pub(super) fn best_offer(
     let is_behind = |offer: &Offer| {
         hosts.is_none()
             && f64::from(offer.streams) > streams
+            && offer.pass.whole > whole
             && offer.measured_speed_up() < BEHIND_SPEED_UP * speed_up
     };
-    let is_avoided = |Offer { anchor, pass, .. }: &Offer| match hosts {
-        Some(hosts) => !hosts.contains(anchor),
-        None => (pass.whole - whole).min(pass.prefill - prefill) > GREATEST_EXTRA_PREFILL * whole,
-    };
-    let rank = |offer: &Offer| (is_behind(offer), is_avoided(offer));
+    let allowed =
+        whole * if hosts.is_some() { GREATEST_EXTRA_ON_A_HOST } else { GREATEST_EXTRA_PREFILL };
+    let is_busy =
+        |Offer { pass, .. }: &Offer| (pass.whole - whole).min(pass.prefill - prefill) > allowed;
+    let is_no_host = |offer: &Offer| hosts.is_some_and(|hosts| !hosts.contains(&offer.anchor));
+    let rank = |offer: &Offer| (is_behind(offer), is_busy(offer), is_no_host(offer));
     let best = offers
         .iter()
         .min_by(|one, other| rank(one).cmp(&rank(other)).then(one.tpot.total_cmp(&other.tpot)));
