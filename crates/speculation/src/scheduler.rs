@@ -8,7 +8,8 @@
 //! streams get which peers.
 //!
 //! Whatever the estimates say, drafts must fit in the streams' [slack], and the time that the anchor loses to
-//! peers is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass.
+//! peers is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass. Streams
+//! that are ahead may [rest](rests), to make room for other streams' drafts.
 
 mod averages;
 mod cost;
@@ -20,6 +21,7 @@ mod offers;
 mod pass_time;
 mod prefill;
 mod relief;
+mod rests;
 mod sampling;
 mod slack;
 mod waste_cap;
@@ -162,10 +164,12 @@ impl Scheduler {
         own: Option<&OwnDrafts>,
         now: Instant,
     ) -> PassPlan {
-        let decoding =
-            streams.values().filter(|stream| stream.is_ready()).map(|stream| (stream, 1));
-        let (mut plan, mut entrants) = (PassPlan::default(), Vec::new());
-        for (stream, tokens) in decoding.chain(self.prefill_chunks(streams, now)) {
+        let ready = streams.values().filter(|stream| stream.is_ready());
+        let mut entrants = Vec::from_iter(ready.map(|it| self.entrant(it, 1, peers, own, now)));
+        let may_rest = rests::line_up(&mut entrants, self.usual.pass);
+        let mut plan = PassPlan::default();
+        entrants.iter().for_each(|entrant| plan.add(entrant.stream, 1, entrant.weight));
+        for (stream, tokens) in self.prefill_chunks(streams, now) {
             let entrant = self.entrant(stream, tokens, peers, own, now);
             plan.add(stream, tokens, entrant.weight);
             entrants.push(entrant);
@@ -173,8 +177,9 @@ impl Scheduler {
         if self.cost.is_settled() {
             let limits = self.limits(streams, own, now);
             let budget = self.budget(streams, PassShape::of(&plan), limits, now);
-            let purchase = budget.spend(&mut entrants);
-            purchase.add_to(&mut plan, &entrants);
+            let (resting, purchase) = rests::spend(&budget, &mut entrants, may_rest);
+            plan.rest_first(resting);
+            purchase.add_to(&mut plan, &entrants[resting..]);
         }
         plan.expected = self.cost.time(PassShape::of(&plan)).duration();
         plan
@@ -328,7 +333,7 @@ impl Scheduler {
         let from_peers = counts.draft_accepted - counts.unaided_accepted;
         let for_own = time.for_own - reading + self.waste_cap.instalment(reading);
         let gained = Balance {
-            peers: saved(from_peers) - time.for_peers - forgone,
+            peers: saved(from_peers) - saved(counts.resting) - time.for_peers - forgone,
             own: saved(counts.unaided_accepted) - for_own,
         };
         self.waste_cap.settle(gained, time.plain, &self.cost);

@@ -3,8 +3,6 @@
 //! Attention reads a little from each of thousands of blocks, which with small pages would miss
 //! the TLB every 4 kB. So neighbouring blocks share a mapping, a slab, that gets huge pages.
 
-use std::sync::Arc;
-
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
@@ -32,7 +30,7 @@ pub(super) struct Slabs {
     shift: u32,
     /// If these are given, they fault in all of a new slab side by side. Otherwise memory is committed
     /// only as it is written, and a whole step waits while the system clears one huge page.
-    threads: Option<Arc<Threads>>,
+    threads: Option<Threads>,
 }
 
 struct Slab {
@@ -42,11 +40,7 @@ struct Slab {
 }
 
 impl Slabs {
-    pub(super) fn new(
-        block_lines: usize,
-        block_pages: usize,
-        threads: Option<Arc<Threads>>,
-    ) -> Self {
+    pub(super) fn new(block_lines: usize, block_pages: usize, threads: Option<Threads>) -> Self {
         let blocks = SLAB_BYTES.div_ceil(block_lines * size_of::<Line>());
         let shift = blocks.next_power_of_two().ilog2();
         Self { slabs: Vec::new(), block_lines, block_pages, shift, threads }
@@ -62,7 +56,13 @@ impl Slabs {
 
     /// Lends out `blocks`, which ascend, and gives memory to any that has none.
     pub(super) fn lend(&mut self, blocks: &[usize]) -> Vec<BlockMut<'_>> {
-        let places = Vec::from_iter(blocks.iter().map(|&block| self.allocate(block)));
+        blocks.iter().for_each(|&block| self.allocate(block));
+        self.get_mut(blocks)
+    }
+
+    /// The same, for blocks that have memory.
+    pub(super) fn get_mut(&mut self, blocks: &[usize]) -> Vec<BlockMut<'_>> {
+        let places = Vec::from_iter(blocks.iter().map(|&block| self.locate(block)));
         let (mut slabs, mut lent) = (self.slabs.iter_mut().enumerate(), Vec::new());
         for places in places.chunk_by(|left, right| left.0 == right.0) {
             let slab = slabs.find(|&(slab, _)| slab == places[0].0).and_then(|it| it.1.as_mut());
@@ -100,7 +100,7 @@ impl Slabs {
         (block >> self.shift, block % (1 << self.shift))
     }
 
-    fn allocate(&mut self, block: usize) -> (usize, usize) {
+    pub(super) fn allocate(&mut self, block: usize) {
         let (slab, index) = self.locate(block);
         self.slabs.resize_with(self.slabs.len().max(slab + 1), || None);
         let new = || {
@@ -117,6 +117,5 @@ impl Slabs {
             Slab { memory, checksums: vec![Vec::new(); 1 << self.shift] }
         };
         self.slabs[slab].get_or_insert_with(new).checksums[index].resize(self.block_pages, None);
-        (slab, index)
     }
 }
