@@ -29,6 +29,9 @@ pub(crate) mod passes {
     pub(crate) const MAX_WEIGHT: f32 = 12.0;
     /// Derived. Promise 4 says that no stream is slowed by more than this share.
     pub(crate) const PROMISED_TOLERANCE: f32 = 0.2;
+    /// Chosen. The anchor's draft model may slow a stream by this share. If it took all the slack, none would
+    /// be left for verifying the drafts that could earn more.
+    pub(crate) const DRAFTING_TOLERANCE: f32 = 0.16;
     /// Chosen. A young stream may borrow the slack of its reply's first tokens, up to this many. The loan
     /// covers wrong estimates, the prefill that drafts bring, and the anchor's own drafts. It never pays for
     /// the expected time of verifying peers' drafts.
@@ -67,7 +70,9 @@ pub(crate) mod passes {
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
-    /// Chosen. The share of a pass's fixed cost that peers' drafts may waste, pass after pass.
+    /// Chosen. The share of a stream's slack that such an error may take. The rest covers the noise in timing it.
+    pub(crate) const RISKED_SHARE: f32 = 0.92;
+    /// Chosen. The share of a pass's fixed cost that each kind of draft may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;
     /// Chosen. The most credit that the waste cap can save up, in passes. This much can be lost at
     /// once if peers that have been right begin to lie.

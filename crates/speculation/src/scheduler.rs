@@ -144,15 +144,18 @@ impl Scheduler {
             rate: purchase.rate(),
             verifying,
             tokens_a_pass: weighted_tokens,
-            // One token's slack, and half of the rest, must remain for verifying what the pass drafts.
-            limit: ((purchase.left.verifying - budget.at_risk(verifying)) * MAX_COST_ERROR / 2.0)
+            most_streams: (purchase.left.verifying / budget.at_risk(verifying)) as usize,
+            // Half of the slack that is left must remain for verifying what the pass drafts.
+            limit: (purchase.left.drafting.min(purchase.left.verifying * MAX_COST_ERROR) / 2.0)
                 .min(decoding)
                 .min(self.time_before_moved_streams_are_late(streams)),
         };
+        let terms = self.terms(streams, now);
         let needs = entrants.into_iter().map(|Entrant { stream, offers, weight }| {
             let passes_until_peer = peers.of(stream).ready_in(now).map(|wait| wait / pass);
             let weight = weight * draft_passes::share_beyond_peers(stream);
-            Need { stream, offers, weight, passes_until_peer }
+            let slack = terms.limits(&stream.timing, false).drafting;
+            Need { stream, offers, weight, slack, passes_until_peer }
         });
         self.draft_passes.plan(&Vec::from_iter(needs), &prices, own)
     }
@@ -223,17 +226,21 @@ impl Scheduler {
         }
     }
 
+    fn terms(&self, streams: &Streams, now: Instant) -> Terms {
+        let shape = PassShape::decoding(streams.values().filter(|stream| stream.is_decoding()));
+        Terms {
+            baseline: self.usual.baseline,
+            relief: self.relief.time(shape.streams, &self.cost, now),
+            plain: self.cost.time(shape).min(self.usual.baseline),
+            tolerance: self.policy.tolerance,
+        }
+    }
+
     /// What the streams' slack and the waste cap allow, after the draft passes since the last pass.
     /// `drafted` has what those passes made, once no more of them will run.
     fn limits(&self, streams: &Streams, drafted: Option<&OwnDrafts>, now: Instant) -> Limits {
         let decoding = streams.values().filter(|stream| stream.is_decoding());
-        let (shape, spent) = (PassShape::decoding(decoding.clone()), self.draft_passes.spent);
-        let terms = Terms {
-            baseline: self.usual.baseline,
-            relief: self.relief.time(shape.streams, &self.cost, now),
-            tolerance: self.policy.tolerance,
-            plain: self.cost.time(shape).min(self.usual.baseline),
-        };
+        let (terms, spent) = (self.terms(streams, now), self.draft_passes.spent);
         let has_own_draft = |it| drafted.is_some_and(|own| own.steps(it).next().is_some());
         let each = decoding.map(|it| terms.limits(&it.timing, has_own_draft(it)));
         let slack = each.fold(Limits::NONE, Limits::min);
@@ -244,6 +251,7 @@ impl Scheduler {
                 .verifying_peers
                 .min(self.waste_cap.allowance() - spent.after_peers),
             peers_in_all: slack.peers_in_all - spent.after_peers,
+            drafting: slack.drafting - spent.total,
         }
     }
 
@@ -331,7 +339,8 @@ impl Scheduler {
         // The prefill that a right token brings sooner is part of its price, but is not wasted.
         let saved = |accepted: usize| (token + self.usual.prefill_a_token()) * accepted as f32;
         let from_peers = counts.draft_accepted - counts.unaided_accepted;
-        let for_own = time.for_own - reading + self.waste_cap.instalment(reading);
+        // The draft model reads each text only once, for many passes to come, so only slack limits that.
+        let for_own = time.for_own - reading;
         let gained = Balance {
             peers: saved(from_peers) - saved(counts.resting) - time.for_peers - forgone,
             own: saved(counts.unaided_accepted) - for_own,

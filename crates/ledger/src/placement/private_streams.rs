@@ -12,10 +12,8 @@ use super::Plan;
 use super::loads::Holding;
 use super::tpot_estimate::peer_supply;
 
-/// Gathering leaves a burst of private prompts fewer anchors to spread over, so it must gain this share.
+/// Private streams are gathered only if that gains this share. With no peers it gains nothing.
 const LEAST_GAIN: f64 = 0.01;
-/// The greatest share of a mean pass that the prompts which are gathered on a host may add to its passes.
-const GREATEST_GATHERED_PREFILL: f64 = 0.1;
 
 /// The whole cluster's load, as if it could be divided freely.
 #[derive(Clone, Copy)]
@@ -25,21 +23,14 @@ struct Totals {
     /// The cost that all streams add to passes, and the private streams' part of it.
     work: f64,
     private_work: f64,
-    /// The part of `work` that is prefill.
-    prefill: f64,
+    /// What bursts of prompts add to `work` during the unluckiest replies.
+    burst: f64,
     /// The speed-up of the slowest streams on a host, and on any other anchor.
     on_hosts: f64,
     on_others: f64,
 }
 
 impl Totals {
-    /// Whether so few hosts can take all the private prompts, which come in bursts.
-    fn can_bear_prompts(self, hosts: usize) -> bool {
-        let private_prefill = self.prefill * self.private_work / self.work;
-        let gathered = private_prefill * (1.0 / hosts as f64 - 1.0 / self.anchors);
-        gathered <= GREATEST_GATHERED_PREFILL * (self.pass_cost + self.work / self.anchors)
-    }
-
     /// The cost to minimise when choosing the number of hosts: the highest TPOT plus the mean TPOT.
     /// If the mean were left out, a quiet cluster would give every private stream an anchor of its
     /// own, for almost no gain.
@@ -51,7 +42,9 @@ impl Totals {
         let hosted = (hosts * (even_tpot * on_hosts - pass_cost)).max(private_work).min(work);
         let host_tpot = (pass_cost + hosted / hosts) / on_hosts;
         let other_tpot = (pass_cost + (work - hosted) / others.max(1.0)) / on_others;
-        host_tpot + (hosted * host_tpot + (work - hosted) * other_tpot) / work
+        // In a burst, each host has this much more prefill than if all anchors shared it.
+        let burst = self.burst * private_work / work * (1.0 / hosts - 1.0 / anchors);
+        host_tpot + burst + (hosted * host_tpot + (work - hosted) * other_tpot) / work
     }
 }
 
@@ -65,9 +58,7 @@ impl Plan<'_> {
             by_streams.then(one.peers.drafting_power.total_cmp(&other.peers.drafting_power))
         });
         let totals = self.totals();
-        let best = (1..=anchors.len())
-            .filter(|&hosts| totals.can_bear_prompts(hosts))
-            .min_by(|&a, &b| totals.cost(a).total_cmp(&totals.cost(b)));
+        let best = (1..=anchors.len()).min_by(|&a, &b| totals.cost(a).total_cmp(&totals.cost(b)));
         let pays =
             |&hosts: &usize| totals.cost(hosts) < (1.0 - LEAST_GAIN) * totals.cost(anchors.len());
         anchors.iter().take(best.filter(pays).unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
@@ -114,12 +105,14 @@ impl Plan<'_> {
             supply = peer_supply(anchor, anchor.holding).max(supply);
         }
         let work = self.work(all, prefill).max(1.0);
+        // The share of the running text that is new each second. Long replies outlast bursts, and short ones do not.
+        let turnover = prefill / all.context.max(1) as f64;
         Totals {
             anchors,
             pass_cost: self.loads.speeds.pass_cost,
             work,
             private_work: work * self.work(all.private(), 0.0) / self.work(all, 0.0).max(1.0),
-            prefill: self.work(Holding::default(), prefill),
+            burst: self.work(Holding::default(), prefill) * turnover.powi(2),
             on_hosts: self.gains.speed_up(0.0),
             on_others: self.gains.speed_up(supply),
         }

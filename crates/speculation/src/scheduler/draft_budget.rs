@@ -70,7 +70,12 @@ impl DraftBudget<'_> {
             }
             let entrant = &mut entrants[best.entrant];
             let offer = &mut entrant.offers[best.node];
-            if !purchase.pay(price, self.at_risk(price), self.prefill_a_token * best.chance, offer.is_own) {
+            if !purchase.pay(
+                price,
+                self.at_risk(price),
+                self.prefill_a_token * best.chance,
+                offer.is_own,
+            ) {
                 offer.is_barred = true;
                 continue;
             }
@@ -101,7 +106,13 @@ impl Purchase {
     }
 
     /// Pays for a token that takes `verifying`, puts some time `at_risk` and brings `prefill`, if the limits allow that.
-    fn pay(&mut self, verifying: Seconds, at_risk: Seconds, prefill: Seconds, is_own: bool) -> bool {
+    fn pay(
+        &mut self,
+        verifying: Seconds,
+        at_risk: Seconds,
+        prefill: Seconds,
+        is_own: bool,
+    ) -> bool {
         let left = &mut self.left;
         let peers_may =
             verifying <= left.verifying_peers && verifying + prefill <= left.peers_in_all;

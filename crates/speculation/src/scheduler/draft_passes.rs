@@ -55,6 +55,8 @@ pub(super) struct Prices {
     pub(super) verifying: Seconds,
     /// The tokens that a stream usually gains from a pass of the target model.
     pub(super) tokens_a_pass: f32,
+    /// The most streams for which the next pass could verify one more token.
+    pub(super) most_streams: usize,
     /// The most that this draft pass may take.
     pub(super) limit: Seconds,
 }
@@ -65,6 +67,8 @@ pub(super) struct Need<'a> {
     pub(super) offers: Tree<Offer>,
     /// What one more token in the next pass is worth to it.
     pub(super) weight: f32,
+    /// How much more of the draft model's time it can bear.
+    pub(super) slack: Seconds,
     /// How many passes of the target model will go by before a peer drafts for it, if it has one.
     pub(super) passes_until_peer: Option<f32>,
 }
@@ -81,6 +85,8 @@ struct Bid<'a> {
     after_peers: usize,
     /// The weighted tokens that it is expected to gain, less all its costs.
     gain: f32,
+    /// The greatest is served first. A stream with little slack limits the drafting for all, until it has drafts.
+    urgency: f32,
 }
 
 impl DraftPasses {
@@ -101,7 +107,9 @@ impl DraftPasses {
         let (shape, elapsed) = (PassShape::drafted(work), Seconds::from(elapsed).nonzero());
         self.cost.observe(shape, elapsed);
         self.spent.total += elapsed;
-        let reading = std::mem::take(&mut self.reading).min(elapsed);
+        let reading = std::mem::take(&mut self.reading);
+        // A pass that mostly reads pays its fixed cost for that too.
+        let reading = if reading * 2.0 > elapsed { elapsed } else { reading };
         self.spent.after_peers += elapsed * self.after_peers;
         self.spent.reading += reading * (1.0 - self.after_peers);
     }
@@ -114,7 +122,10 @@ impl DraftPasses {
         own: &mut OwnDrafts,
     ) -> Option<DraftPlan> {
         let token = self.cost.further_token(needs.len());
-        let bids = Vec::from_iter(needs.iter().filter_map(|it| self.bid(it, token, prices, own)));
+        let mut bids =
+            Vec::from_iter(needs.iter().filter_map(|it| self.bid(it, token, prices, own)));
+        bids.sort_by(|a, b| b.urgency.total_cmp(&a.urgency));
+        bids.truncate(prices.most_streams);
         // Bids that do not fit in this pass count too. It can read only a few new texts, and if those had
         // to repay its fixed cost by themselves, a busy anchor could never take up drafting.
         let gain: f32 = bids.iter().map(|bid| bid.gain).sum();
@@ -146,7 +157,7 @@ impl DraftPasses {
         own.reputation.fade();
     }
 
-    /// The bids that gain most, as many as the limit and the draft model's cache allow.
+    /// The first of these bids, as many as the limit and the draft model's cache allow.
     fn affordable<'a>(
         &self,
         mut bids: Vec<Bid<'a>>,
@@ -154,7 +165,6 @@ impl DraftPasses {
         prices: &Prices,
         own: &OwnDrafts,
     ) -> Vec<Bid<'a>> {
-        bids.sort_by(|a, b| b.gain.total_cmp(&a.gain));
         let (mut time, mut room) = (self.cost.time(PassShape::ONE_TOKEN), own.room);
         bids.retain_mut(|bid| {
             let paths = bid.paths.len() as f32;
@@ -211,7 +221,17 @@ impl DraftPasses {
         let (gain, window, context, unread) = gains.max_by(|a, b| a.0.total_cmp(&b.0))?;
         let after_peers = places.iter().filter(|(place, _)| !need.offers[*place].is_own).count();
         let paths = places.into_iter().map(|(place, _)| need.offers.path(place)).collect();
-        (gain > 0.0).then_some(Bid { stream, window, context, unread, paths, after_peers, gain })
+        let urgency = gain / need.slack.nonzero().0;
+        (gain > 0.0).then_some(Bid {
+            stream,
+            window,
+            context,
+            unread,
+            paths,
+            after_peers,
+            gain,
+            urgency,
+        })
     }
 
     /// For how many passes a stream is expected to use the draft model. They share the cost of its prefill.

@@ -4,7 +4,7 @@ use protocol::report::TimeUse;
 
 use super::cost::{CostModel, PassShape};
 use super::draft_passes::Spent;
-use crate::constants::passes::MAX_COST_ERROR;
+use crate::constants::passes::{MAX_COST_ERROR, PROMISED_TOLERANCE};
 use crate::seconds::Seconds;
 use crate::verify::TokenCounts;
 
@@ -13,7 +13,7 @@ pub(crate) struct PassTime {
     /// What the clock showed.
     elapsed: Seconds,
     /// What the pass would have taken with neither prefill nor drafts.
-    pub(crate) plain: Seconds,
+    pub(super) plain: Seconds,
     /// What its prefill added.
     pub(super) prefill: Seconds,
     /// What its draft tokens were expected to add.
@@ -22,6 +22,10 @@ pub(crate) struct PassTime {
     pub(super) own_drafts: Seconds,
     /// What one token would have taken with no drafts at all.
     pub(crate) baseline: Seconds,
+    /// The part of that which is prefill.
+    baseline_prefill: Seconds,
+    /// The prefill that the pass's drafts bring sooner.
+    hastened_prefill: Seconds,
     /// The whole price of the drafts that the anchor would have had with no peers: making them, verifying
     /// them, and the prefill that they bring sooner.
     pub(crate) for_own: Seconds,
@@ -65,7 +69,10 @@ impl PassTime {
         let spared = cost.time(PassShape { tokens: streams, prefill: 0, streams, context }) - plain;
         // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
         // each pass, so the baseline is charged less prefill.
-        let baseline = plain + spared + prefill * usual.passes;
+        let baseline_prefill = prefill * usual.passes;
+        let baseline = plain + spared + baseline_prefill;
+        let hastened_prefill =
+            usual.prefill * (counts.draft_accepted as f32 - counts.resting as f32);
         let price = |drafting: Seconds, verified: usize, accepted: usize| {
             let share = verified as f32 / counts.drafts().max(1) as f32;
             drafting + verifying * share + usual.prefill * accepted as f32
@@ -76,12 +83,29 @@ impl PassTime {
         let from_rests = spared + usual.prefill * counts.resting as f32;
         let for_peers =
             price(own_drafts, counts.drafts(), counts.draft_accepted) - for_own - from_rests;
-        Self { elapsed, plain, prefill, drafts_expected, own_drafts, baseline, for_own, for_peers }
+        Self {
+            elapsed,
+            plain,
+            prefill,
+            drafts_expected,
+            own_drafts,
+            baseline,
+            baseline_prefill,
+            hastened_prefill,
+            for_own,
+            for_peers,
+        }
     }
 
     /// What each stream in the pass is charged. It leaves out delays that the machine is blamed for.
     pub(crate) fn charged(&self) -> Seconds {
         self.baseline + self.for_own + self.for_peers
+    }
+
+    /// What prefill adds to the slack under promise 4 of a stream that gained `tokens` in the pass.
+    pub(crate) fn slack_from_prefill(&self, tokens: usize) -> Seconds {
+        let earned = self.baseline_prefill * (tokens as f32 * (1.0 + PROMISED_TOLERANCE));
+        earned - self.baseline_prefill - self.hastened_prefill
     }
 
     /// The same division for the operator, scaled so that its parts add up to the measured time.

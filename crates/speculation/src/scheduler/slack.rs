@@ -3,7 +3,9 @@
 //! A stream's slack is how much longer its reply could take without passing `1 + tolerance` times
 //! what it would take with no drafts. Each token earns some, so it depends on how long the reply lasts.
 
-use crate::constants::passes::{LENT_TOKENS, MAX_COST_ERROR, PROMISED_TOLERANCE, SLACK_SHARE};
+use crate::constants::passes::{
+    DRAFTING_TOLERANCE, LENT_TOKENS, MAX_COST_ERROR, PROMISED_TOLERANCE, RISKED_SHARE, SLACK_SHARE,
+};
 use crate::seconds::Seconds;
 use crate::stream::Timing;
 
@@ -16,6 +18,8 @@ pub(super) struct Limits {
     pub(super) verifying_peers: Seconds,
     /// For that and the prefill which they bring sooner, together.
     pub(super) peers_in_all: Seconds,
+    /// For running the anchor's draft model.
+    pub(super) drafting: Seconds,
 }
 
 impl Limits {
@@ -23,6 +27,7 @@ impl Limits {
         verifying: Seconds::FOREVER,
         verifying_peers: Seconds::FOREVER,
         peers_in_all: Seconds::FOREVER,
+        drafting: Seconds::FOREVER,
     };
 
     /// The limits that keep within both of these.
@@ -31,6 +36,7 @@ impl Limits {
             verifying: self.verifying.min(other.verifying),
             verifying_peers: self.verifying_peers.min(other.verifying_peers),
             peers_in_all: self.peers_in_all.min(other.peers_in_all),
+            drafting: self.drafting.min(other.drafting),
         }
     }
 }
@@ -55,6 +61,9 @@ impl Terms {
     pub(super) fn limits(self, timing: &Timing, has_own_draft: bool) -> Limits {
         let Self { baseline, relief, tolerance, plain } = self;
         let reserve = safe_to_verify(timing, plain);
+        let kept =
+            left(timing, plain, PROMISED_TOLERANCE) - left(timing, plain, DRAFTING_TOLERANCE);
+        let drafting = reserve * MAX_COST_ERROR - kept * (plain / baseline.nonzero());
         let is_catching_up = has_own_draft && reserve < Seconds::ZERO;
         let timing = &timing.without_own_drafts();
         Limits {
@@ -62,6 +71,7 @@ impl Terms {
             verifying_peers: (earned(timing, baseline) + relief * (1.0 + PROMISED_TOLERANCE))
                 .min(safe_to_verify(timing, plain)),
             peers_in_all: left(timing, baseline, tolerance) * SLACK_SHARE,
+            drafting,
         }
     }
 }
@@ -77,10 +87,11 @@ fn earned(timing: &Timing, baseline: Seconds) -> Seconds {
     with_loan(timing, baseline, PROMISED_TOLERANCE, 0).max(baseline * PROMISED_TOLERANCE)
 }
 
-/// What a stream can spare even if verifying turns out to cost far more than was expected. Prefill earns
-/// none of this, because passes that take longer meet more prompts in proportion.
+/// What a stream can spare even if verifying turns out to cost far more than was expected. Prefill is left
+/// out, because for the same requests it takes the same share of any stretch of time, with drafts or without.
 fn safe_to_verify(timing: &Timing, plain: Seconds) -> Seconds {
-    (left(timing, plain, PROMISED_TOLERANCE) - timing.prefill * PROMISED_TOLERANCE) / MAX_COST_ERROR
+    (left(timing, plain, PROMISED_TOLERANCE) - timing.slack_from_prefill) * RISKED_SHARE
+        / MAX_COST_ERROR
 }
 
 /// The next pass earns the slack of one token. A young stream may also borrow that of its first

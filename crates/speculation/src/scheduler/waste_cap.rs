@@ -6,7 +6,7 @@
 //! few streams that have no peer, even at a loss.
 
 use super::cost::{CostModel, PassShape};
-use crate::constants::passes::{HORIZON_TOKENS, MAX_CREDIT_PASSES, PASSES_OF_USE, WASTE_SHARE};
+use crate::constants::passes::{MAX_CREDIT_PASSES, WASTE_SHARE};
 use crate::seconds::Seconds;
 
 /// The time that every pass may lose to drafts. It is a share of the pass's fixed cost, because under
@@ -31,15 +31,14 @@ pub(super) struct Balance {
 #[derive(Debug)]
 pub(super) struct WasteCap {
     credit: Balance,
-    /// What the anchor's draft model has spent on reading texts, and has not yet been charged for.
-    unpaid_reading: Seconds,
+    allows_own_drafts: bool,
 }
 
 impl Default for WasteCap {
     /// It starts full, so that a new anchor need not wait for its drafts.
     fn default() -> Self {
         let credit = Balance { peers: Seconds::FOREVER, own: Seconds::FOREVER };
-        Self { credit, unpaid_reading: Seconds::ZERO }
+        Self { credit, allows_own_drafts: true }
     }
 }
 
@@ -49,18 +48,10 @@ impl WasteCap {
         self.credit.peers.max(Seconds::ZERO)
     }
 
-    /// Whether the anchor may run its draft model. That has a large fixed cost, so a small allowance
-    /// would be wasted whole, and never grow.
+    /// Whether the anchor may run its draft model. It gains little while it is still reading the streams'
+    /// texts. So after a debt it waits until it has some credit again.
     pub(super) fn allows_own_drafts(&self) -> bool {
-        self.credit.own > Seconds::ZERO
-    }
-
-    /// What one pass is charged for the draft model's `reading`, and for that of earlier passes. A text is read
-    /// once and then used for many passes, so it is paid for in instalments.
-    pub(super) fn instalment(&mut self, reading: Seconds) -> Seconds {
-        let instalment = (self.unpaid_reading + reading) / (HORIZON_TOKENS * PASSES_OF_USE);
-        self.unpaid_reading += reading - instalment;
-        instalment
+        self.allows_own_drafts
     }
 
     /// Accounts for a pass whose drafts `gained` this much more than they cost. It would have taken `plain`
@@ -74,6 +65,8 @@ impl WasteCap {
         let least = cost.time(PassShape::ONE_TOKEN).min(plain) * -MAX_CREDIT_PASSES;
         let clamp = |credit: Seconds| credit.max(least).min(most);
         self.credit = Balance { peers: clamp(peers), own: clamp(own) };
+        let needed = if self.allows_own_drafts { Seconds::ZERO } else { least / -2.0 };
+        self.allows_own_drafts = self.credit.own >= needed;
     }
 }
 
@@ -127,14 +120,5 @@ mod tests {
         assert_eq!(allowed(0.0, -0.005), (true, false));
         assert_eq!(allowed(0.01, -0.005), (true, true));
         assert_eq!(allowed(-0.005, 0.01), (false, true));
-    }
-
-    #[test]
-    fn reading_a_text_is_paid_for_in_full_but_not_at_once() {
-        let mut cap = WasteCap::default();
-        let first = cap.instalment(Seconds(1.0)).0;
-        let others: f32 = (0..5_000).map(|_| cap.instalment(Seconds::ZERO).0).sum();
-        assert!(first < 0.01);
-        crate::fixtures::assert_near(first + others, 1.0);
     }
 }

@@ -139,17 +139,22 @@ fn a_very_short_reply_borrows_no_slack_beyond_its_max_tokens() {
     }
 }
 
+/// A wave of replies in which every draft suddenly costs ten times more than in the `anchor`'s earlier ones.
+fn dear_wave(anchor: Anchor, seed: u8, streams: u32, reply_tokens: u32, lies: f64) -> f64 {
+    let mut rehearsal = Rehearsal { anchor, ..Rehearsal::new(seed) };
+    for streams in [1, 1, 1, 4, 1] {
+        rehearsal.wave(streams, quiet_seconds, 0.1);
+    }
+    let surcharge = 9.0 * 0.0115;
+    Rehearsal { reply_tokens, surcharge, ..rehearsal }.wave(streams, quiet_seconds, lies)
+}
+
 /// The worst of several waves of very short replies, as a multiple of the time with no peers. The anchor
 /// has a draft model of this `accuracy`, and every draft suddenly costs ten times more.
 fn worst_wave_with_dear_own_drafts(streams: u32, accuracy: f32, lies: f64) -> f64 {
     let time = |seed, peers| {
         let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(accuracy);
-        let mut rehearsal = Rehearsal { anchor, ..Rehearsal::new(seed) };
-        for streams in [1, 1, 1, 4, 1] {
-            rehearsal.wave(streams, quiet_seconds, 0.1);
-        }
-        let surcharge = 9.0 * 0.0115;
-        Rehearsal { reply_tokens: 8, surcharge, ..rehearsal }.wave(streams, quiet_seconds, lies)
+        dear_wave(anchor, seed, streams, 8, lies)
     };
     (0..6).map(|seed| time(seed, 4) / time(seed, 0)).fold(0.0, f64::max)
 }
@@ -173,12 +178,7 @@ fn own_drafts_that_suddenly_cost_ten_times_more_make_no_reply_a_fifth_slower_tha
     {
         for (seed, peers) in (0..6).flat_map(|seed| [(seed, 0), (seed, 4)]) {
             let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(accuracy);
-            let mut rehearsal = Rehearsal { anchor, ..Rehearsal::new(seed) };
-            for streams in [1, 1, 1, 4, 1] {
-                rehearsal.wave(streams, quiet_seconds, 0.1);
-            }
-            (rehearsal.reply_tokens, rehearsal.surcharge) = (reply_tokens, 9.0 * 0.0115);
-            let time = rehearsal.wave(streams, quiet_seconds, 0.9);
+            let time = dear_wave(anchor, seed, streams, reply_tokens, 0.9);
             assert!(time < 1.2, "{time} for {streams} of {reply_tokens} tokens, with seed {seed}");
         }
     }

@@ -9,8 +9,13 @@ use crate::fixtures::{assert_near, decoding, ms, owned, spell, tokens};
 use crate::scheduler::tests::{costs, offers};
 
 /// The streams lose one token for every 20 ms by which they are delayed.
-const PRICES: Prices =
-    Prices { rate: 50.0, verifying: ms(0.1), tokens_a_pass: 2.0, limit: Seconds(1.0) };
+const PRICES: Prices = Prices {
+    rate: 50.0,
+    verifying: ms(0.1),
+    tokens_a_pass: 2.0,
+    most_streams: usize::MAX,
+    limit: Seconds(1.0),
+};
 
 struct Rig {
     passes: DraftPasses,
@@ -41,7 +46,7 @@ fn stream(id: u128, prompt_tokens: usize) -> Stream {
 
 /// The stream has no peer and no drafts.
 fn need(stream: &Stream) -> Need<'_> {
-    Need { stream, offers: offers(&[]), weight: 1.0, passes_until_peer: None }
+    Need { stream, offers: offers(&[]), weight: 1.0, slack: Seconds(1.0), passes_until_peer: None }
 }
 
 /// The highest price of delay, in tokens a second, at which a draft pass still runs.
