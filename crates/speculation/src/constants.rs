@@ -31,7 +31,7 @@ pub(crate) mod passes {
     pub(crate) const PROMISED_TOLERANCE: f32 = 0.2;
     /// Chosen. The anchor's draft model may slow a stream by this share. If it took all the slack, none would
     /// be left for verifying the drafts that could earn more.
-    pub(crate) const DRAFTING_TOLERANCE: f32 = 0.16;
+    pub(crate) const DRAFTING_TOLERANCE: f32 = 0.18;
     /// Chosen. A young stream may borrow the slack of its reply's first tokens, up to this many. The loan
     /// covers wrong estimates, the prefill that drafts bring, and the anchor's own drafts. It never pays for
     /// the expected time of verifying peers' drafts.

@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use speculation::TokenCounts;
+
 use super::dear_tokens::request;
 use super::*;
 
@@ -19,6 +21,9 @@ struct Rehearsal {
     reply_tokens: u32,
     /// The seconds that each draft token costs beyond a token's price, in a pass with a prompt too.
     surcharge: f64,
+    /// For each reply of the last wave, its time after its first token, and the same with no drafts. Both
+    /// leave out other streams' prefill, which would make the drafts' share look smaller.
+    replies: BTreeMap<StreamId, (f64, f64)>,
 }
 
 impl Rehearsal {
@@ -30,6 +35,7 @@ impl Rehearsal {
             streams_begun: 0,
             reply_tokens: REPLY_TOKENS,
             surcharge: 0.0,
+            replies: BTreeMap::new(),
         }
     }
 
@@ -46,11 +52,13 @@ impl Rehearsal {
     /// time taken, divided by what it would have taken on that machine with no drafts.
     fn wave(&mut self, streams: u32, price: impl Fn(usize) -> f64, lies: f64) -> f64 {
         (0..streams).for_each(|_| self.begin_stream());
+        self.replies.clear();
         let Self { anchor, rng, .. } = self;
         let (mut seconds, mut last_pass_ended) = (0.0, anchor.now);
         while let Some(plan) = anchor.plan() {
             // This is the time that the anchor's own draft model took, if it has one.
-            seconds += (anchor.now - last_pass_ended).as_secs_f64();
+            let drafting = (anchor.now - last_pass_ended).as_secs_f64();
+            seconds += drafting;
             anchor.engine.dispatch(anchor.now);
             anchor.let_peers_answer(rng, lies);
             let drafts: usize = plan.batch().iter().map(|segment| segment.drafts.len()).sum();
@@ -64,6 +72,12 @@ impl Rehearsal {
                 elapsed,
                 anchor.now,
             );
+            let TokenCounts { prompt, decode, .. } = progress.counts;
+            for append in progress.verified.iter().filter(|append| append.from.0 > 0) {
+                let (taken, undrafted) = self.replies.entry(append.stream).or_default();
+                *taken += quiet_seconds(decode) + drafting + usual - quiet_seconds(prompt + decode);
+                *undrafted += quiet_seconds(decode) * append.tokens.len() as f64;
+            }
             seconds += if progress.counts.prompt == 0 { usual } else { surcharge };
         }
         seconds / (f64::from(self.reply_tokens - 1) * price(streams as usize))
@@ -139,14 +153,14 @@ fn a_very_short_reply_borrows_no_slack_beyond_its_max_tokens() {
     }
 }
 
-/// A wave of replies in which every draft suddenly costs ten times more than in the `anchor`'s earlier ones.
-fn dear_wave(anchor: Anchor, seed: u8, streams: u32, reply_tokens: u32, lies: f64) -> f64 {
+/// The anchor has served a few waves, and from now on every draft costs ten times more.
+fn before_dear_drafts(anchor: Anchor, seed: u8, reply_tokens: u32) -> Rehearsal {
     let mut rehearsal = Rehearsal { anchor, ..Rehearsal::new(seed) };
     for streams in [1, 1, 1, 4, 1] {
         rehearsal.wave(streams, quiet_seconds, 0.1);
     }
     let surcharge = 9.0 * 0.0115;
-    Rehearsal { reply_tokens, surcharge, ..rehearsal }.wave(streams, quiet_seconds, lies)
+    Rehearsal { reply_tokens, surcharge, ..rehearsal }
 }
 
 /// The worst of several waves of very short replies, as a multiple of the time with no peers. The anchor
@@ -154,7 +168,7 @@ fn dear_wave(anchor: Anchor, seed: u8, streams: u32, reply_tokens: u32, lies: f6
 fn worst_wave_with_dear_own_drafts(streams: u32, accuracy: f32, lies: f64) -> f64 {
     let time = |seed, peers| {
         let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(accuracy);
-        dear_wave(anchor, seed, streams, 8, lies)
+        before_dear_drafts(anchor, seed, 8).wave(streams, quiet_seconds, lies)
     };
     (0..6).map(|seed| time(seed, 4) / time(seed, 0)).fold(0.0, f64::max)
 }
@@ -178,7 +192,14 @@ fn own_drafts_that_suddenly_cost_ten_times_more_make_no_reply_a_fifth_slower_tha
     {
         for (seed, peers) in (0..6).flat_map(|seed| [(seed, 0), (seed, 4)]) {
             let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(accuracy);
-            let time = dear_wave(anchor, seed, streams, reply_tokens, 0.9);
+            let mut rehearsal = before_dear_drafts(anchor, seed, reply_tokens);
+            rehearsal.wave(streams, quiet_seconds, 0.9);
+            let time = rehearsal
+                .replies
+                .values()
+                .map(|(taken, undrafted)| taken / undrafted)
+                .reduce(f64::max)
+                .unwrap();
             assert!(time < 1.2, "{time} for {streams} of {reply_tokens} tokens, with seed {seed}");
         }
     }
