@@ -81,3 +81,28 @@ stand-in allows only one token, so a lone peer's probe never ended. We took that
 
 The 360M was timed on the VM that served one stream, and for a peer of two threads where the real one had four. But on one machine, in the same minute, it was predicted at 18.5 ms for 32 streams and took 29.8.
 So a real anchor's passes are slower than the same passes run back to back. A profile of that anchor had 32% of its time in the kernel. Leaving one of the eight cores free changed nothing. The cause was not found.
+
+## After the allocator was mended
+
+The cause was [a server's limit on allocator arenas](real-peers-under-load.md#what-was-found), which `predict` does not have. On a noisy VM it then gave 23 ms for a real 14, probably because a stalled pass raised that size
+and all larger ones. So each size now takes its median, raised by the share that stalls added to all sizes together. Each prediction below was made on the machine of its real runs, for prompts of 240 tokens and replies of 440.
+
+| target | streams | drafts | predicted | real | error |
+|---|---|---|---|---|---|
+| 1.7B | 1 | none | 23.5 | 21.0 | +12% |
+| | 1 | the anchor's own | 13.0 | 13.3 | -2% |
+| | 8 | none | 31.5 | 30.5 | +3% |
+| | 8 | the anchor's own | 30.0 | 31.6 | -5% |
+| | 32 | none | 78 | 83 | -5% |
+| | 128 | none | 275 | 268 | +3% |
+| 360M | 1 | none | 6.2 | 7.7 | **-19%** |
+| | 1 | the anchor's own | 6.3 | 8.2 | **-23%** |
+| | 1 | both | 6.3 | 6.5 | -3% |
+| | 8 | none | 10.8 | 12.8 | **-16%** |
+| | 8 | both | 7.4 | 10.2 | **-27%** |
+| | 32 | none | 22.2 | 21.9 | +1% |
+| | 32 | peers alone | 14.1 | 24.1 | **-41%** |
+| | 32 | both | 13.7 | 23.0 | **-40%** |
+
+The 1.7B's real figures are single short runs on a busy machine. **With peers under load, the aim is still missed.** Charging each stream 0.4 ms a pass for its peer's messages raised the last row only to 15.9, so that was not kept.
+Real peers were also slower under load than when they were timed alone, since four shared each VM.
