@@ -22,6 +22,7 @@ use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
 use crate::peers::{Peers, ProbeText};
 use crate::policy::Policy;
 use crate::scheduler::Scheduler;
+use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams};
 use crate::verify::{Outcome, Part, PassOutput, PassPlan, TokenCounts};
 
@@ -125,6 +126,13 @@ impl Engine {
         if let Some(cancel) = self.cancel_pass.take_if(|_| is_long) {
             cancel.store(true, Ordering::Relaxed);
         }
+    }
+
+    /// Drops a stream that has had the last token of its reply. [`Self::advance`] does this by itself for
+    /// every end that it can see.
+    pub fn finish(&mut self, stream: StreamId, now: Instant) {
+        self.streams.get(&stream).inspect(|stream| self.scheduler.reply_ended(stream, now));
+        self.release(stream, now);
     }
 
     /// Drops a stream, if it is here.
@@ -242,11 +250,13 @@ impl Engine {
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
-        let PassOutput { plan, outcomes } = output;
+        let PassOutput { plan, outcomes, sampling } = output;
         self.was_cancelled = outcomes.is_empty();
         if self.was_cancelled {
             return Progress::default();
         }
+        let work: Duration = outcomes.iter().map(|outcome| outcome.time).sum();
+        self.scheduler.sampling.record(work.into(), sampling.into());
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
         let mut own_tokens = Vec::new();
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
@@ -263,11 +273,22 @@ impl Engine {
             own_tokens.extend(gained.is_some().then_some(own));
             verified.extend(gained);
         }
+        counts.resting = plan.resting.len();
+        counts.resting_context = plan.resting.iter().map(|&(_, cached)| cached).sum();
+        weight *= counts.streams().max(1) as f32 / counts.decode.max(1) as f32;
         let time = self.scheduler.learn(&counts, weighted_tokens / weight, elapsed);
+        for (stream, _) in &plan.resting {
+            if let Some(stream) = self.streams.get_mut(stream) {
+                stream.timing.add_own_drafts(time.for_own, Seconds::ZERO);
+                stream.timing.add_slack_from_prefill(time.slack_from_prefill(0));
+                stream.timing.record(0, time.charged(), time.baseline, now);
+            }
+        }
         for (Append { stream, tokens, .. }, own) in verified.iter().zip(own_tokens) {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.add_own_drafts(time.for_own, time.baseline * own as f32);
                 stream.timing.add_peers_tokens(tokens.len().saturating_sub(1 + own));
+                stream.timing.add_slack_from_prefill(time.slack_from_prefill(tokens.len()));
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }
@@ -309,7 +330,7 @@ impl Engine {
         self.peers.verified(stream, &verified.tokens, self.scheduler.conditions(), now);
         self.own.iter_mut().for_each(|own| own.score(stream, &verified.tokens));
         if verified.finish.is_some() {
-            self.release(part.stream, now);
+            self.finish(part.stream, now);
         }
         Some(verified)
     }

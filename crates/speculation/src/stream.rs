@@ -32,7 +32,7 @@ pub(crate) enum Phase {
     Prefilling(TableId, Turn),
     /// Its prefill has begun, but its next block is being imported or computed for another stream.
     Blocked(TableId, Turn),
-    /// It has had its first token here, and every pass gives it at least one more.
+    /// It has had its first token here, and every pass that it is in gives it at least one more.
     Decoding(TableId),
 }
 
@@ -54,12 +54,16 @@ pub(crate) struct Turn {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Timing {
     pub(crate) first_token_at: Option<Instant>,
+    /// How many passes it has sat out since its last token.
+    pub(crate) rests: u8,
     /// The tokens after the first.
     pub(crate) tokens: usize,
     /// What it has been charged for the passes which made them, everyone's drafts included.
     pub(crate) taken: Seconds,
     /// What they would have taken with no drafts for any stream.
     pub(crate) baseline: Seconds,
+    /// The part of its slack under promise 4 that other streams' prefill has earned it or cost it.
+    pub(crate) slack_from_prefill: Seconds,
     /// What the anchor's own drafts have cost it, less the part of their savings that peers may not spend.
     pub(crate) lost_to_own_drafts: Seconds,
     /// The tokens that it has lately gained from peers in each pass.
@@ -288,6 +292,13 @@ impl Timing {
         }
     }
 
+    /// Notes what prefill adds to its slack, in a pass that is about to be [recorded](Self::record).
+    pub(crate) fn add_slack_from_prefill(&mut self, slack: Seconds) {
+        if self.first_token_at.is_some() {
+            self.slack_from_prefill += slack;
+        }
+    }
+
     /// Notes how many of a pass's tokens the stream would not have had with no peers.
     pub(crate) fn add_peers_tokens(&mut self, tokens: usize) {
         self.from_peers += STREAM_SMOOTHING * (tokens as f32 - self.from_peers);
@@ -309,6 +320,7 @@ impl Timing {
         self.first_token_at.get_or_insert(now);
         let tokens = tokens - usize::from(is_first);
         self.tokens += tokens;
+        self.rests = if tokens == 0 && !is_first { self.rests + 1 } else { 0 };
         self.baseline += baseline * tokens as f32;
         self.taken += if is_first { Seconds::ZERO } else { time };
     }

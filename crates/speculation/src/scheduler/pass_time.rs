@@ -2,10 +2,9 @@
 
 use protocol::report::TimeUse;
 
-use super::averages::Averages;
 use super::cost::{CostModel, PassShape};
 use super::draft_passes::Spent;
-use crate::constants::passes::MAX_COST_ERROR;
+use crate::constants::passes::{MAX_COST_ERROR, PROMISED_TOLERANCE};
 use crate::seconds::Seconds;
 use crate::verify::TokenCounts;
 
@@ -23,11 +22,24 @@ pub(crate) struct PassTime {
     pub(super) own_drafts: Seconds,
     /// What one token would have taken with no drafts at all.
     pub(crate) baseline: Seconds,
+    /// The part of that which is prefill.
+    baseline_prefill: Seconds,
+    /// The prefill that the pass's drafts bring sooner.
+    hastened_prefill: Seconds,
     /// The whole price of the drafts that the anchor would have had with no peers: making them, verifying
     /// them, and the prefill that they bring sooner.
     pub(crate) for_own: Seconds,
     /// The same for all other drafts.
     pub(super) for_peers: Seconds,
+}
+
+/// What usually goes with one token of a reply.
+#[derive(Clone, Copy)]
+pub(super) struct PerToken {
+    /// The passes that a stream needs for it, which drafts make fewer than one.
+    pub(super) passes: f32,
+    /// The prefill that it brings.
+    pub(super) prefill: Seconds,
 }
 
 impl PassTime {
@@ -37,33 +49,63 @@ impl PassTime {
         elapsed: Seconds,
         spent: Spent,
         cost: &CostModel,
-        usual: &Averages,
+        usual: PerToken,
     ) -> Self {
         let shape = PassShape::counted(counts);
         let undrafted = PassShape { tokens: shape.tokens - counts.drafts(), ..shape };
         let plain = cost.time(PassShape { tokens: counts.decode, prefill: 0, ..shape });
         let prefill = (cost.time(undrafted) - plain).max(Seconds::ZERO);
         let drafts_expected = (cost.time(shape) - plain - prefill).max(Seconds::ZERO);
-        // Drafts are blamed for all the rest of the time, unless it is so long that the machine must be.
-        let verifying =
-            (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR);
+        // Noise can be many times what a few draft tokens cost, so it is not blamed on them. Any greater
+        // surprise is, unless it is so long that the machine must be to blame.
+        let verifying = match cost.is_within_noise(shape, elapsed) {
+            true => drafts_expected,
+            false => {
+                (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR)
+            }
+        };
+        // With no drafts, the streams that rested would have been in the pass.
+        let (streams, context) = (counts.streams(), counts.context + counts.resting_context);
+        let spared = cost.time(PassShape { tokens: streams, prefill: 0, streams, context }) - plain;
         // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
         // each pass, so the baseline is charged less prefill.
-        let baseline = plain + prefill / usual.tokens_each.max(1.0);
+        let baseline_prefill = prefill * usual.passes;
+        let baseline = plain + spared + baseline_prefill;
+        let hastened_prefill =
+            usual.prefill * (counts.draft_accepted as f32 - counts.resting as f32);
         let price = |drafting: Seconds, verified: usize, accepted: usize| {
             let share = verified as f32 / counts.drafts().max(1) as f32;
-            drafting + verifying * share + usual.prefill_a_token() * accepted as f32
+            drafting + verifying * share + usual.prefill * accepted as f32
         };
         let own_drafts = spent.total;
         let for_own =
             price(own_drafts - spent.after_peers, counts.unaided_drafts, counts.unaided_accepted);
-        let for_peers = price(own_drafts, counts.drafts(), counts.draft_accepted) - for_own;
-        Self { elapsed, plain, prefill, drafts_expected, own_drafts, baseline, for_own, for_peers }
+        let from_rests = spared + usual.prefill * counts.resting as f32;
+        let for_peers =
+            price(own_drafts, counts.drafts(), counts.draft_accepted) - for_own - from_rests;
+        Self {
+            elapsed,
+            plain,
+            prefill,
+            drafts_expected,
+            own_drafts,
+            baseline,
+            baseline_prefill,
+            hastened_prefill,
+            for_own,
+            for_peers,
+        }
     }
 
     /// What each stream in the pass is charged. It leaves out delays that the machine is blamed for.
     pub(crate) fn charged(&self) -> Seconds {
         self.baseline + self.for_own + self.for_peers
+    }
+
+    /// What prefill adds to the slack under promise 4 of a stream that gained `tokens` in the pass.
+    pub(crate) fn slack_from_prefill(&self, tokens: usize) -> Seconds {
+        let earned = self.baseline_prefill * (tokens as f32 * (1.0 + PROMISED_TOLERANCE));
+        earned - self.baseline_prefill - self.hastened_prefill
     }
 
     /// The same division for the operator, scaled so that its parts add up to the measured time.
@@ -80,7 +122,7 @@ impl PassTime {
             tokens,
             tokens_drafted_by_peers: (counts.draft_accepted - counts.own_accepted) as f64,
             tokens_drafted_by_anchor: counts.own_accepted as f64,
-            waited: f64::from(self.elapsed + self.own_drafts) * counts.decode as f64,
+            waited: f64::from(self.elapsed + self.own_drafts) * counts.streams() as f64,
             waited_without_drafts: f64::from(self.baseline * scale) * tokens,
         }
     }
@@ -103,15 +145,16 @@ mod tests {
         unaided_accepted: 0,
         let_down: 0,
         context: 0,
+        resting: 0,
+        resting_context: 0,
     };
 
     /// The anchor's draft model took 8 ms before it, 2 of them after peers' tokens. Streams usually gain 4
     /// tokens a pass, each of which brings 1 ms of prefill.
     fn time_of(counts: &TokenCounts, elapsed: Seconds) -> PassTime {
-        let mut usual = Averages::default();
-        (usual.pass, usual.tokens_each, usual.tokens_in_all) = (ms(40.0), 4.0, 40.0);
-        let spent = Spent { total: ms(8.0), after_peers: ms(2.0) };
-        PassTime::new(counts, elapsed, spent, &costs(ms(20.0), ms(1.0), ms(0.0)), &usual)
+        let usual = PerToken { passes: 0.25, prefill: ms(1.0) };
+        let spent = Spent { total: ms(8.0), after_peers: ms(2.0), ..Spent::default() };
+        PassTime::new(counts, elapsed, spent, &costs(ms(20.0), ms(1.0), ms(0.0)), usual)
     }
 
     fn took(elapsed: Seconds) -> PassTime {
