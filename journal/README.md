@@ -19,6 +19,10 @@ since changed; [a table below](#old-words) translates them.
   change it.
 - [scheduler.md](scheduler.md): how a weight for each stream replaced the scheduler's separate rules for each case.
 - [own-drafts.md](own-drafts.md): the anchor's own draft model, as one more source of drafts for the same scheduler.
+- [relief.md](relief.md): how replies that end early pay for more drafts beside new streams, and the targets that are still missed.
+- [bounding-own-drafts.md](bounding-own-drafts.md): holding the anchor's own drafts to every stream's slack, without starving them.
+- [noisy-passes.md](noisy-passes.md): why a busy CPU anchor verified almost no drafts.
+- [private-bursts.md](private-bursts.md): how gathering private streams broke promise 4 for short replies.
 - [one-rule.md](one-rule.md): how one price for each draft token replaced the scheduler's guards, and what each change gained.
 - [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
   which stream.

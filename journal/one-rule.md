@@ -83,7 +83,5 @@ With 128 streams, peers raised TTFT at p99 from 2.0 to 2.6 s, which breaks the b
 - That a draft pass could price verifying at the usual number of accepted tokens. Where a noisy fit made tokens free at that size, the anchor once drafted for 3.4 s before one pass.
 - That any eight outliers in a row show a change of the machine's speed. A fit that expected no time at all was scaled again and again, until a price was infinite and the anchor panicked.
 
-## What is left
-- A new stream gets its first accepted token after two to four passes, and until then peers' drafts may add only a fifth to a pass. At `peak` that binds in most passes. It also holds back nearly perfect drafters on a busy CPU.
-- The time between passes has no price.
-- A pass counts for at most 1.5 times what was expected, so a fit that is far too low mends slowly. That is the likely reason why two of twelve seeds with 8 streams on the real model's costs gained little at p99. Rehearsals skip an anchor's timing at start-up.
+## What came next
+At `peak`, the limit beside a new stream held back most passes, which [relief](relief.md) mended. [Noise](noisy-passes.md) and [the anchor's own drafts](bounding-own-drafts.md) needed more work too.

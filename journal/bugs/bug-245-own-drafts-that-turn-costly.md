@@ -1,7 +1,7 @@
 # Bug 245 (open): an anchor's own drafts keep too small a reserve against wrong costs
 
-Since [the scheduler has one rule](../one-rule.md), the smaller reserve is gone, and both tests below pass. The second passes only since the tolerance was lowered and the peers' side changed, and the tables were not measured again, so the bug stays open.
-The anchor's own drafts must now fit in the median stream's slack, so a younger stream can still lose more. What follows was written before that.
+The anchor's own drafts must now [fit in every stream's slack](../bounding-own-drafts.md). One case is left, at 1.21 times the time with no drafts, in which noise hides part of a draft's cost. Its test is
+`own_drafts_that_turn_costly_in_a_long_and_noisy_pass_keep_that_limit_too`. What follows was written before that.
 
 No token is wrong. It needs a pass whose drafts suddenly cost far more than the anchor expected, as [bug 71](bug-71-short-replies.md) does.
 

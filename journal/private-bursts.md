@@ -1,0 +1,31 @@
+# Bursts of private prompts
+
+**The problem.** An independent check rehearsed 48 clients with replies of 16 tokens, hidden lengths, 30% private chats and `selective` peers. For the same arrival times, TPOT at p99 was 1.36 times that with no peers.
+It was 1.32 even when no draft was verified, so the cause had to be placement.
+
+## Two causes
+Prefill takes 40% of the time in that load, so the slowest replies are those that meet a burst of prompts. With no peers, each prompt goes to the anchor that is least busy with prefill. Two rules took that choice away:
+
+- A private prompt had to go to a host, however many prompts were waiting there. There was often only one host, even when gathering gained nothing, because ties went to the fewest.
+- An open prompt avoided an anchor whose measured speed-up was 3% under the mean. Among short replies, that measurement is mostly noise.
+
+## The options
+Each figure is TPOT at p99, divided by that with no peers. The rows do not all start from the same build.
+
+| placement | seeds | mean | worst | kept |
+|---|---|---|---|---|
+| as it was | 6 | 1.18 | 1.34 | |
+| gather only for a gain | 6 | 1.20 | 1.34 | yes: it takes 4% off the p99 with no peers |
+| never gather | 4 | 1.10 | 1.12 | no: gathering is what speeds up private streams at the peak |
+| a private prompt avoids a host that is busy with prompts | 6 | 1.14 | 1.25 | yes |
+| that, and an anchor is behind only if its passes are longer too | 8 | 1.13 | 1.36 | yes |
+| those, and gathered prompts may add at most a tenth to a pass | 8 | 1.09 | 1.20 | no |
+| those, with bursts priced into the number of hosts instead | 8 | 1.06 | 1.12 | yes, weighted by how short replies are |
+| no preference at all where prefill is heavy | 8 | 1.15 | 1.18 | no: nine of placement's tests failed |
+| that, and no anchor is ever behind | 4 | 1.05 | 1.08 | no: that rule guards clients that ask again |
+
+With a fixed weight, the price of bursts also stopped the gathering of long replies that had merely arrived together. It now grows with the share of the running text that is new each second, and is about the same in this load.
+
+## Wrong guesses
+- That `Gains::fit`, which assumes that peers help, was to blame. Once ties went to all the anchors, the same load with no drafts gave 1.005.
+- That the larger chunks of prefill which come with drafts were the second cause. Without them the mean was still 1.13.
