@@ -3,6 +3,7 @@
 //! Every anchor holds a replica of the ledger, so a gateway may open or follow any stream through
 //! any anchor. Each message can be repeated without harm.
 
+mod cells;
 mod limit;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use model::{Chat, Finish, Logprobs, Message, ReplyFormat, Role, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
+pub use self::cells::{CellLoad, Traces};
 pub use self::limit::Limit;
 use crate::cells::{Layout, RouteRequest, Routing};
 use crate::changes::ChangeCount;
@@ -22,8 +24,8 @@ use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
 use crate::{
-    AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, StreamId,
-    digest,
+    AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, Site,
+    StreamId, digest,
 };
 
 /// A message from a gateway to an anchor.
@@ -83,8 +85,8 @@ pub enum FromGateway {
     GetReport {
         /// Comes back with the report.
         request_id: u64,
-        /// List only the peers whose names hold this.
-        named: String,
+        /// List only the peers whose names hold this. With `None`, they are only counted.
+        named: Option<String>,
     },
     /// This gateway's status, which the anchor adds to its own reports so that other gateways see
     /// it.
@@ -134,6 +136,17 @@ pub enum FromGateway {
         request_id: u64,
         /// The question.
         request: RouteRequest,
+    },
+    /// Asks a cell what it has on record, while the directory cannot say. Answered by [`ToGateway::Searched`].
+    Search {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// Any choice of the completion to look for.
+        stream: Option<StreamId>,
+        /// A turn of the chat to look for.
+        turn: Option<ChatTurn>,
+        /// The anchor must first catch up, since the gateway will rely on a record's absence.
+        is_exact: bool,
     },
 }
 
@@ -250,9 +263,7 @@ impl OpenStream {
 
     /// Which chat this is a turn of.
     pub fn turn(&self) -> ChatTurn {
-        let messages = self.callers_messages();
-        let first_question = messages.iter().position(|message| message.role == Role::User);
-        let first_turn = &messages[..first_question.map_or(0, |at| at + 1)];
+        let first_turn = first_turn(self.callers_messages());
         let id = |with_instructions: bool| {
             let counted =
                 first_turn.iter().filter(|it| with_instructions || it.role != Role::System);
@@ -261,6 +272,12 @@ impl OpenStream {
         };
         ChatTurn { chat: id(false), chat_with_instructions: id(true), privacy: self.privacy }
     }
+}
+
+/// The messages up to the end of the first question, by which a chat is known.
+pub fn first_turn(messages: &[Message]) -> &[Message] {
+    let first_question = messages.iter().position(|message| message.role == Role::User);
+    &messages[..first_question.map_or(0, |at| at + 1)]
 }
 
 /// A message from an anchor to a gateway.
@@ -346,6 +363,15 @@ pub enum ToGateway {
         /// What the directory said, if it could be reached.
         outcome: Result<Routing, Refusal>,
     },
+    /// The answer to a `Search`.
+    Searched {
+        /// As in the request.
+        request_id: u64,
+        /// What the ledger said, if it could be reached.
+        outcome: Result<Traces, Refusal>,
+    },
+    /// How busy the cell is. Sent a few times a second, but never by a cluster on its own.
+    Load(CellLoad),
 }
 
 /// How an anchor is doing.
@@ -353,6 +379,8 @@ pub enum ToGateway {
 pub struct Status {
     /// Which anchor this is.
     pub anchor: AnchorId,
+    /// The site that it is on.
+    pub site: Site,
     /// A random number that changes whenever it restarts.
     pub boot_id: u64,
     /// The name of the model that it serves.
@@ -425,7 +453,7 @@ pub enum Refusal {
     /// The request names a model that is not served.
     #[error("there is no such model; this service has `{served}`")]
     UnknownModel {
-        /// The name of the model that is served.
+        /// The names of the models that are served.
         served: String,
     },
     /// The stream exists, but was started by a different request with the same idempotency key.
@@ -461,6 +489,13 @@ pub enum Refusal {
     /// gateway must route the request again.
     #[error("no cell would take this request")]
     Fenced,
+}
+
+impl Refusal {
+    /// The refusal of a request for a model that is not among those `served`.
+    pub fn unknown_model(served: impl IntoIterator<Item = String>) -> Self {
+        Self::UnknownModel { served: Vec::from_iter(served).join("`, `") }
+    }
 }
 
 /// Committed tokens of one stream.
