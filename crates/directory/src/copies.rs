@@ -9,7 +9,7 @@ use crate::cell_links::{CellLinks, Failure, promptly};
 
 /// Returns once `cell` has committed all that this replica held at the call.
 pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<CellStatus, Failure> {
-    let update = CellUpdate::Copy(cells.ledger.directory().layout, cells.ledger.export());
+    let update = CellUpdate::Copy(cells.ledger.directory().layout, cells.ledger.export().into());
     cells.commit(cell, update).await
 }
 

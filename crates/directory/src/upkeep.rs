@@ -124,7 +124,7 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     let (former_layout, export) = loop {
         match link.recv().await? {
             CellReply::Records(it) => commands.push(DirectoryCommand::ImportRecords(id, it)),
-            CellReply::Settings(former_layout, export) => break (former_layout, *export),
+            CellReply::Settings(former_layout, export) => break (former_layout, export),
             _ => return Err(Failure::WrongReply),
         }
     };

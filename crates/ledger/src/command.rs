@@ -103,7 +103,7 @@ pub enum DirectoryCommand {
         /// The layout that it had before it was enrolled.
         former_layout: Option<Layout>,
         /// Its keys and page.
-        export: Export,
+        export: Box<Export>,
     },
     /// Lets a cell that has been imported serve.
     Promote(CellId),

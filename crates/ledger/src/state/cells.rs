@@ -43,7 +43,7 @@ impl Parts {
             }
             CellUpdate::Copy(layout, export) => {
                 self.enrolment.as_mut().filter(is_own)?.copy(layout, export.revision());
-                self.settings.import(export);
+                self.settings.import(*export);
             }
             CellUpdate::Leases(update) => {
                 self.enrolment.as_mut().filter(is_own)?;
@@ -135,7 +135,7 @@ impl Parts {
                 let is_newcomer =
                     cell != CellId(0) && directory.layout().stage(cell) == Some(Stage::Joining);
                 directory.finish_import(cell, former_layout);
-                self.import_settings(export, is_newcomer);
+                self.import_settings(*export, is_newcomer);
             }
         }
         Outcome::CellsChanged(Ok(()))

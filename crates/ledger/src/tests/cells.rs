@@ -93,7 +93,7 @@ impl Cluster {
     fn add_cell(&mut self, cell: CellId, model: &str, export: Export) {
         for command in [
             DirectoryCommand::Add { description: description(cell, model), enrolled: None },
-            DirectoryCommand::FinishImport { cell, former_layout: None, export },
+            DirectoryCommand::FinishImport { cell, former_layout: None, export: export.into() },
             DirectoryCommand::Promote(cell),
         ] {
             self.direct(command).unwrap();
@@ -103,7 +103,7 @@ impl Cluster {
     fn import(&mut self, cell: CellId, streams: &[u128], former: &Layout) {
         let streams = streams.iter().map(|&it| (StreamId(it), AccountId(0))).collect();
         self.direct(DirectoryCommand::ImportRecords(cell, Records::Streams(streams))).unwrap();
-        let (former_layout, export) = (Some(former.clone()), Export::default());
+        let (former_layout, export) = (Some(former.clone()), Box::default());
         self.direct(DirectoryCommand::FinishImport { cell, former_layout, export }).unwrap();
     }
 
@@ -133,9 +133,7 @@ impl Cluster {
         let (claim, layout) = (self.claim(900, FIRST, None), self.layout());
         self.claim(900, SECOND_CELL, Some(claim));
         self.lend_and_borrow();
-        for update in
-            [CellUpdate::RaiseFloor(2), CellUpdate::Copy(self.layout(), Export::default())]
-        {
+        for update in [CellUpdate::RaiseFloor(2), CellUpdate::Copy(self.layout(), Box::default())] {
             self.apply(Command::UpdateCell(GENERATION, update));
         }
         for command in [
@@ -210,7 +208,7 @@ fn a_cell_that_is_leaving_starts_nothing() {
     let mut cell = Cluster::cell();
     let own = Cell { description: description(FIRST, ""), stage: Stage::Leaving, is_default: true };
     let layout = Layout { revision: 1, cells: [(FIRST, own)].into(), ..cell.layout() };
-    cell.apply(Command::UpdateCell(GENERATION, CellUpdate::Copy(layout, Export::default())));
+    cell.apply(Command::UpdateCell(GENERATION, CellUpdate::Copy(layout, Box::default())));
     for routing in [under_claim(0), Some(Routing::default())] {
         assert_eq!(cell.open_routed(1, routing), Err(Refusal::Fenced));
     }

@@ -57,7 +57,7 @@ pub enum CellUpdate {
         layout: Layout,
     },
     /// Brings the cell's copies of the layout, the keys and the page up to date.
-    Copy(Layout, Export),
+    Copy(Layout, Box<Export>),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
     /// Changes how many places some keys and join tokens have in the cell.
