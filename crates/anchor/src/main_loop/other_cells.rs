@@ -7,10 +7,11 @@ use protocol::CellId;
 use protocol::cells::peers::PeerFigures;
 use protocol::cells::{Layout, Stage};
 use protocol::drafting::{Ticket, ToPeer};
+use speculation::Engine;
 
 use super::MainLoop;
 use crate::now;
-use crate::peers::{Allowance, OtherCells, Standing};
+use crate::peers::{Allowance, Giving, OtherCells, Standing};
 
 /// As often as the directory takes its census.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -52,11 +53,12 @@ impl MainLoop {
 
     fn review_cells(&mut self, layout: &Layout, cell: CellId) {
         let (anchor, supply) = (self.redirects.anchor, self.engine.peer_supply());
+        let (counts, promising) = (self.engine.peer_counts(), self.engine.promising_peers());
         let figures = PeerFigures {
             streams: self.redirects.streams,
             connected: supply.connected,
-            proven: supply.drafting_power,
-            promising: self.engine.promising_power(),
+            proven: (counts.idle + counts.drafting - promising) as u32,
+            promising: promising as u32,
             ..PeerFigures::default()
         };
         let serves = layout.stage(cell) == Some(Stage::Serving);
@@ -81,17 +83,22 @@ impl MainLoop {
                 self.hang_up(peer);
             }
         }
-        let owed = self.sharing.cells.share_owed() * figures.proven;
-        self.sharing.allowance.accrue(owed, REVIEW_EVERY);
-        self.pay_debts();
+        self.pay_debts(figures);
     }
 
-    fn pay_debts(&mut self) {
-        while let Some(anchor) = self.sharing.cells.creditor()
-            && let Some((peer, power)) = self.engine.spare_peer()
-            && power <= self.sharing.allowance.0
+    fn pay_debts(&mut self, figures: PeerFigures) {
+        let (giving, next_peer): (_, fn(&Engine) -> _) = match self.engine.untried_peer() {
+            Some(_) => (Giving::Untried, Engine::untried_peer),
+            None => (Giving::Proven, Engine::spare_peer),
+        };
+        let owed = self.sharing.cells.share_owed(giving) * giving.measure()(&figures);
+        tracing::debug!(?figures, owed, "reviewed the peers of other cells");
+        self.sharing.allowance.accrue(owed, REVIEW_EVERY);
+        while self.sharing.allowance.0 >= 1.0
+            && let Some(anchor) = self.sharing.cells.creditor(giving)
+            && let Some(peer) = next_peer(&self.engine)
         {
-            self.sharing.allowance.0 -= power;
+            self.sharing.allowance.0 -= 1.0;
             // A blank ticket vouches for nothing. It only keeps a crowded anchor from sending the peer on.
             let ticket = Ticket { stream: [0; 16], body: Vec::new(), signature: [0; 16] };
             self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket });

@@ -8,9 +8,9 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::map::{POWERS, ServiceMap, ServingCell, level};
+use super::map::{PROBED, PROVEN, ServiceMap, ServingCell, level};
 
-/// Terminals change to a vocabulary only if, for its load, it has less than this share of theirs' power.
+/// Terminals change to a vocabulary only if, for its load, it has less than this share of the peers that theirs has.
 const SHORT_BELOW: f32 = 0.6;
 /// Of the terminals that ought to change, this share is told to each time that they ask, which is about
 /// once a minute.
@@ -45,7 +45,7 @@ fn chance_of_change(map: &ServiceMap, held: &ServingCell, drawn: &ServingCell) -
     if givers.is_empty() || downloads >= BUSY_DOWNLOADS {
         return 0.0;
     }
-    let [by_proven, by_all] = POWERS.map(|measure| {
+    let [by_proven, by_all] = [PROVEN, PROBED].map(|measure| {
         let (ours, theirs) = (level(&givers, measure), level(&takers, measure));
         if theirs < SHORT_BELOW * ours { 1.0 - theirs / ours } else { 0.0 }
     });
