@@ -46,7 +46,18 @@ async fn answer(
     directory: Directory,
     request: FromGateway,
 ) -> Option<ToGateway> {
+    // Until it has read every cell, a recovered directory may lack a key or its revocation.
+    let is_partial = || !ledger.directory().is_whole;
     Some(match request {
+        FromGateway::CatchUp { request_id } if is_partial() => {
+            ToGateway::CaughtUp { request_id, outcome: Err(Refusal::Unavailable) }
+        }
+        FromGateway::ChangeKeys { request_id, .. } if is_partial() => {
+            ToGateway::KeysChanged { request_id, outcome: Err(Refusal::Unavailable) }
+        }
+        FromGateway::ChangePage { request_id, .. } if is_partial() => {
+            ToGateway::PageChanged { request_id, outcome: Err(Refusal::Unavailable) }
+        }
         FromGateway::Route { request_id, request } => {
             ToGateway::Routed { request_id, outcome: directory.route(request).await }
         }
