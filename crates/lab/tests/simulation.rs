@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::process::Command;
 
 use draftmesh_lab::simulation::{
-    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS, Outcome, SITE_SEEDS,
-    WITNESS_SEEDS, run_all,
+    ABSENT_GATEWAY_SEEDS, CELL_SEEDS, CHANGING_KEY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS,
+    LONG_OUTAGE_SEEDS, Outcome, SITE_SEEDS, WITNESS_SEEDS, run_all,
 };
 
 fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
@@ -118,6 +118,37 @@ fn with_a_witness_any_three_machines_keep_every_promise() {
     for outcome in outcomes(first..first + 24, std::thread::available_parallelism().unwrap()) {
         assert!(outcome.violation.is_none(), "{outcome}");
         assert!(outcome.evidence["faults: ThreeOfFour"] > 0);
+    }
+}
+
+#[test]
+fn every_promise_holds_across_cells() {
+    let first = CELL_SEEDS.start;
+    let outcomes = outcomes(first..first + 24, std::thread::available_parallelism().unwrap());
+    for outcome in &outcomes {
+        assert!(outcome.violation.is_none(), "{outcome}");
+    }
+    for evidence in [
+        "faults: LoseCell",
+        "faults: RemoveCell",
+        "faults: RestoreDirectory",
+        "anchors restarted with another model",
+        "private chats continued in another cell",
+        "times that a limited key ran in two cells",
+        "resumes served without another cell",
+        "revoked keys refused",
+    ] {
+        assert!(outcomes.iter().any(|it| it.evidence.get(evidence) > Some(&0)), "no {evidence}");
+    }
+}
+
+#[test]
+fn service_goes_on_for_five_minutes_without_the_directory() {
+    let seed = LONG_OUTAGE_SEEDS.start;
+    let outcome = outcomes(seed..seed + 1, NonZero::<usize>::MIN).remove(0);
+    assert!(outcome.violation.is_none(), "{outcome}");
+    for served in ["resumes", "stock clients' requests", "keys that name a cell"] {
+        assert!(outcome.evidence[&format!("{served} served without the directory")] > 100);
     }
 }
 

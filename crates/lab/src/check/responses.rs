@@ -59,7 +59,11 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
         let seen = format!("chat {} ({:?}) was resumed in vain", chat.number, chat.behaviour);
         report.broken(Rule::Finishes, chat.sent(), seen);
     }
-    if chat.behaviour == Behaviour::Erasing && chat.erased().is_none() {
+    // The directory may be away for longer than a client goes on trying.
+    let gave_up = chat.erasures.last().is_some_and(|last| {
+        history.harmed(&cells::needs_of(history, chat, last.sent), last.sent..=last.ended)
+    });
+    if chat.behaviour == Behaviour::Erasing && chat.erased().is_none() && !gave_up {
         let seen = format!("chat {}: its erasure was never acknowledged", chat.number);
         report.broken(Rule::Erased, chat.sent(), seen);
     }

@@ -337,7 +337,7 @@ fn shares_during(history: &History, fault: &Fault, calm: Range<Millis>, report: 
     old.extend(prefilling.iter().filter(|&&anchor| count(&prefilling, anchor) >= SAMPLE));
     let fewest = anchors.iter().map(|&anchor| count(&old, anchor)).min().unwrap_or(0);
     let unsure = calm.end < Millis::MAX && (fewest > 0 || old.len() < SAMPLE);
-    if new.len() < SAMPLE || unsure {
+    if new.len() < SAMPLE || unsure || anchors.is_empty() {
         return;
     }
     report.count("calms in which streams were shared out", 1);
