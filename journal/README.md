@@ -124,6 +124,8 @@ since changed; [a table below](#old-words) translates them.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
 - [between-passes.md](between-passes.md): where the time between two passes goes, and why little of it can be saved.
+- [cells-at-scale.md](cells-at-scale.md): 120 anchors in twenty cells on three sites, beside 30, 6 and 3.
+- [checking-cells.md](checking-cells.md): how the fault tests judge cells, and what they found.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
 
 ## Checking
