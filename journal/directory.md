@@ -45,6 +45,14 @@ It found no fault in the design. These came from reading the code against it, an
 - A recovery can also lose the entry that let a cell serve. The first version did not wait for such a cell, as an independent reading found. A new generation now awaits every cell that it lists.
 - Forgetting a lost cell must not free its keys, or a repeat would get a second reply. Its claims stay for half an hour, and count as tombstones.
 
+## What an independent check found
+All three faults needed a directory that had been recovered or replaced. None was in the claims, which were all that the model covered.
+
+- **A replaced directory still gave out chats' levels.** Cells checked the generation of a claim, but a request with no key has no claim. One gateway went on asking the old directory, because that had taken a few more orders and so had
+  the higher revision. 28 turns then ran below their chats' levels. Every answer now names its generation, a new generation's revisions start above any that the old one can reach, and a new key succeeds only once some cell has it.
+- **A removed cell's private chats were then only in the directory**, whose successor knows only what the cells know. A leaving cell now hands them to the others first. Its tombstones are not handed over, since two cells would then have records of one stream.
+- **A directory that was recovered twice from one old copy could never enrol its cells**, which belonged to a generation that it had not heard of. `cells add` now lets it take them over, as long as it has not served.
+
 ## What it costs
 120 anchors start about 1,400 streams a second. If every one has a key, the directory holds 3.8 million claims, since each lasts through the retention and the tombstone. On a busy Zen 5:
 

@@ -84,10 +84,10 @@ async fn answer(
             ToGateway::KeysChanged { request_id, outcome }
         }
         FromGateway::ChangePage { request_id, change } => {
-            let outcome = ledger.change_page(change).await;
-            if outcome == Ok(Ok(())) {
-                directory.copy_to_cells().await;
-            }
+            let outcome = match ledger.change_page(change).await {
+                Ok(Ok(())) if !directory.copy_to_cells().await => Err(Refusal::Unavailable),
+                outcome => outcome,
+            };
             ToGateway::PageChanged { request_id, outcome }
         }
         FromGateway::Open { request_id, .. }

@@ -12,7 +12,9 @@ use protocol::serving::Refusal;
 enum Error {
     #[error("this anchor belongs to another cluster")]
     OtherCluster,
-    #[error("the cell belongs to another directory, or has yet to be enrolled")]
+    #[error(
+        "the cell belongs to another directory; if that one is lost, run `draftmesh cells add` with this address"
+    )]
     OtherDirectory,
     #[error("this anchor cannot reach a quorum")]
     NoQuorum,

@@ -8,10 +8,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::Ledger;
 use link::{Link, Links, Purpose, Sender};
-use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, ToCell};
+use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records, ToCell};
 use protocol::cells::leases::{LeaseReport, LeaseRequest};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Layout};
+use protocol::export::Export;
 use protocol::{Address, ClusterId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -31,6 +32,8 @@ pub(crate) enum Failure {
     WrongReply,
     #[error("it did not answer in time")]
     Late,
+    #[error("no serving cell has taken over its private chats")]
+    NoTaker,
     #[error(transparent)]
     Directory(#[from] CellsError),
 }
@@ -67,6 +70,23 @@ impl CellLinks {
     ) -> Result<LeaseReport, Failure> {
         let reply = self.ask(cell, CellRequest::Leases(request)).await?;
         if let CellReply::Leases(report) = reply { Ok(report) } else { Err(Failure::WrongReply) }
+    }
+
+    /// A cell's records, the layout that it had before it was enrolled, and its keys and page.
+    pub(crate) async fn inventory(
+        &self,
+        cell: &CellDescription,
+    ) -> Result<(Vec<Records>, Option<Layout>, Box<Export>), Failure> {
+        let ((mut link, _), mut records) =
+            (self.dial(&cell.anchors, Some(cell.cluster)).await?, Vec::new());
+        link.send(CellRequest::Inventory).await?;
+        loop {
+            match link.recv().await? {
+                CellReply::Records(part) => records.push(part),
+                CellReply::Settings(layout, export) => return Ok((records, layout, export)),
+                _ => return Err(Failure::WrongReply),
+            }
+        }
     }
 
     /// Asks the anchor that last answered, and if that fails, another.

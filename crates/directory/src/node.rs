@@ -1,12 +1,12 @@
 //! [`Directory`], through which a node serves gateways and operators.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use ledger::Ledger;
 use link::{Link, Links};
 use prometheus_client::registry::Registry;
-use protocol::CellId;
 use protocol::cells::{RouteRequest, Routing};
 use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::serving::Refusal;
@@ -66,26 +66,37 @@ impl Directory {
         self.lender.serve(&self.cells.ledger, link).await;
     }
 
-    /// Sends every cell the keys and the page, and returns those that have not committed them in time.
-    pub async fn copy_to_cells(&self) -> Vec<CellId> {
-        copies::send_to_all(&self.cells).await
+    /// Sends every cell the keys and the page, and returns whether any has committed them. A change that only
+    /// the directory has would be lost if this one has been replaced.
+    pub async fn copy_to_cells(&self) -> bool {
+        let cells = self.cells.ledger.directory().layout.cells;
+        let behind = copies::send_to_all(&self.cells).await;
+        cells.is_empty() || cells.keys().any(|cell| !behind.contains(cell))
     }
 
     /// What the operator is told of a change of keys that had this `outcome` in the directory's ledger.
     ///
     /// A revocation succeeds only once every cell has it. One that is repeated finds no such name, and must
-    /// still name the cells that lack it. A new key is never held back, since its secret is shown only once.
+    /// still name the cells that lack it.
     pub async fn confirm(
         &self,
         action: &KeyAction,
         outcome: Result<(), KeyRefusal>,
     ) -> Result<(), KeyRefusal> {
-        if !matches!(outcome, Ok(()) | Err(KeyRefusal::NoSuchName)) {
-            return outcome;
-        }
-        let behind = self.copy_to_cells().await;
-        match action {
-            KeyAction::Revoke(_) if !behind.is_empty() => Err(KeyRefusal::Unconfirmed(behind)),
+        match (action, &outcome) {
+            (KeyAction::Add(_), Ok(())) if !self.copy_to_cells().await => {
+                Err(KeyRefusal::NotCopied)
+            }
+            (KeyAction::Revoke(_), Ok(()) | Err(KeyRefusal::NoSuchName)) => {
+                // A cell that has yet to be read may know of keys and cells that the directory lacks.
+                let mut behind = BTreeSet::from_iter(self.cells.ledger.directory().unread());
+                behind.extend(copies::send_to_all(&self.cells).await);
+                if behind.is_empty() {
+                    outcome
+                } else {
+                    Err(KeyRefusal::Unconfirmed(Vec::from_iter(behind)))
+                }
+            }
             _ => outcome,
         }
     }

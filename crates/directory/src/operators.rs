@@ -43,7 +43,7 @@ async fn add(cells: &CellLinks, anchors: &[Address]) -> Result<ClusterId, CellsE
     {
         return Err(CellsError::SameId(other));
     }
-    let enrolled = status.copy.map(|copy| (copy.generation, copy.cell));
+    let enrolled = status.copy;
     cells.ledger.change_directory(DirectoryCommand::Add { description, enrolled }).await?;
     Ok(cluster)
 }

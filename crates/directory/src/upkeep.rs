@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, DirectoryView, Ledger};
-use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate};
+use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellChange;
 use protocol::cells::{CellDescription, Stage};
 use protocol::{CellId, ClusterId};
@@ -94,6 +94,7 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
     match cell.stage {
         Stage::Joining => promote(cells, id).await,
         Stage::Leaving if status.running_streams + status.kept_streams == 0 => {
+            hand_over_private_chats(cells, &cell.description).await?;
             Ok(ledger.change_directory(DirectoryCommand::Change(id, CellChange::Forget)).await?)
         }
         _ => Ok(()),
@@ -119,21 +120,38 @@ async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<Ce
 async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(), Failure> {
     let mut commands =
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
-    let (mut link, _) = cells.dial(&cell.anchors, Some(cell.cluster)).await?;
-    link.send(CellRequest::Inventory).await?;
-    let (former_layout, export) = loop {
-        match link.recv().await? {
-            CellReply::Records(it) => commands.push(DirectoryCommand::ImportRecords(id, it)),
-            CellReply::Settings(former_layout, export) => break (former_layout, export),
-            _ => return Err(Failure::WrongReply),
-        }
-    };
+    let (records, former_layout, export) = cells.inventory(cell).await?;
+    commands.extend(records.into_iter().map(|it| DirectoryCommand::ImportRecords(id, it)));
     commands.push(DirectoryCommand::FinishImport { cell: id, former_layout, export });
     for command in commands {
         cells.ledger.change_directory(command).await?;
     }
     tracing::info!("read the records of {id}");
     Ok(())
+}
+
+/// Spreads a leaving cell's private chats over those that stay. A directory that is recovered or replaced
+/// knows only what the cells know, and would otherwise show those chats' next turns to peers.
+async fn hand_over_private_chats(
+    cells: &CellLinks,
+    leaving: &CellDescription,
+) -> Result<(), Failure> {
+    let ((records, ..), layout) =
+        (cells.inventory(leaving).await?, cells.ledger.directory().layout);
+    let silent = copies::send_to_all(cells).await;
+    let takers = Vec::from_iter(layout.serving().filter(|(id, _)| !silent.contains(id)));
+    let mut turns = takers.iter().cycle();
+    for records in records {
+        if let Records::PrivateChats(chats) = records {
+            let (_, taker) = turns.next().ok_or(Failure::NoTaker)?;
+            cells.commit(&taker.description, CellUpdate::KeepPrivate(chats)).await?;
+        }
+    }
+    // A cell that has begun to leave meanwhile may have handed its own chats over before it got these.
+    cells.ledger.catch_up().await.or(Err(Failure::Late))?;
+    let now = cells.ledger.directory().layout;
+    let all_stay = takers.iter().all(|&(id, _)| now.stage(id) == Some(Stage::Serving));
+    if all_stay { Ok(()) } else { Err(Failure::NoTaker) }
 }
 
 /// Lets a new cell serve, once an older one knows of it. A directory that is recovered from an old copy

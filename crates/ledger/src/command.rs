@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
-use protocol::cells::enrolment::{CellUpdate, Records};
+use protocol::cells::enrolment::{CellUpdate, CopyStatus, Records};
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
@@ -83,8 +83,8 @@ pub enum DirectoryCommand {
     Add {
         /// What the cluster says of itself.
         description: CellDescription,
-        /// The generation that has enrolled it already, if any, and the number that it was given.
-        enrolled: Option<(u64, CellId)>,
+        /// What it has from a directory, if one has enrolled it already.
+        enrolled: Option<CopyStatus>,
     },
     /// Changes a cell's stage.
     Change(CellId, CellChange),

@@ -19,7 +19,8 @@ use crate::{Address, CellId, ClusterId, Site};
 /// The parts of a service. Only the directory changes it, and every cell commits a copy.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
-    /// Of two layouts of one service, the later has the higher revision.
+    /// Of two layouts of one service, the later has the higher revision. Its high half rises whenever a
+    /// directory replaces another, so no change that the old one goes on making can outrank the new one.
     pub revision: u64,
     /// The directory's ledger.
     pub directory: LedgerId,

@@ -156,6 +156,11 @@ pub enum KeyRefusal {
         names(.0)
     )]
     Unconfirmed(Vec<CellId>),
+    /// The directory has the new key, but may have been replaced.
+    #[error(
+        "the directory can reach no cell, so the key may not work; once it can, revoke that name and add it again"
+    )]
+    NotCopied,
 }
 
 /// All the grants that one node, folder or ledger knows of, revoked ones included.

@@ -85,22 +85,48 @@ fn a_cell_that_is_removed_stays_until_its_replies_expire_and_can_be_added_again(
     });
 }
 
-#[test]
-fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_chats_that_it_missed()
-{
+/// Adds the first cell and runs `script`. The directory is then recovered from a disk that missed the script.
+fn recover_from_before<T: 'static>(script: impl Future<Output = T> + 'static) -> (Service, T) {
     let mut service = Service::apart();
     service.run(add(0));
     let old = service.disks[nodes(DIRECTORY).start as usize].copy();
-    let late = service.run(async {
-        add(1).await;
-        let routing = Some(route(1, 1, None).await);
-        open(1, OpenStream { privacy: Privacy::Trusted, ..opening(1, routing) }).await.unwrap();
+    let outcome = service.run(script);
+    service.recover(DIRECTORY, &old);
+    (service, outcome)
+}
+
+/// Adds the second cell, and holds the chat's first turn there, for trusted peers only.
+async fn begin_trusted_chat_in_new_cell() {
+    add(1).await;
+    let routing = Some(route(1, 1, None).await);
+    open(1, OpenStream { privacy: Privacy::Trusted, ..opening(1, routing) }).await.unwrap();
+}
+
+#[test]
+fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_chats_that_it_missed()
+{
+    let (mut service, late) = recover_from_before(async {
+        begin_trusted_chat_in_new_cell().await;
         route(2, 1, None).await
     });
-    service.recover(DIRECTORY, &old);
     service.run(async move {
         let routing = route(1, 0, None).await;
         assert_eq!((cell_of(routing), routing.chat_privacy), (1, Some(Privacy::Trusted)));
         assert_eq!(open(1, opening(2, Some(late))).await, Err(Refusal::Unavailable));
     });
+}
+
+#[test]
+fn a_chat_keeps_its_level_although_its_cell_is_removed_and_the_directory_then_forgets_it() {
+    let (mut service, ()) = recover_from_before(async {
+        begin_trusted_chat_in_new_cell().await;
+        operate(CellsRequest::Change(CellId(1), CellChange::Remove)).await.unwrap();
+        until(|service| service.layout.has_forgotten(CellId(1))).await;
+        until(|service| {
+            let copy = service.cells[&CellId(0)].as_ref().ok().and_then(|status| status.copy);
+            copy.is_some_and(|copy| copy.layout == service.layout.revision)
+        })
+        .await;
+    });
+    assert_eq!(service.run(route(2, 0, None)).chat_privacy, Some(Privacy::Trusted));
 }

@@ -1,7 +1,5 @@
 //! The runbooks for a service that has lost a cell, its directory, or everything.
 
-use std::fs;
-
 use crate::rig::{Server, answer_to, until};
 use crate::service::{Service, ask, names, set_up};
 

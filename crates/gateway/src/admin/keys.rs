@@ -4,6 +4,7 @@
 //! that a name stands for, and checks the key of whoever asks, as it applies each change.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -82,7 +83,10 @@ fn to_error(refusal: KeyRefusal) -> ApiError {
         KeyRefusal::NameTaken => error(StatusCode::CONFLICT, "name_taken").about("name"),
         KeyRefusal::LastOperatorKey => error(StatusCode::CONFLICT, "last_operator_key"),
         KeyRefusal::AskDirectory => ApiError::unavailable(None),
-        KeyRefusal::Unconfirmed(_) => error(StatusCode::SERVICE_UNAVAILABLE, "cells_unreachable"),
+        KeyRefusal::Unconfirmed(_) | KeyRefusal::NotCopied => {
+            error(StatusCode::SERVICE_UNAVAILABLE, "cells_unreachable")
+                .retry_after(Duration::from_secs(1))
+        }
         KeyRefusal::NoSuchName => error(StatusCode::NOT_FOUND, "key_not_found"),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::cells::enrolment::{CellUpdate, Records};
+use protocol::cells::enrolment::{CellUpdate, PrivateChat, Records};
 use protocol::cells::{ClaimRequest, Layout, RouteRequest, Routing, Stage};
 use protocol::export::Export;
 use protocol::integrity::Checked;
@@ -49,6 +49,10 @@ impl Parts {
                 self.enrolment.as_mut().filter(is_own)?;
                 self.update_leases(update)?;
             }
+            CellUpdate::KeepPrivate(chats) => {
+                self.enrolment.as_mut().filter(is_own)?;
+                self.keep_private(chats);
+            }
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
             }
@@ -82,6 +86,7 @@ impl Parts {
     /// The answer to a request for which nothing remains to be committed.
     pub(crate) fn routing_of(&self, request: &RouteRequest) -> Routing {
         Routing {
+            generation: self.directory().map(|it| it.layout().directory.generation),
             claim: request.claim.and_then(|it| self.directory()?.claim_of(it.stream)),
             chat_privacy: request.turn.map(|turn| self.settings.level_of(turn)),
         }
@@ -127,9 +132,7 @@ impl Parts {
                 }
             }
             DirectoryCommand::ImportRecords(_, Records::PrivateChats(chats)) => {
-                for (chat, privacy, account) in chats {
-                    self.settings.remember_privacy(chat, privacy, account, self.clocks.expiry());
-                }
+                self.keep_private(chats);
             }
             DirectoryCommand::FinishImport { cell, former_layout, export } => {
                 let is_newcomer =
@@ -139,6 +142,12 @@ impl Parts {
             }
         }
         Outcome::CellsChanged(Ok(()))
+    }
+
+    fn keep_private(&mut self, chats: Vec<PrivateChat>) {
+        for (chat, privacy, account) in chats {
+            self.settings.remember_privacy(chat, privacy, account, self.clocks.expiry());
+        }
     }
 
     /// A cell takes only a page with a higher revision than its own. So if a newcomer has had a page of

@@ -6,6 +6,7 @@ mod leases;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use protocol::cells::enrolment::CopyStatus;
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
@@ -107,6 +108,7 @@ impl Directory {
             (self.imported, self.claims, self.leases) = Default::default();
             self.edit(|layout| {
                 layout.directory = ledger;
+                layout.revision = revision_after(layout.revision);
                 layout.cells.values_mut().for_each(assume_joined);
             });
         }
@@ -143,27 +145,30 @@ impl Directory {
         })
     }
 
-    /// Adds a cluster that has been `enrolled` by that generation under that number, or never.
+    /// Adds a cluster, which some directory may have `enrolled` already.
     pub(super) fn add(
         &mut self,
         description: CellDescription,
-        enrolled: Option<(u64, CellId)>,
+        enrolled: Option<CopyStatus>,
     ) -> Result<(), CellsError> {
+        let is_ours = |it| it == self.generation || self.ancestors.contains(&it);
+        let foreign = enrolled.filter(|copy| !is_ours(copy.generation));
         if self.describe(description.clone()).is_some() {
+            // A recovery may have lost all memory of an earlier recovery.
+            foreign.filter(|_| !self.is_whole()).inspect(|copy| self.replace_directory_of(copy));
             return Ok(());
         }
-        let is_ours = |it| it == self.generation || self.ancestors.contains(&it);
         let is_default = {
             let mut defaults = self.layout.serving().filter(|(_, it)| it.is_default).peekable();
             defaults.peek().is_none()
                 || defaults.any(|(_, it)| it.description.model == description.model)
         };
         let cell = |stage| Cell { description, stage, is_default };
-        match enrolled.filter(|&(generation, _)| !is_ours(generation)) {
+        match foreign {
             // The service has lost its directory. The other cells are found in this one's layout.
-            Some((generation, id)) if self.is_new() => {
-                self.add_ancestor(generation);
-                self.edit(|layout| layout.cells.insert(id, cell(Stage::Serving)));
+            Some(copy) if self.is_new() => {
+                self.replace_directory_of(&copy);
+                self.edit(|layout| layout.cells.insert(copy.cell, cell(Stage::Serving)));
             }
             Some(_) => return Err(CellsError::OtherService),
             None if !self.is_whole() && !self.layout.cells.is_empty() => {
@@ -175,6 +180,13 @@ impl Directory {
             }),
         }
         Ok(())
+    }
+
+    /// Lets this generation take cells over from the one that made `copy`.
+    fn replace_directory_of(&mut self, copy: &CopyStatus) {
+        self.add_ancestor(copy.generation);
+        self.imported.clear();
+        self.edit(|layout| layout.revision = layout.revision.max(revision_after(copy.layout)));
     }
 
     fn is_new(&self) -> bool {
@@ -232,6 +244,11 @@ impl Directory {
         self.edit(|present| *present = layout);
         Ok(())
     }
+}
+
+/// A revision that the generation which made `revision` will never reach.
+fn revision_after(revision: u64) -> u64 {
+    (revision + 1).next_multiple_of(1 << 32)
 }
 
 /// A cell that was joining in an old copy of the layout may have served since, so it must be awaited.

@@ -74,6 +74,9 @@ impl Enrolment {
         let is_ours = |claim: Claim| (claim.generation, claim.cell) == (self.generation, self.cell);
         let is_fenced = |it: Claim| it.number < self.floor || self.fences.get(&it.number).is_some();
         match routing.claim {
+            _ if routing.generation.is_some_and(|it| it != self.generation) => {
+                Err(Refusal::Unavailable)
+            }
             Some(claim) if !is_ours(claim) => Err(Refusal::Unavailable),
             Some(claim) if is_fenced(claim) => Err(Refusal::Fenced),
             _ if self.is_leaving() => Err(Refusal::Fenced),

@@ -2,7 +2,7 @@
 
 mod leases;
 
-use protocol::cells::enrolment::{CellUpdate, Records};
+use protocol::cells::enrolment::{CellUpdate, CopyStatus, Records};
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{
     Cell, CellDescription, Claim, ClaimRequest, Layout, RouteRequest, Routing, Stage,
@@ -38,7 +38,7 @@ fn enrolment(generation: u64, ancestors: &[u64]) -> Command {
 
 fn under_claim(number: u64) -> Option<Routing> {
     let claim = Some(Claim { generation: GENERATION, number, cell: FIRST });
-    Some(Routing { claim, chat_privacy: Some(Privacy::Open) })
+    Some(Routing { generation: Some(GENERATION), claim, chat_privacy: Some(Privacy::Open) })
 }
 
 fn claiming(stream: u128, cell: CellId, fenced: Option<Claim>) -> RouteRequest {
@@ -200,7 +200,10 @@ fn a_cell_passes_only_to_a_directory_that_has_replaced_its_own() {
     assert!(cell.open_routed(1, under_claim(0)).is_ok());
     cell.apply(enrolment(8, &[GENERATION]));
     cell.apply(enrolment(GENERATION, &[]));
-    assert_eq!(cell.open_routed(2, under_claim(1)), Err(Refusal::Unavailable));
+    let unclaimed = under_claim(1).map(|routing| Routing { claim: None, ..routing });
+    for routing in [under_claim(1), unclaimed] {
+        assert_eq!(cell.open_routed(2, routing), Err(Refusal::Unavailable));
+    }
 }
 
 #[test]
@@ -217,7 +220,7 @@ fn a_cell_that_is_leaving_starts_nothing() {
 #[test]
 fn a_turn_whose_level_is_unknown_is_private_and_a_repeat_of_it_is_still_a_repeat() {
     let mut cell = Cluster::cell();
-    let with = |chat_privacy| Some(Routing { claim: None, chat_privacy });
+    let with = |chat_privacy| Some(Routing { chat_privacy, ..Routing::default() });
     assert_eq!(cell.open_routed(1, with(None)), Ok(Privacy::Private));
     assert_eq!(cell.open_routed(1, with(Some(Privacy::Trusted))), Ok(Privacy::Private));
     let levels =
@@ -306,13 +309,28 @@ fn a_recovered_directory_awaits_a_cell_that_it_last_saw_joining() {
 }
 
 #[test]
+fn adding_a_cell_again_takes_it_from_an_unknown_generation_unless_the_directory_serves() {
+    let mut directory = Cluster::directory();
+    let takes_over = |directory: &mut Cluster| {
+        let enrolled = Some(CopyStatus { cell: FIRST, generation: 30, layout: 0, export: 0 });
+        directory
+            .direct(DirectoryCommand::Add { description: description(FIRST, "small"), enrolled })
+            .unwrap();
+        directory.state.directory().unwrap().ancestors().contains(&30)
+    };
+    assert!(!takes_over(&mut directory));
+    directory.begin(GENERATION + 1);
+    assert!(takes_over(&mut directory));
+}
+
+#[test]
 fn a_new_directory_takes_over_a_whole_service_through_any_of_its_cells() {
     let former = Cluster::directory().layout();
     let mut directory = Cluster::new();
     directory.begin(20);
     let add = |cell, generation| DirectoryCommand::Add {
         description: description(cell, "small"),
-        enrolled: Some((generation, cell)),
+        enrolled: Some(CopyStatus { cell, generation, layout: former.revision, export: 0 }),
     };
     directory.direct(add(SECOND_CELL, GENERATION)).unwrap();
     directory.import(SECOND_CELL, &[], &former);
@@ -320,6 +338,7 @@ fn a_new_directory_takes_over_a_whole_service_through_any_of_its_cells() {
     directory.import(FIRST, &[1], &former);
     assert_eq!(directory.claim(1, SECOND_CELL, None).cell, FIRST);
     assert_eq!(directory.layout().cells, former.cells);
+    assert!(directory.layout().revision > former.revision + 1_000_000, "the old one may go on");
     assert_eq!(directory.direct(add(CellId(5), 1234)), Err(CellsError::OtherService));
 }
 

@@ -60,6 +60,8 @@ pub enum CellUpdate {
     Copy(Layout, Box<Export>),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
+    /// Takes over private chats from a cell that is leaving.
+    KeepPrivate(Vec<PrivateChat>),
     /// Changes how many places some keys and join tokens have in the cell.
     Leases(LeaseUpdate),
 }
@@ -88,9 +90,12 @@ pub enum CellReply {
 pub enum Records {
     /// Completions that are running or stored, or have left a tombstone.
     Streams(Vec<(StreamId, AccountId)>),
-    /// The strictest level that each of these chats has had.
-    PrivateChats(Vec<(ChatId, Privacy, AccountId)>),
+    /// Chats that have been stricter than their keys.
+    PrivateChats(Vec<PrivateChat>),
 }
+
+/// A chat, the strictest level that it has had, and the account that is charged for it.
+pub type PrivateChat = (ChatId, Privacy, AccountId);
 
 /// How a cell is doing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -46,6 +46,8 @@ pub struct ClaimRequest {
 /// The directory's answer. A gateway that needs no claim and has no answer uses the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Routing {
+    /// The generation of the directory that answered. One that has been replaced misses later private chats.
+    pub generation: Option<u64>,
     /// The stream's claim, which may be on another cell than was asked for.
     pub claim: Option<Claim>,
     /// The strictest level that the chat has had. If it is not known, the stream runs as private.
