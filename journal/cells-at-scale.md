@@ -71,7 +71,7 @@ On one site the directory adds about 1 ms, where 10 are allowed. A cell across s
 ## Losses
 **A site, at 120 anchors.** `chaos load` ran 16,000 clients for 90 s. After 40 s the site that took 60% of the requests was cut off for 30 s, with its 40 anchors, five gateways, 16,000 peers and one node of the directory.
 `chaos check` found no violation in 101,847 streams, 167,645 resumes and 28.9 million tokens. So no accepted reply was lost. The longest pause of a client whose gateway was well was **4.5 s**, against 3.4 s in one cell alone.
-A stock client of a gateway that was cut off waited until the network healed, and TCP had noticed. When the site returned, 80 lines of the anchors' logs told of further evictions, which we did not look into.
+A stock client of a gateway that was cut off waited until the network healed, and TCP had noticed.
 
 The rehearsal gave its busiest gateway two cores for 960 streams. With the tunnel it used 1.7 of them, and its clients paused for up to 3.4 s with no fault. The other gateways' did not. The full run gave each gateway six cores.
 

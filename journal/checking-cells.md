@@ -43,15 +43,16 @@ In that last seed 3,033 stock requests, 531 resumes and 524 keys that name a cel
 | bug | seeds tried | the rule that fired |
 |---|---|---|
 | a claim moves with no fence | 1 | `OneStream` |
-| a recovered directory imports no claims | 1 | RECOVER |
+| a recovered directory imports no claims | 1 | `Finishes` |
 | an erasure goes to any cell | 1 | `Erased` |
 | the directory forgets private chats | 1 | `StaysPrivate` |
 | a change of keys does not wait for the cells | 7 | `KeysInForce`, for a new key that got 401 |
 | each cell applies a quota by itself | 1 | `QuotaInSum` |
-| requests go to a lost cell | LOST |
+| requests go to a lost cell | 1 | `Available` |
 | stock requests wait for the directory | 2 | `Available` |
 | resumes do not search the cells | 2 | `Available` |
 
+The bug for a lost cell was missed at first, because such a cell also counts as full. It now hides both.
 No planted bug makes a lost cell pause another's replies. Hand-made histories test that rule.
 
 ## `Shares` among twelve idle anchors

@@ -106,7 +106,7 @@ impl Disks {
     }
 
     pub(super) fn add(&mut self, id: u32) {
-        self.copies.insert(id, self.all.entry(id).or_insert_with(MemoryDisk::new).copy());
+        self.copies.insert(id, self.all.entry(id).or_default().copy());
     }
 
     /// Checks what would be left if every anchor lost power at this instant.
