@@ -23,14 +23,24 @@ struct Totals {
     /// The cost that all streams add to passes, and the private streams' part of it.
     work: f64,
     private_work: f64,
-    /// What bursts of prompts add to `work` during the unluckiest replies.
-    burst: f64,
+    /// The part of `work` that is prefill.
+    prefill: f64,
+    /// The share of the running text that is new each second. Long replies outlast a burst of prompts, and
+    /// short ones do not.
+    turnover: f64,
     /// The speed-up of the slowest streams on a host, and on any other anchor.
     on_hosts: f64,
     on_others: f64,
 }
 
 impl Totals {
+    /// Whether so few hosts are better than all the anchors. They never are for replies that end within a
+    /// second, since one burst of prompts on a host would then slow whole replies, and break promise 4.
+    fn is_worth_gathering_on(self, hosts: usize) -> bool {
+        self.turnover <= 1.0
+            && self.cost(hosts) < (1.0 - LEAST_GAIN) * self.cost(self.anchors as usize)
+    }
+
     /// The cost to minimise when choosing the number of hosts: the highest TPOT plus the mean TPOT.
     /// If the mean were left out, a quiet cluster would give every private stream an anchor of its
     /// own, for almost no gain.
@@ -43,7 +53,8 @@ impl Totals {
         let host_tpot = (pass_cost + hosted / hosts) / on_hosts;
         let other_tpot = (pass_cost + (work - hosted) / others.max(1.0)) / on_others;
         // In a burst, each host has this much more prefill than if all anchors shared it.
-        let burst = self.burst * private_work / work * (1.0 / hosts - 1.0 / anchors);
+        let burst = self.prefill * self.turnover.powi(2) * private_work / work
+            * (1.0 / hosts - 1.0 / anchors);
         host_tpot + burst + (hosted * host_tpot + (work - hosted) * other_tpot) / work
     }
 }
@@ -59,9 +70,8 @@ impl Plan<'_> {
         });
         let totals = self.totals();
         let best = (1..=anchors.len()).min_by(|&a, &b| totals.cost(a).total_cmp(&totals.cost(b)));
-        let pays =
-            |&hosts: &usize| totals.cost(hosts) < (1.0 - LEAST_GAIN) * totals.cost(anchors.len());
-        anchors.iter().take(best.filter(pays).unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
+        let best = best.filter(|&hosts| totals.is_worth_gathering_on(hosts));
+        anchors.iter().take(best.unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
     }
 
     /// Says which anchors should have the good peers. On a host, peers cannot help the private
@@ -105,14 +115,13 @@ impl Plan<'_> {
             supply = peer_supply(anchor, anchor.holding).max(supply);
         }
         let work = self.work(all, prefill).max(1.0);
-        // The share of the running text that is new each second. Long replies outlast bursts, and short ones do not.
-        let turnover = prefill / all.context.max(1) as f64;
         Totals {
             anchors,
             pass_cost: self.loads.speeds.pass_cost,
             work,
             private_work: work * self.work(all.private(), 0.0) / self.work(all, 0.0).max(1.0),
-            burst: self.work(Holding::default(), prefill) * turnover.powi(2),
+            prefill: self.work(Holding::default(), prefill),
+            turnover: prefill / all.context.max(1) as f64,
             on_hosts: self.gains.speed_up(0.0),
             on_others: self.gains.speed_up(supply),
         }
