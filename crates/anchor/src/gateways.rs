@@ -174,6 +174,7 @@ impl Connection {
             | FromGateway::ChangeKeys { request_id, .. }
             | FromGateway::ChangePage { request_id, .. }
             | FromGateway::CatchUp { request_id }
+            | FromGateway::Search { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -243,6 +244,13 @@ impl Connection {
                     ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
                 });
             }
+            FromGateway::Search { request_id, stream, turn, is_exact } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    let outcome = ledger.search(stream, turn, is_exact).await;
+                    ToGateway::Searched { request_id, outcome }
+                });
+            }
             // This anchor has taken over the address of a directory's node.
             FromGateway::Route { request_id, .. } => {
                 let outcome = Err(Refusal::Unavailable);
@@ -287,6 +295,10 @@ impl Connection {
     }
 
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
+        // Every gateway of a service has a link to this anchor.
+        if matches!(message, ToGateway::Layout(_)) {
+            self.sender.pad_seldom();
+        }
         let sent = timeout(SEND_TIMEOUT, self.sender.send(&message)).await;
         Ok(sent.map_err(|_| CloseReason::NotReading)??)
     }
@@ -316,7 +328,11 @@ pub(crate) async fn next_result<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T>
     }
 }
 
-async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
+async fn report(
+    service: Arc<GatewayService>,
+    request_id: u64,
+    named: Option<String>,
+) -> Option<ToGateway> {
     let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
     let (ledger, instructions) = (service.ledger.report(), service.instructions.clone());

@@ -3,7 +3,6 @@
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
-use protocol::cells::Stage;
 use protocol::cells::operating::{CellsError, CellsRequest, ServiceStatus};
 use protocol::{Address, ClusterId};
 
@@ -37,6 +36,13 @@ async fn add(cells: &CellLinks, anchors: &[Address]) -> Result<ClusterId, CellsE
     let dialled = promptly(cells.dial(anchors, None)).await;
     let (_, status) = dialled.map_err(|failure| CellsError::Unreachable(failure.to_string()))?;
     let (cluster, description) = (status.description.cluster, status.description);
+    let layout = cells.ledger.directory().layout;
+    if let Some(other) = layout.cell_of(cluster).filter(|_| cluster == ClusterId::default())
+        && layout.cells[&other].description.anchors != description.anchors
+        && status.copy.is_none()
+    {
+        return Err(CellsError::SameId(other));
+    }
     let enrolled = status.copy.map(|copy| (copy.generation, copy.cell));
     cells.ledger.change_directory(DirectoryCommand::Add { description, enrolled }).await?;
     Ok(cluster)
@@ -47,11 +53,10 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>) -> ServiceStatus {
     let statuses = view.layout.cells.iter().map(|(&id, cell)| async move {
         (id, promptly(cells.status(&cell.description)).await.map_err(|it| it.to_string()))
     });
-    let joined = view.layout.cells.iter().filter(|(_, cell)| cell.stage != Stage::Joining);
     ServiceStatus {
         cells: join_all(statuses).await.into_iter().collect(),
         added: added.and_then(|cluster| view.layout.cell_of(cluster)),
-        awaited: joined.map(|(&id, _)| id).filter(|id| !view.imported.contains(id)).collect(),
+        awaited: view.unread(),
         claims: view.claims,
         layout: view.layout,
     }

@@ -5,13 +5,13 @@ pub mod enrolment;
 pub mod operating;
 mod routing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::routing::{Claim, ClaimRequest, RouteRequest, Routing};
 use crate::cluster::LedgerId;
-use crate::{Address, CellId, ClusterId};
+use crate::{Address, CellId, ClusterId, Site};
 
 /// The parts of a service. Only the directory changes it, and every cell commits a copy.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub struct CellDescription {
     pub cluster: ClusterId,
     /// Where its anchors take links.
     pub anchors: Vec<Address>,
+    /// The named sites that they are on.
+    pub sites: BTreeSet<Site>,
     /// The name of its model.
     pub model: String,
 }
@@ -64,7 +66,37 @@ pub enum Stage {
     Leaving,
 }
 
+/// One of the clusters that make up a service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// The directory.
+    Directory,
+    /// A cell.
+    Cell(CellId),
+}
+
+impl std::fmt::Display for Part {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Directory => formatter.write_str("the directory"),
+            Self::Cell(cell) => cell.fmt(formatter),
+        }
+    }
+}
+
 impl Layout {
+    /// The directory and then each cell, with the addresses at which each takes links.
+    pub fn parts(&self) -> impl Iterator<Item = (Part, &[Address])> {
+        let cells = self.cells.iter().map(|(&id, it)| (Part::Cell(id), &*it.description.anchors));
+        [(Part::Directory, &*self.directory_nodes)].into_iter().chain(cells)
+    }
+
+    /// Which part of the service a cluster is, if it is any.
+    pub fn part_of(&self, cluster: ClusterId) -> Option<Part> {
+        let directory = (cluster == self.directory.cluster).then_some(Part::Directory);
+        directory.or(self.cell_of(cluster).map(Part::Cell))
+    }
+
     /// The stage of a cell. `None` if it has been forgotten, or has yet to be added.
     pub fn stage(&self, cell: CellId) -> Option<Stage> {
         self.cells.get(&cell).map(|cell| cell.stage)
@@ -73,6 +105,11 @@ impl Layout {
     /// The cells that are sent new streams.
     pub fn serving(&self) -> impl Iterator<Item = (CellId, &Cell)> {
         self.cells.iter().filter(|(_, it)| it.stage == Stage::Serving).map(|(&id, it)| (id, it))
+    }
+
+    /// Whether the first cell has yet to join.
+    pub fn is_founding(&self) -> bool {
+        self.cells.values().all(|cell| cell.stage == Stage::Joining)
     }
 
     /// The number of a cluster, if it is one of the cells.

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counts::{Count, Counts};
 use crate::cluster::Awaited;
-use crate::{Address, AnchorId, JoinTokenId, Privacy};
+use crate::site::Site;
+use crate::{Address, AnchorId, CellId, JoinTokenId, Privacy};
 
 /// The most peers of one [`PeerState`] that a report lists. The rest are only counted.
 pub const LISTED_OF_EACH_STATE: usize = 25;
@@ -34,6 +35,8 @@ pub struct Report {
     pub privacy: Privacy,
     /// The latest report of each gateway, and how long ago that came.
     pub gateways: Vec<(Duration, GatewayReport)>,
+    /// From a node of a directory: the cells that it must read before it answers a gateway.
+    pub unread_cells: Vec<CellId>,
 }
 
 /// One gateway's status report, which anchors pass on to the other gateways.
@@ -92,6 +95,8 @@ pub struct Listed {
     pub id: AnchorId,
     /// Where the others reach it.
     pub address: Address,
+    /// The site that it is on.
+    pub site: Site,
     /// Whether it counts towards a quorum.
     pub voter: bool,
     /// The operator wants it to have no streams and no peers.
@@ -107,6 +112,8 @@ pub struct Witness {
     pub id: AnchorId,
     /// Where the anchors reach it.
     pub address: Address,
+    /// The site that it is on.
+    pub site: Site,
     /// Whether it counts towards a quorum.
     pub voter: bool,
     /// It has answered in the last few seconds.

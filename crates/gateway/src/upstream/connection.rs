@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
+use protocol::cells::Layout;
 use protocol::keys::Grants;
 use protocol::serving::{FromGateway, Status, ToGateway};
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, Site};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -36,6 +37,8 @@ pub(super) struct AnchorConnection {
     pub(super) keys: Option<Grants>,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<KnownPage>,
+    /// The service's layout, as its anchor has it.
+    pub(super) layout: Option<Arc<Layout>>,
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
     /// says that it is serving.
     pub(super) is_removed: bool,
@@ -48,6 +51,10 @@ impl AnchorConnection {
             .as_ref()
             .filter(|status| status.serving && !self.is_removed)
             .map(|status| status.anchor)
+    }
+
+    pub(super) fn site(&self) -> Option<&Site> {
+        self.status.as_ref().map(|status| &status.site)
     }
 
     pub(super) fn boot_id(&self) -> Option<u64> {
@@ -109,9 +116,9 @@ pub(super) async fn maintain(
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
                 if given_up.is_some_and(|at| at.elapsed() < LONGEST_STALL) {
-                    upstream.delays.observe(LONGEST_STALL);
+                    upstream.shared.delays.observe(LONGEST_STALL);
                 }
-                let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
+                let (outbox, queued) = mpsc::channel(upstream.shared.outbox_capacity);
                 upstream.router().connected(connection, outbox);
                 let failure = pump(&upstream, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
@@ -155,15 +162,21 @@ async fn pump(
         }
     };
     let sending = async {
-        while let Some(message) = tokio::select! {
-            biased;
-            // These skip the queue, or one caller's large requests would hold up everyone's tokens.
-            Ok(()) = acknowledgement.changed() => {
-                let (messages, took) = *acknowledgement.borrow_and_update();
-                Some(FromGateway::Acknowledge { messages, took })
+        loop {
+            // Each anchor of a service has a link from every gateway.
+            if upstream.shared.layout.borrow().is_some() {
+                sender.pad_seldom();
             }
-            message = queued.recv() => message,
-        } {
+            let message = tokio::select! {
+                biased;
+                // These skip the queue, or one caller's large requests would hold up everyone's tokens.
+                Ok(()) = acknowledgement.changed() => {
+                    let (messages, took) = *acknowledgement.borrow_and_update();
+                    Some(FromGateway::Acknowledge { messages, took })
+                }
+                message = queued.recv() => message,
+            };
+            let Some(message) = message else { return Error::Closed };
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.
             if let FromGateway::Open { request_id, .. } | FromGateway::Tokenize { request_id, .. } =
@@ -172,12 +185,11 @@ async fn pump(
             {
                 continue;
             }
-            let sent = upstream.delays.timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
+            let sent = upstream.shared.delays.timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
             if let Err(failure) = sent.unwrap_or(Err(Error::Silent)) {
                 return failure;
             }
         }
-        Error::Closed
     };
     tokio::select! {
         biased;

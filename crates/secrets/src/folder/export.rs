@@ -11,13 +11,19 @@ use serde::{Deserialize, Serialize};
 use super::{
     ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
 };
-use crate::{Error, Export, Grant, KeyLimits, Kind, Role, create_folder};
+use crate::{Error, Export, Grant, KeyLimits, Kind, Role};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
     /// A founding has read it, so an edit could come too late to be imported.
     is_closed: bool,
     export: Export,
+}
+
+impl Stored {
+    fn text(&self) -> String {
+        serde_json::to_string(self).expect("it is plain data") + "\n"
+    }
 }
 
 impl Folder {
@@ -103,7 +109,14 @@ impl Folder {
         for name in [GATEWAY_EXPORT, MEMBERSHIP, PINS, CLUSTER, ANCHORS] {
             fs::remove_file(self.0.join(name)).ok();
         }
+        self.forget_layouts();
         Ok(())
+    }
+
+    /// The text of this export, for a folder from which another cluster is to be founded.
+    pub(super) fn reopened_export(&self) -> Result<String, Error> {
+        let export = Export { ledger: None, ..self.export_with_all_revocations()? };
+        Ok(Stored { is_closed: false, export }.text())
     }
 
     /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
@@ -115,7 +128,7 @@ impl Folder {
         gateway: &str,
         export: Export,
     ) -> Result<(), Error> {
-        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        self.make()?;
         self.reopen(export)?;
         if !self.exists() {
             self.write(certificate_file(Role::Anchor), anchor)?;
@@ -158,7 +171,7 @@ impl Folder {
     }
 
     fn store(&self, name: &str, stored: &Stored) -> Result<(), Error> {
-        self.write(name, &(serde_json::to_string(stored).expect("it is plain data") + "\n"))
+        self.write(name, &stored.text())
     }
 }
 
