@@ -13,8 +13,8 @@ At 8 streams they would give 1.9, but only the 135M keeps up there, and its repl
 | A server has four allocator arenas, and the model's threads fought over their locks. | A profile had 10% of the cores asleep in the allocator, and 23% waiting for those. | A pass's jobs no longer allocate. | Lifting the limit alone took a pass of the 360M at 32 streams from 47 ms to 30. |
 | The youngest stream's slack barred most sure drafts. | 121 of 127 streams had a draft, and 53 tokens were verified. | [Rests](rests.md) | 1.09 to 1.16 in a replay. |
 | Noise was blamed on drafts, and the waste cap stayed in debt. | A real anchor's allowance was zero for hundreds of passes. | The scheduler allows for noise, and bounds a debt. | Not measured alone. |
-| A yield was reduced twice for the break-even, so newcomers looked useless and got no trial. | 24 of 48 peers were idle at 32 streams, while the others had two jobs each. | `Yield::net` | 11 were idle, with a square root. TPOT hardly changed. |
-| A run that the pass did not verify to its end counted as a short one. | The target's own file seemed to deliver 0.44 of its forecast. | It counts as a usual one. | 1.1 of its forecast. |
+| Newcomers were judged by the narrowest window, so on a busy CPU they looked useless and got no trial. | 24 of 48 peers were idle at 32 streams, while the others had two jobs each. | They are judged by the whole text. | Not measured. The runs below lowered the bar for every job instead, which left 11 idle but kept useless peers working. |
+| A run that the pass did not verify to its end counted as a short one. | The target's own file seemed to deliver 0.44 of its forecast. | None was kept. | Counting it as a usual one, as the runs below did, gave 1.1. But peers then went on drafting where no pass could afford their tokens. |
 | One document filled a slow anchor's queue. | 429 at eight clients. | Admission counts a waiting prompt as a second at most. | No refusal in any run since. |
 
 ### Quarantines

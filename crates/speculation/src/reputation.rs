@@ -93,7 +93,8 @@ impl Reputation {
 
     /// Records that the drafter delivered `tokens` in a pass. The evidence of failure is computed by
     /// assuming that runs of right tokens have geometric lengths. A run that the pass did not verify to
-    /// its end might have gone on, so it is no evidence of failure, and counts as at least a usual one.
+    /// its end might have gone on, so it is no evidence of failure. It still lowers the drafter's delivery,
+    /// so that peers whose drafts no pass can afford are sent to rest.
     pub(crate) fn deliver(
         &mut self,
         tokens: usize,
@@ -107,8 +108,7 @@ impl Reputation {
         // against it.
         let surety = ((1.0 - GOOD_ACCURACY) / (1.0 - self.accuracy() * accuracy_kept)).max(1.0);
         let empty = if tokens == 0.0 { surety.ln() * mean.min(1.0) } else { 0.0 };
-        let least = if has_ended { 0.0 } else { usual * self.delivery().min(1.0) };
-        self.delivery.add(tokens.max(least), usual);
+        self.delivery.add(tokens, usual);
         let nats = tokens * AFTER_FAILURE.ln() + (tokens + f32::from(has_ended)) * spread + empty;
         Evidence::Shortfall { nats }
     }

@@ -191,7 +191,10 @@ impl Flags {
         );
         match helped.join(", ").as_str() {
             "" => println!("Peers would make no clear difference at these loads."),
-            loads => println!("Peers would clearly help with this many streams: {loads}."),
+            loads => println!(
+                "Peers would clearly help with this many streams: {loads}. Real peers have \
+                 gained less than predicted, so confirm that with `draftmesh bench-real`."
+            ),
         }
     }
 }

@@ -28,6 +28,7 @@ use super::pool::Pool;
 use super::yields::{self, Conditions};
 use crate::seconds::Seconds;
 use crate::stream::Stream;
+use crate::window::Window;
 
 struct Bidder<'a> {
     stream: &'a Stream,
@@ -124,13 +125,17 @@ impl Round<'_> {
             let Bidder { drafters, demand, margins, .. } = &self.bidders[index];
             let jobs = &drafters.jobs;
             let surplus = jobs.iter().zip(margins).map(|(job, margin)| {
-                let potential = self.pool.predict(job.author, None, self.conditions);
+                // A trial's window only makes it start sooner, so it does not count against the peer.
+                let is_on_trial = self.pool.peer(job.author.peer).is_on_trial();
+                let window = if is_on_trial { Window::WHOLE } else { job.author.window };
+                let potential =
+                    self.pool.predict(Author { window, ..job.author }, None, self.conditions);
                 // Keep the job of a peer that has gone quiet, until it answers or is quarantined.
                 if job.lateness(self.conditions) > 0.0 {
                     0.0
                 } else if potential.net(self.conditions) < MIN_YIELD / HYSTERESIS {
                     -1.0
-                } else if self.pool.peer(job.author.peer).is_on_trial() {
+                } else if is_on_trial {
                     trials::MAX_PASSES as f32 - job.passes as f32
                 } else if jobs.iter().filter(|job| job.worth.best() > 0.0).count() <= 1 {
                     0.0

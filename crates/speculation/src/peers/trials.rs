@@ -55,11 +55,12 @@ pub(super) fn review_reserve(pool: &mut Pool, conditions: Conditions) {
     }
 }
 
-/// The drafter that would end a peer's trial soonest, of those that are fast enough to help.
+/// The drafter that would end a peer's trial soonest, of those that are fast enough to help. They are
+/// judged by what they would do with a whole text, since on a busy CPU no drafter helps from a window.
 fn quickest_useful_slot(peer: PeerId, pool: &Pool, conditions: Conditions) -> Option<Slot> {
     let models = pool.peer(peer).models.usable().iter();
     let useful = models.map(|it| (it.speed.step, Slot { drafter: it.id, lane: 0 })).filter(|it| {
-        let author = Author { peer, slot: it.1, window: Window::NARROWEST };
+        let author = Author { peer, slot: it.1, window: Window::WHOLE };
         pool.predict(author, None, conditions).net(conditions) >= MIN_YIELD
     });
     useful.min_by(|(a, _), (b, _)| a.0.total_cmp(&b.0)).map(|(_, slot)| slot)
@@ -125,6 +126,16 @@ mod tests {
         scene.assign(&[1.0]);
         assert_eq!(scene.drafters(0), []);
         scene.conditions.pass = ms(400.0);
+        scene.assign(&[1.0]);
+        assert_eq!(scene.drafters(0), [peer]);
+    }
+
+    #[test]
+    fn a_newcomer_keeps_its_trial_where_only_the_whole_text_would_make_it_useful() {
+        let mut scene = Scene::new(0);
+        scene.add_stream(owned(0, 4_000));
+        scene.conditions = Conditions { pass: ms(400.0), break_even: 0.8 };
+        let peer = scene.add_newcomer(FAST);
         scene.assign(&[1.0]);
         assert_eq!(scene.drafters(0), [peer]);
     }

@@ -52,10 +52,9 @@ impl Yield {
         self.alone.max(self.team)
     }
 
-    /// The yield, less the time that verifying those tokens adds to the pass. The yield's ceiling has
-    /// already fallen by about the square root of that share, so only the other root is taken off here.
+    /// The yield, less the time that verifying those tokens adds to the pass.
     pub(crate) fn net(self, conditions: Conditions) -> f32 {
-        self.best() * (1.0 - conditions.break_even).sqrt()
+        self.best() * (1.0 - conditions.break_even)
     }
 
     pub(crate) fn times(self, factor: f32) -> Self {
@@ -170,7 +169,7 @@ mod tests {
     fn no_speed_yields_much_on_an_anchor_that_can_afford_only_likely_tokens() {
         let busy = predict(INSTANT, 0.75);
         assert_near(busy.best(), 0.965);
-        assert_near(busy.net(Conditions { break_even: 0.75, ..USUAL }), 0.483);
+        assert_near(busy.net(Conditions { break_even: 0.75, ..USUAL }), 0.241);
     }
 
     #[test]

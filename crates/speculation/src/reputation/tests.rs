@@ -73,7 +73,7 @@ fn lying_timidly_only_delays_the_quarantine() {
 fn a_peer_is_not_blamed_for_passes_that_have_no_room_for_its_drafts() {
     let mut peer = after(10_000, 0.99, 10);
     (0..1000).for_each(|_| peer.deliver(1, false, 8.0));
-    assert!(peer.conduct.soundness() > 0.99 && peer.reputation.delivery() > 0.99);
+    assert!(peer.conduct.soundness() > 0.99);
 }
 
 #[test]
