@@ -62,3 +62,5 @@ Peers gained 1.1 to 1.25 at 8 streams and nothing at 32. The evening held togeth
 
 Five runs at 128 streams, one of them on seven threads, accepted 63, 44, 188, 134 and 0 draft tokens in a mean pass. The two best made 1.4 times as many tokens a second as the run with no drafts between them.
 But the VM's own speed drifted by as much. **Why the others verified so little was not found.** Fitting the cost model again to logged passes priced a draft token soundly every time.
+
+After those runs, two of their changes were taken back, as the first table says. Replays of the 1.7B then gave 1.24 at 8 streams, 1.05 at 32 and 1.13 at 128. Real peers have not been timed since.
