@@ -21,7 +21,8 @@ pub struct ReplyReader {
     stop: Vec<String>,
     /// The end of the answer so far, if it may yet turn out to begin a stop string.
     held: String,
-    has_stopped: bool,
+    /// Which of `stop` ended the answer.
+    stopped_by: Option<usize>,
 }
 
 impl ReplyReader {
@@ -32,7 +33,7 @@ impl ReplyReader {
             parser: ReplyParser::new(format, seed, prompt_tokens),
             stop: stop.iter().filter(|string| !string.is_empty()).cloned().collect(),
             held: String::new(),
-            has_stopped: false,
+            stopped_by: None,
         }
     }
 
@@ -67,8 +68,13 @@ impl ReplyReader {
         self.held.chars().count() + characters.saturating_sub(next.len().min(1))
     }
 
+    /// The stop string that ended the answer, if one has.
+    pub fn stop_string(&self) -> Option<&str> {
+        self.stopped_by.map(|index| &*self.stop[index])
+    }
+
     pub(crate) fn has_stopped(&self) -> bool {
-        self.has_stopped
+        self.stopped_by.is_some()
     }
 
     /// Whether a call has begun. No more of the answer follows one.
@@ -88,12 +94,12 @@ impl ReplyReader {
             return parts;
         }
         for character in mem::take(&mut parts.content).chars() {
-            if !self.has_stopped {
+            if !self.has_stopped() {
                 self.held.push(character);
                 self.release(&mut parts.content);
             }
         }
-        if self.has_stopped {
+        if self.has_stopped() {
             parts.calls.clear();
         } else if is_answer_over {
             parts.content += &mem::take(&mut self.held);
@@ -103,11 +109,11 @@ impl ReplyReader {
 
     /// Moves to `certain` all the held text that is no part of a stop string.
     fn release(&mut self, certain: &mut String) {
-        let completed = self.stop.iter().filter(|stop| self.held.ends_with(*stop));
-        if let Some(length) = completed.map(String::len).max() {
-            certain.push_str(&self.held[..self.held.len() - length]);
+        let completed = self.stop.iter().enumerate().filter(|(_, it)| self.held.ends_with(*it));
+        if let Some((index, longest)) = completed.max_by_key(|(_, stop)| stop.len()) {
+            certain.push_str(&self.held[..self.held.len() - longest.len()]);
             self.held.clear();
-            self.has_stopped = true;
+            self.stopped_by = Some(index);
         }
         while !self.held.is_empty() && !self.stop.iter().any(|stop| stop.starts_with(&self.held)) {
             certain.push(self.held.remove(0));
