@@ -25,7 +25,7 @@ const KEY_PREFIX = "x-draftmesh-key-prefix";
 const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 // Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
 const LAST_EVENT =
-  /(^|\n)(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)\n)/;
+  /(^|\n)(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|message_stop|error)\n)/;
 const RESPONSE_ID = /(?:^|\n)event: response\.created\n.*?"id":"(resp_\w+)"/;
 // Node.js 18, which Debian 12 has, lacks the global.
 const crypto = globalThis.crypto ?? (await import("node:crypto"));
@@ -147,7 +147,7 @@ class Call {
   async close() {
     if (this.closed.signal.aborted) return;
     this.closed.abort(this.init.signal?.reason);
-    const isReply = this.ownsKey && /\/(completions|responses)$/.test(this.url.pathname);
+    const isReply = this.ownsKey && /\/(completions|responses|messages)$/.test(this.url.pathname);
     if (this.hasEnded || !isReply || this.fields.background) return;
     // A response that the caller could fetch keeps its text so far. Any other reply is erased.
     const [url, isKept] = [new URL(this.url), this.responseId && this.fields.store !== false];

@@ -1,4 +1,4 @@
-"""Transports for the openai SDK that carry a request on through another gateway when one fails.
+"""Transports for the openai and anthropic SDKs that move to another gateway when one fails.
 
     gateways = ["https://gateway-1:8080", "https://gateway-2:8080"]
     http_client = openai.DefaultHttpxClient(transport=ResumingTransport(gateways))
@@ -47,9 +47,11 @@ UNSENT = (httpx.ConnectError, httpx.ConnectTimeout)
 LIMITS = httpx.Limits(max_connections=1000, max_keepalive_connections=100)
 # A repeat or a cancellation must not wait for a connection behind new requests.
 REPEAT_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=100)
+REPLY_PATHS = ("/completions", "/responses", "/messages")
 # Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
 LAST_EVENT = re.compile(
-    rb'^(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)$)',
+    rb'^(data: \[DONE\]|data: \{"error"'
+    rb"|event: (response\.(completed|incomplete|failed)|message_stop|error)$)",
     re.MULTILINE,
 )
 RESPONSE_ID = re.compile(rb'^event: response\.created\n.*?"id":"(resp_\w+)"', re.MULTILINE)
@@ -147,7 +149,7 @@ class _Call:
     def close(self) -> _Call | None:
         """Stops any further attempt. Returns the call that cancels the reply, if one is needed."""
         was_closed, self.is_closed = self.is_closed, True
-        is_reply = self.owns_key and self.url.path.endswith(("/completions", "/responses"))
+        is_reply = self.owns_key and self.url.path.endswith(REPLY_PATHS)
         if was_closed or self.has_ended or not is_reply or self.fields.get("background"):
             return None
         # A response that the caller could fetch keeps its text so far. Any other reply is erased.

@@ -1,6 +1,7 @@
 //! The official openai SDKs against real processes, and the oracle that they are compared with.
 
 use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -117,16 +118,19 @@ async fn start_nginx(cluster: &Cluster, folder: &Path, route: Route) -> (Child, 
     (nginx, path)
 }
 
-/// What a script prints when it asks a cluster of two gateways for each body.
-async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value], route: Route) -> Value {
-    let folder = tempfile::tempdir().unwrap();
-    let settings = Settings {
+fn two_gateways(folder: &Path) -> Settings {
+    Settings {
         gateways: 2,
         // With drafts, the replies would be over before the scripts had killed anything.
         anchor_flags: ["--policy", r#"{"self_draft": false}"#].map(String::from).into(),
-        ..Settings::new(PROGRAM, folder.path())
-    };
-    let cluster = Cluster::start(&settings).await.unwrap();
+        ..Settings::new(PROGRAM, folder)
+    }
+}
+
+/// What a script prints when it asks a cluster of two gateways for each body.
+async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value], route: Route) -> Value {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(&two_gateways(folder.path())).await.unwrap();
     let nginx = match route {
         Route::Direct => None,
         _ => Some(start_nginx(&cluster, folder.path(), route).await),
@@ -280,6 +284,68 @@ async fn python_outlives_two_deaths(route: Route) {
             choice.as_object_mut().unwrap().remove("token_ids");
         }
         assert!(got[index] == json!([expected, expected]), "{body}\n{}\n{expected}", got[index]);
+    }
+}
+
+#[tokio::test]
+async fn anthropics_sdk_gets_what_generate_gives_across_two_deaths() {
+    messages_are_the_oracles(None).await;
+}
+
+#[tokio::test]
+async fn anthropics_sdk_gets_the_same_from_two_cells() {
+    messages_are_the_oracles(NonZero::new(2)).await;
+}
+
+async fn messages_are_the_oracles(cells: Option<NonZero<usize>>) {
+    let body = |mut fields: Value| {
+        let common =
+            json!({"messages": messages(), "seed": 7, "max_tokens": 300, "ignore_eos": true});
+        for (name, value) in common.as_object().unwrap() {
+            fields.as_object_mut().unwrap().entry(name).or_insert(value.clone());
+        }
+        fields
+    };
+    let mut generate = Draftmesh::start(&["generate"]);
+    let unstopped = generate.answer(body(json!({}))).await;
+    let stop: String = unstopped["text"].as_str().unwrap().chars().skip(150).take(20).collect();
+    let shelf = json!({"shelf": {"enum": ["north", "south"]}});
+    let schema = json!({"type": "object", "properties": shelf, "required": ["shelf"]});
+    // Each case has Anthropic's fields, OpenAI's for the same, and how the reply ends.
+    let cases = [
+        (json!({"stop_sequences": [stop]}), json!({"stop": stop}), json!(["stop_sequence", stop])),
+        (
+            json!({"tools": [{"name": "file", "input_schema": schema}],
+                   "tool_choice": {"type": "tool", "name": "file"}, "thinking": {"type": "adaptive"}}),
+            json!({"tools": [{"type": "function", "function": {"name": "file", "parameters": schema}}],
+                   "tool_choice": {"name": "file"}, "reasoning_effort": "medium"}),
+            json!(["tool_use", null]),
+        ),
+        (
+            json!({"system": "Be kind."}),
+            json!({"messages": [{"role": "system", "content": "Be kind."}, messages()[0]]}),
+            json!(["max_tokens", null]),
+        ),
+    ];
+    let folder = tempfile::tempdir().unwrap();
+    let mut settings = two_gateways(folder.path());
+    settings.topology.cells = cells;
+    let cluster = Cluster::start(&settings).await.unwrap();
+    let bodies = Value::from_iter(cases.iter().map(|case| body(case.0.clone())));
+    let got = run(PYTHON, "sdk_messages.py", cluster.manifest_path(), &bodies).await;
+
+    for (index, (_, fields, end)) in cases.into_iter().enumerate() {
+        let line = generate.answer(body(fields)).await;
+        let calls = line["tool_calls"].as_array().into_iter().flatten().map(|call| {
+            let input: Value = call["function"]["arguments"].as_str().unwrap().parse().unwrap();
+            json!([call["id"], call["function"]["name"], input])
+        });
+        let expected = json!({
+            "text": line["text"], "thinking": line["reasoning_content"].as_str().unwrap_or(""),
+            "calls": Value::from_iter(calls), "end": end,
+            "tokens": line["token_ids"].as_array().unwrap().len(),
+        });
+        assert_eq!(got[index], json!([expected, expected, expected]));
     }
 }
 

@@ -48,7 +48,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             return Ok(Self { id, arrived, privacy: Privacy::Open, permit, page });
         }
         let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
-            let message = "send a valid API key, as `Authorization: Bearer KEY`";
+            let message = "send a valid API key, as `Authorization: Bearer KEY` or in `x-api-key`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
         let (id, privacy) = (grant.caller(), grant.limits.privacy);

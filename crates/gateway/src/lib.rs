@@ -8,7 +8,9 @@
 //! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
 //! | `shutdown` | waits for a load balancer and for running replies before the gateway stops |
 //! | `health`, `openapi` | whether a request would be served; the description of the API |
-//! | `openai` | the wire formats; knows nothing of anchors |
+//! | `openai` | OpenAI's wire formats, and what all the APIs share; knows nothing of anchors |
+//! | `anthropic` | Anthropic's wire format for the same streams |
+//! | `models` | lists the models, in either format |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `cors` | which other origins' pages may call |
@@ -19,12 +21,14 @@
 //! | `pages` | the dashboard and the chat page |
 
 mod admin;
+mod anthropic;
 mod auth;
 mod cors;
 mod health;
 mod keep_alive;
 mod limits;
 mod metrics;
+mod models;
 mod openai;
 mod openapi;
 mod pages;

@@ -4,13 +4,15 @@ use std::sync::LazyLock;
 
 use axum::http::header;
 use axum::response::IntoResponse;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::security::{ApiKey, ApiKeyValue, Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use crate::health;
+use crate::anthropic::error::{AnthropicError, is_anthropics_path};
 use crate::openai::error::ErrorBody;
-use crate::openai::{chat, models, responses, tokenize};
+use crate::openai::headers::API_KEY;
+use crate::openai::{chat, responses, tokenize};
+use crate::{anthropic, health, models};
 
 /// This document.
 #[utoipa::path(get, path = "/openapi.json", security(()), responses((status = OK, body = Value)))]
@@ -22,16 +24,17 @@ pub(crate) async fn openapi() -> impl IntoResponse {
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "draftmesh", description = "OpenAI's APIs for text. The schema of a \
+    info(title = "draftmesh", description = "OpenAI's and Anthropic's APIs for text. The schema of a \
         `text/event-stream` is that of each event's data."),
     paths(
         health::health, openapi, models::list, models::retrieve_model, chat::complete,
         chat::erase, chat::complete_text, chat::erase_text, responses::create, responses::retrieve,
         responses::cancel, responses::delete, responses::erase, tokenize::tokenize,
-        tokenize::detokenize,
+        tokenize::detokenize, anthropic::create_message, anthropic::erase_message,
+        anthropic::count_tokens,
     ),
-    components(schemas(ErrorBody)),
-    security(("key" = [])),
+    components(schemas(ErrorBody, AnthropicError)),
+    security(("key" = []), ("x-api-key" = [])),
     modifiers(&KeysAndErrors),
 )]
 pub(crate) struct Document;
@@ -41,16 +44,21 @@ struct KeysAndErrors;
 impl Modify for KeysAndErrors {
     fn modify(&self, document: &mut openapi::OpenApi) {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-        document.components.get_or_insert_default().add_security_scheme("key", bearer);
-        let error = ResponseBuilder::new()
-            .description("An error. `param` names the field or header at fault.")
-            .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
-            .build();
-        let paths = document.paths.paths.values_mut();
-        for operation in paths.flat_map(|it| [&mut it.get, &mut it.post, &mut it.delete]).flatten()
-        {
-            operation.tags = None;
-            operation.responses.responses.insert("default".into(), error.clone().into());
+        let header = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::new(API_KEY)));
+        let components = document.components.get_or_insert_default();
+        components.add_security_schemes_from_iter([("key", bearer), (API_KEY, header)]);
+        for (path, methods) in &mut document.paths.paths {
+            let schema = if is_anthropics_path(path) { "AnthropicError" } else { "ErrorBody" };
+            let error = ResponseBuilder::new()
+                .description("An error. `param` names the field or header at fault.")
+                .content("application/json", Content::new(Some(Ref::from_schema_name(schema))))
+                .build();
+            for operation in
+                [&mut methods.get, &mut methods.post, &mut methods.delete].into_iter().flatten()
+            {
+                operation.tags = None;
+                operation.responses.responses.insert("default".into(), error.clone().into());
+            }
         }
     }
 }

@@ -12,10 +12,10 @@ use axum::routing::{MethodRouter, delete, get, post};
 use crate::health::health;
 use crate::limits::body;
 use crate::metrics::Metrics;
-use crate::openai::{chat, models, responses, tokenize};
+use crate::openai::{chat, responses, tokenize};
 use crate::openapi::openapi;
 use crate::state::Gateway;
-use crate::{ApiError, admin, cors, keep_alive, pages};
+use crate::{ApiError, admin, anthropic, cors, keep_alive, models, pages};
 
 /// The paths of the API. Tests check that the OpenAPI document describes each path and its answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
@@ -29,6 +29,8 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
         ("/v1/responses", post(responses::create).delete(responses::erase)),
         ("/v1/responses/{id}", get(responses::retrieve).delete(responses::delete)),
         ("/v1/responses/{id}/cancel", post(responses::cancel)),
+        ("/v1/messages", post(anthropic::create_message).delete(anthropic::erase_message)),
+        ("/v1/messages/count_tokens", post(anthropic::count_tokens)),
         ("/tokenize", post(tokenize::tokenize)),
         ("/detokenize", post(tokenize::detokenize)),
     ]
@@ -39,6 +41,7 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
     let with_common_layers = |router: Router<_>| {
         router
             .method_not_allowed_fallback(wrong_method)
+            .layer(from_fn(anthropic::error::reshape))
             .layer(from_fn(body::drain_unread))
             .layer(map_response_with_state(metrics.clone(), count))
             .layer(from_fn_with_state(gateway.clone(), admin::usage::count))

@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::limits::response_body::ChargedBody;
+use crate::openai::headers::API_KEY;
 use crate::openai::sse::Framing;
 use crate::shutdown::drain;
 use crate::state::Gateway;
@@ -149,6 +150,7 @@ async fn use_https(method: Method, uri: Uri, headers: HeaderMap) -> Response {
     if let (Some(host), Some(path)) = (host, uri.path_and_query())
         && method.is_safe()
         && !headers.contains_key(header::AUTHORIZATION)
+        && !headers.contains_key(API_KEY)
     {
         // A browser leaves out port 80, which is not the default for HTTPS.
         let (name, port) = (host.host(), host.port_u16().unwrap_or(80));

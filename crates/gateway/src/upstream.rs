@@ -39,7 +39,7 @@ use tokio::time::{Instant, sleep};
 pub(crate) use answers::Expected;
 pub(crate) use live_chats::{LiveChats, LiveTurn};
 pub(crate) use page::KnownPage;
-pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
+pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use shared::Shared;
 pub(crate) use transcript::{PackedPiece, StreamError};

@@ -11,22 +11,18 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use protocol::Position;
 
 use self::choices::Choices;
 use self::request::{ChatCompletionRequest, CompletionRequest};
 use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents, Endpoint};
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::openai::headers::{
-    self, LAST_EVENT_ID, ResumeHeaders, idempotency_key, key_to_erase, last_event_id,
-};
+use crate::openai::headers::{self, ResumeHeaders, key_to_erase};
 use crate::openai::json;
-use crate::openai::open::check_model;
+use crate::openai::open::{self, open_all};
 use crate::openai::sse::{self, Framing};
-use crate::service::{Location, StreamName};
+use crate::service::StreamName;
 use crate::state::Gateway;
-use crate::upstream::Reading;
 
 /// Reply to a conversation.
 #[utoipa::path(post, path = "/v1/chat/completions", params(ResumeHeaders),
@@ -74,23 +70,13 @@ async fn answer(
     // minutes.
     drop(body);
     let streamed = request.streamed;
-    framing.check(streamed)?;
-    let key = idempotency_key(headers)?;
-    let seen = last_event_id(headers)?;
-    if seen > Position(0) && (key.is_none() || !streamed) {
-        let message = "to resume, repeat a streamed request with the same `Idempotency-Key`";
-        return Err(ApiError::invalid(LAST_EVENT_ID, message));
-    }
-    check_model(gateway, &request, key.is_some()).await?;
-    let fresh = || StreamName { id: gateway.service.fresh_id(), location: Location::Any };
-    let stream = key.map_or_else(fresh, |key| StreamName::keyed(caller.id, key));
-    let reading = Reading { repeatable: key.is_some(), seen, ..Reading::default() };
-    let replies = choices::open_all(gateway, &caller, request, stream, reading).await?;
+    let (stream, reading) = open::prepare(gateway, framing, &caller, headers, &request).await?;
+    let replies = open_all(gateway, &caller, request, stream, reading).await?;
 
     let stream_headers = headers::stream_headers(&replies[0].opened, replies[0].cell);
     let encoder = CompletionEncoder::new(endpoint, stream.id, &replies[0].opened, output);
     if streamed {
-        let events = CompletionEvents(encoder, Choices::new(replies, seen));
+        let events = CompletionEvents(encoder, Choices::new(replies, reading.seen));
         return Ok((stream_headers, sse::respond(events)).into_response());
     }
     let json = [(header::CONTENT_TYPE, "application/json")];

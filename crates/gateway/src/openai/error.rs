@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use protocol::CellId;
 use protocol::cluster::Awaited;
 use protocol::serving::Refusal;
@@ -40,10 +40,10 @@ pub struct ErrorBody {
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct ErrorDetails {
-    message: String,
-    r#type: &'static str,
-    param: Option<String>,
-    code: &'static str,
+    pub(crate) message: String,
+    pub(crate) r#type: &'static str,
+    pub(crate) param: Option<String>,
+    pub(crate) code: &'static str,
 }
 
 impl ApiError {
@@ -98,6 +98,10 @@ impl ApiError {
 
     pub(crate) fn retry_after(self, wait: Duration) -> Self {
         Self { retry_after: Some(wait), ..self }
+    }
+
+    pub(crate) fn status(&self) -> StatusCode {
+        self.status
     }
 
     /// Whether the error means that the idempotency key's stream was started by another request.
@@ -177,6 +181,8 @@ impl IntoResponse for ApiError {
         let challenge = (self.status == StatusCode::UNAUTHORIZED)
             .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let offer = self.alternative.map(|cell| [(KEY_PREFIX, key_prefix(cell))]);
-        (self.status, retry_after, challenge, offer, Json(self.body())).into_response()
+        let body = Json(self.body());
+        // The error goes with its response, so that a layer can give it another API's shape.
+        (self.status, retry_after, challenge, offer, Extension(self), body).into_response()
     }
 }

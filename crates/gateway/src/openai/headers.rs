@@ -1,4 +1,4 @@
-//! The headers that the three APIs share.
+//! The headers that the APIs share.
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
@@ -12,6 +12,8 @@ use crate::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
+/// Where Anthropic's clients send their key.
+pub(crate) const API_KEY: &str = "x-api-key";
 pub(crate) const CELL: &str = "x-draftmesh-cell";
 pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
 /// Keeps an answer out of every cache.
@@ -26,7 +28,7 @@ pub(crate) struct ResumeHeaders {
     /// Names the stream, in 1 to 255 bytes. Any number of repeats make one stream.
     #[param(rename = "Idempotency-Key")]
     key: Option<String>,
-    /// To resume a completion: the `id` of the last event that arrived whole.
+    /// To resume a completion or a message: the `id` of the last event that arrived whole.
     #[param(rename = "Last-Event-ID")]
     seen: Option<u32>,
 }
@@ -37,9 +39,11 @@ pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
 
 /// The API key, operator key or patron's secret that a request was sent with.
 pub(crate) fn secret(headers: &HeaderMap) -> Option<&str> {
-    let credentials = headers.get(header::AUTHORIZATION)?.to_str().ok()?;
-    let (scheme, token) = credentials.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+    let bearer = || {
+        let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then_some(token)
+    };
+    bearer().or_else(|| headers.get(API_KEY)?.to_str().ok()).map(str::trim)
 }
 
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiError> {

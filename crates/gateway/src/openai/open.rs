@@ -2,17 +2,68 @@
 
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use model::{Chat, Message, PromptForm, Role};
 use protocol::Position;
 use protocol::serving::{OpenStream, Refusal};
 
-use super::memory_estimate::ReplySize;
+use super::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
+use super::memory_estimate::{ReplySize, pay_for};
 use super::request::{ChatRequest, FieldNames};
+use super::sse::Framing;
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::service::{Opening, StreamName};
+use crate::service::{Location, Opening, StreamName};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
+
+/// Checks a request for a completion or a message, and says which stream it names and how the client
+/// means to read it.
+pub(crate) async fn prepare(
+    gateway: &Gateway,
+    framing: Framing,
+    caller: &Caller,
+    headers: &HeaderMap,
+    request: &ChatRequest,
+) -> Result<(StreamName, Reading), ApiError> {
+    framing.check(request.streamed)?;
+    let key = idempotency_key(headers)?;
+    let seen = last_event_id(headers)?;
+    if seen > Position(0) && (key.is_none() || !request.streamed) {
+        let message = "to resume, repeat a streamed request with the same `Idempotency-Key`";
+        return Err(ApiError::invalid(LAST_EVENT_ID, message));
+    }
+    check_model(gateway, &request, key.is_some()).await?;
+    let fresh = || StreamName { id: gateway.service.fresh_id(), location: Location::Any };
+    let stream = key.map_or_else(fresh, |key| StreamName::keyed(caller.id, key));
+    Ok((stream, Reading { repeatable: key.is_some(), seen, ..Reading::default() }))
+}
+
+/// Pays for a completion or a message, and opens or finds the stream of every choice.
+pub(crate) async fn open_all(
+    gateway: &Gateway,
+    caller: &Caller,
+    request: ChatRequest,
+    stream: StreamName,
+    reading: Reading,
+) -> Result<Vec<Reply>, ApiError> {
+    let (choices, names, seen) = (request.choices, request.names, reading.seen);
+    let whole_copies = usize::from(!request.streamed);
+    if choices > 1 && caller.permit.account().is_patrons() {
+        return Err(ApiError::invalid("n", "several choices need an API key"));
+    }
+    let (mut opening, objection) = opening(caller, request, stream, reading.repeatable)?;
+    let request = &mut opening.request;
+    request.resuming |= seen > Position(0);
+    if choices > 1 {
+        // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
+        // request.
+        (request.choices, request.label) = (choices, vec![choices].into());
+    }
+    let context_tokens = gateway.service.context_tokens(request.model.as_deref());
+    pay_for(&caller.permit, request, context_tokens, whole_copies)?;
+    open(gateway, caller, opening, names, reading).await.map_err(|error| objection.explain(error))
+}
 
 /// Fails early if `request` does not name a model that is served. The ledger has the last word,
 /// since the model may change while the request waits for an anchor. A `repeatable` request is left

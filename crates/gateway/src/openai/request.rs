@@ -1,4 +1,4 @@
-//! What a request for a reply asks, whichever of the three APIs it came through.
+//! What a request for a reply asks, whichever API it came through.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +28,7 @@ const LENGTH_FIELDS: [&str; 6] = [
     "num_predict",
 ];
 
-/// What all three APIs take. Other fields are refused if they would change the reply, and
+/// What every API for replies takes. Other fields are refused if they would change the reply, and
 /// otherwise ignored.
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct CommonParams {
@@ -97,12 +97,13 @@ pub(crate) enum ReasoningEffort {
     Max,
 }
 
-/// The names that the client's API uses for the parts of a [`Chat`] that can be too long, for error
+/// The names that the client's API uses for the parts of a [`Chat`] that an anchor may refuse, for error
 /// messages.
 #[derive(Clone, Copy)]
 pub struct FieldNames {
     pub(crate) messages: &'static str,
     pub(crate) max_tokens: &'static str,
+    pub(crate) format: &'static str,
 }
 
 /// A request's body, checked and with the differences between the APIs removed.
@@ -147,7 +148,7 @@ impl ChatRequest {
             top_p: within("top_p", params.top_p, 0.0..=1.0)?.unwrap_or(1.0) as f32,
             seed: params.seed.map(|it| it.0).filter(|&seed| seed != -1),
             max_tokens: length.map(|(tokens, _)| tokens),
-            stop: params.stop.map_or(Ok(Vec::new()), stop_strings)?,
+            stop: params.stop.map_or(Ok(Vec::new()), |stop| stop_strings("stop", stop))?,
             ignore_eos: params.ignore_eos,
             processors,
             ..Chat::new(messages)
@@ -212,14 +213,14 @@ impl ReasoningEffort {
 impl FieldNames {
     /// An error about a field of the [`Chat`], under the name that the client used.
     pub fn error_for(self, field: &str, message: &str, exceeds_context: bool) -> ApiError {
-        let (field, message) = (self.of(field), message.replace("max_tokens", self.max_tokens));
+        let message = message.replace("max_tokens", self.max_tokens);
         let code = match field {
             _ if exceeds_context => "context_length_exceeded",
-            "response_format" | "text.format" => "invalid_json_schema",
+            "response_format" => "invalid_json_schema",
             "tools" => "invalid_function_parameters",
             _ => "invalid_value",
         };
-        ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field)
+        ApiError::new(StatusCode::BAD_REQUEST, code, message).about(self.of(field))
     }
 
     pub(crate) fn require_some<T>(self, messages: &[T]) -> Result<(), ApiError> {
@@ -233,7 +234,7 @@ impl FieldNames {
         match field {
             "messages" => self.messages,
             "max_tokens" => self.max_tokens,
-            "response_format" if self.messages == "input" => "text.format",
+            "response_format" => self.format,
             other => other,
         }
     }
@@ -258,14 +259,14 @@ fn greatest_length(body: &Value) -> Result<Option<(u32, &'static str)>, ApiError
     Ok(lengths.collect::<Result<Vec<_>, _>>()?.into_iter().min())
 }
 
-fn stop_strings(stop: TextOr<String>) -> Result<Vec<String>, ApiError> {
+pub(crate) fn stop_strings(field: &str, stop: TextOr<String>) -> Result<Vec<String>, ApiError> {
     let is_list = matches!(stop, TextOr::List(_));
     let mut stop = stop.into_list(String::from);
     if stop.len() > MAX_STOP_STRINGS {
-        return Err(must_be("stop", format!("a string or an array of up to {MAX_STOP_STRINGS}")));
+        return Err(must_be(field, format!("at most {MAX_STOP_STRINGS} strings")));
     }
     if let Some(index) = stop.iter().position(|text| text.len() > MAX_STOP_BYTES) {
-        let field = if is_list { format!("stop[{index}]") } else { "stop".to_owned() };
+        let field = if is_list { format!("{field}[{index}]") } else { field.to_owned() };
         return Err(must_be(&field, format!("at most {MAX_STOP_BYTES} bytes long")));
     }
     stop.retain(|text| !text.is_empty());

@@ -52,6 +52,10 @@ impl Place {
                 Self::Schema(("response_format", "invalid_json_schema"))
             }
             (Self::Body, "text") => Self::Schema(("text.format", "invalid_json_schema")),
+            (Self::Body, "output_config") => {
+                Self::Schema(("output_config.format", "invalid_json_schema"))
+            }
+            (Self::Body, "output_format") => Self::Schema(("output_format", "invalid_json_schema")),
             (Self::Schema(_), "minimum" | "exclusiveMinimum") => Self::Bound(Ordering::Greater),
             (Self::Schema(_), "maximum" | "exclusiveMaximum") => Self::Bound(Ordering::Less),
             (Self::Schema(field), "const") => exact(field, "const"),

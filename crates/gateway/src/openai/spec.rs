@@ -21,4 +21,4 @@ macro_rules! all_of {
     };
 }
 
-pub(super) use all_of;
+pub(crate) use all_of;

@@ -97,7 +97,8 @@ pub(crate) async fn detokenize(
     Ok(Json(Text { prompt: text.clone(), content: text }))
 }
 
-async fn run(
+/// Has an anchor of `model` run its tokenizer, at the caller's expense.
+pub(crate) async fn run(
     gateway: &Gateway,
     caller: &Caller,
     model: Option<String>,

@@ -49,9 +49,9 @@ pub(crate) struct Function {
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ToolParams {
     /// `auto`, `none`, `required`, one function, or `allowed_tools`.
-    tool_choice: Option<Value>,
+    pub(crate) tool_choice: Option<Value>,
     #[schema(default = true)]
-    parallel_tool_calls: Option<bool>,
+    pub(crate) parallel_tool_calls: Option<bool>,
 }
 
 /// Chat Completions puts the schema inside `json_schema`, and Responses beside `type`.
@@ -163,6 +163,15 @@ impl From<Function> for Tool {
 }
 
 impl Function {
+    pub(crate) fn new(
+        name: String,
+        description: Option<String>,
+        parameters: Map<String, Value>,
+        strict: bool,
+    ) -> Self {
+        Self { _kind: None, name, description, parameters: Some(parameters), strict: strict.into() }
+    }
+
     /// The JSON with which a response object repeats these settings.
     pub(crate) fn echo(&self) -> Value {
         let Self { name, description, parameters, strict, .. } = self;

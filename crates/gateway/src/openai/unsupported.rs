@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::ApiError;
 
 /// Fields' names, and the JSON values at which those fields change nothing and are accepted.
-pub(super) type Fields = &'static [(&'static str, &'static [&'static str])];
+pub(crate) type Fields = &'static [(&'static str, &'static [&'static str])];
 
 const NEVER: &[&str] = &[];
 const EMPTY: &[&str] = &[r#""""#, "[]", "{}"];
@@ -71,13 +71,22 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
 ];
 
 /// What only the Responses API has.
-pub(super) const IN_COMPLETIONS: Fields =
+pub(crate) const IN_COMPLETIONS: Fields =
     &[("previous_response_id instructions input text reasoning", EMPTY)];
 
 /// What only the other two APIs have, and OpenAI's stored prompts.
 pub(super) const IN_RESPONSES: Fields = &[
     ("messages prompt reasoning_effort", NEVER),
     ("response_format", &[r#"{"type": "text"}"#]),
+    ("logprobs", FALSE),
+    ("n", ONE),
+];
+
+/// What Anthropic's own servers would run or keep, and what only Chat Completions and Completions have.
+pub(crate) const IN_MESSAGES: Fields = &[
+    ("mcp_servers container", EMPTY),
+    ("compaction thread prompt reasoning_effort response_format", NEVER),
+    ("parallel_tool_calls", TRUE),
     ("logprobs", FALSE),
     ("n", ONE),
 ];
@@ -91,7 +100,7 @@ pub(super) const WITH_A_PENALTY: Fields =
     &[("repeat_last_n", &["-1"]), ("repetition_penalty_range rep_pen_range", ZERO)];
 
 /// Refuses the first of `fields` that `body` gives a value that is not harmless.
-pub(super) fn refuse(body: &Value, fields: Fields) -> Result<(), ApiError> {
+pub(crate) fn refuse(body: &Value, fields: Fields) -> Result<(), ApiError> {
     for (names, harmless) in fields {
         for (name, value) in names.split(' ').filter_map(|name| Some((name, body.get(name)?))) {
             let mut harmless = harmless.iter().filter_map(|json| json.parse::<Value>().ok());

@@ -18,6 +18,10 @@ impl CheckedParser {
         agreed(self.0.each_ref().map(ReplyReader::is_reasoning))
     }
 
+    pub(super) fn stop_string(&self) -> Option<&str> {
+        agreed(self.0.each_ref().map(ReplyReader::stop_string))
+    }
+
     pub(super) fn held_before(&self, next: &[u8]) -> usize {
         agreed(self.0.each_ref().map(|reader| reader.held_before(next)))
     }

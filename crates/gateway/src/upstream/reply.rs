@@ -93,7 +93,7 @@ pub(crate) struct Finished {
     pub(crate) finish: Finish,
     pub(crate) drafts: DraftCounts,
     pub(crate) reasoning_tokens: u32,
-    has_calls: bool,
+    pub(crate) has_calls: bool,
 }
 
 impl Finished {
@@ -156,6 +156,17 @@ impl Reply {
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
     pub(crate) async fn next(&mut self) -> Progress {
+        let progress = self.read_up_to(MAX_STEPS).await;
+        self.measure(&progress);
+        progress
+    }
+
+    /// Reads one token that the client has had before, and so does not count it as usage again.
+    pub(crate) async fn replay(&mut self) -> Progress {
+        self.read_up_to(1).await
+    }
+
+    async fn read_up_to(&mut self, tokens: usize) -> Progress {
         loop {
             let read = self.read;
             let news =
@@ -170,9 +181,8 @@ impl Reply {
             if self.upstream.shared.keys.is_revoked(self.caller) {
                 return std::future::pending().await;
             }
-            let progress = self.decode_new();
+            let progress = self.decode_new(tokens);
             if !progress.steps.is_empty() || progress.end.is_some() {
-                self.measure(&progress);
                 return progress;
             }
         }
@@ -182,6 +192,11 @@ impl Reply {
     /// still running then.
     pub(crate) fn has_caught_up(&self) -> bool {
         !self.opened.ended && self.read >= self.opened.committed
+    }
+
+    /// The stop string that ended the answer, once that has been read.
+    pub(crate) fn stop_string(&self) -> Option<&str> {
+        self.parser.stop_string()
     }
 
     /// Waits for the end, and returns all that had not been read.
@@ -200,11 +215,11 @@ impl Reply {
         checksum(&(self.characters, self.calls, self.reasoning_tokens, self.read, self.seen))
     }
 
-    fn decode_new(&mut self) -> Progress {
+    fn decode_new(&mut self, most_tokens: usize) -> Progress {
         verify(self.checksum == self.compute_checksum());
         let transcript = self.transcript.borrow();
         let mut steps = Vec::new();
-        for packed in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
+        for packed in transcript.pieces()[self.read.index()..].iter().take(most_tokens) {
             let piece = packed.unpack();
             self.read = self.read + 1;
             let is_reasoning = self.parser.is_reasoning();
@@ -321,7 +336,7 @@ mod tests {
         let text = "a".repeat(64);
         let texts = [vec![CALL_BEGINS], vec![&text; tokens], vec![CALL_ENDS]].concat();
         let (mut reply, began) = (reply_with_tools(&texts), ThreadTime::now());
-        while reply.decode_new().end.is_none() {}
+        while reply.decode_new(MAX_STEPS).end.is_none() {}
         assert_eq!(reply.calls, 1);
         began.elapsed()
     }
@@ -339,6 +354,6 @@ mod tests {
         assert_eq!(reply.next().await.steps.len(), MAX_STEPS);
         // This is the first byte of a character, so it is held back.
         assert_eq!(reply.parser.damage().push(&[0xc3]).content, "");
-        assert!(stops(|| reply.decode_new()));
+        assert!(stops(|| reply.decode_new(MAX_STEPS)));
     }
 }

@@ -14,6 +14,7 @@ mod keys;
 mod limits;
 mod membership;
 mod memory;
+mod messages;
 mod models;
 mod openapi;
 mod openings;

@@ -101,12 +101,15 @@ impl SpecChecker {
                 ("/v1/chat/completions", "ChatCompletionRequest"),
                 ("/v1/completions", "CompletionRequest"),
                 ("/v1/responses", "ResponseRequest"),
+                ("/v1/messages", "MessagesRequest"),
             ] {
                 let mut body = self.every_field(schema);
                 body["stream"] = stream.into();
                 statuses.insert(self.call("post", path, &[], body).await);
             }
         }
+        let body = self.every_field("MessagesRequest");
+        statuses.insert(self.call("post", "/v1/messages/count_tokens", &[], body).await);
         statuses.insert(self.call("post", "/tokenize", &[], json!({"prompt": "Hi"})).await);
         statuses.insert(self.call("post", "/detokenize", &[], json!({"tokens": [1]})).await);
         for (method, path) in [
@@ -121,6 +124,7 @@ impl SpecChecker {
             ("delete", "/v1/responses"),
             ("delete", "/v1/chat/completions"),
             ("delete", "/v1/completions"),
+            ("delete", "/v1/messages"),
         ] {
             statuses.insert(self.call(method, path, &[KEY], Value::Null).await);
         }
@@ -151,10 +155,18 @@ impl SpecChecker {
             "text": {"format": {"type": "json_object"}}, "reasoning_effort": "low",
             "reasoning": {"effort": "low"}, "previous_response_id": null, "repeat_penalty": 1.1,
         });
+        let format = json!({"type": "json_schema", "schema": object});
+        let anthropics = json!({
+            "system": "Be brief.", "stop_sequences": ["x"], "output_format": format,
+            "tools": [{"name": name, "input_schema": object}], "tool_choice": {"type": "any"},
+            "thinking": {"type": "enabled", "budget_tokens": 1024},
+            "output_config": {"effort": "low", "format": format},
+        });
         let parts = self.document["components"]["schemas"][schema]["allOf"].as_array().unwrap();
         let fields = parts.iter().flat_map(|part| part["properties"].as_object().unwrap().keys());
         let example = |name: &String| {
-            (name.clone(), examples.get(name).or(newer.get(name)).expect(name).clone())
+            let own = anthropics.get(name).filter(|_| schema == "MessagesRequest");
+            (name.clone(), own.or(examples.get(name)).or(newer.get(name)).expect(name).clone())
         };
         fields.map(example).collect()
     }

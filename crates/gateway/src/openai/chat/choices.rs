@@ -5,14 +5,7 @@ use std::collections::VecDeque;
 use protocol::Position;
 use protocol::integrity::Checked;
 
-use crate::ApiError;
-use crate::auth::Caller;
-use crate::openai::memory_estimate::pay_for;
-use crate::openai::open::{open, opening};
-use crate::openai::request::ChatRequest;
-use crate::service::StreamName;
-use crate::state::Gateway;
-use crate::upstream::{Finished, Reading, Reply, Step, StreamError};
+use crate::upstream::{Finished, Reply, Step, StreamError};
 
 /// Reads the choices a token at a time and by turns, so that events come in the same order at every
 /// reading, whichever anchors were faster.
@@ -48,32 +41,6 @@ pub(super) enum Next {
     Step(ChoiceStep),
     Pending,
     End(Result<(), StreamError>),
-}
-
-/// Opens or finds the stream of every choice.
-pub(super) async fn open_all(
-    gateway: &Gateway,
-    caller: &Caller,
-    request: ChatRequest,
-    stream: StreamName,
-    reading: Reading,
-) -> Result<Vec<Reply>, ApiError> {
-    let (choices, names, seen) = (request.choices, request.names, reading.seen);
-    let whole_copies = usize::from(!request.streamed);
-    if choices > 1 && caller.permit.account().is_patrons() {
-        return Err(ApiError::invalid("n", "several choices need an API key"));
-    }
-    let (mut opening, objection) = opening(caller, request, stream, reading.repeatable)?;
-    let request = &mut opening.request;
-    request.resuming |= seen > Position(0);
-    if choices > 1 {
-        // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
-        // request.
-        (request.choices, request.label) = (choices, vec![choices].into());
-    }
-    let context_tokens = gateway.service.context_tokens(request.model.as_deref());
-    pay_for(&caller.permit, request, context_tokens, whole_copies)?;
-    open(gateway, caller, opening, names, reading).await.map_err(|error| objection.explain(error))
 }
 
 impl Choices {

@@ -136,7 +136,11 @@ fn read(
 ) -> Result<ChatRequest, ApiError> {
     refuse(body, IN_COMPLETIONS)?;
     let OutputParams { n, return_token_origins, .. } = json::read(body)?;
-    let names = FieldNames { messages: field, max_tokens: "max_completion_tokens" };
+    let names = FieldNames {
+        messages: field,
+        max_tokens: "max_completion_tokens",
+        format: "response_format",
+    };
     let mut request = ChatRequest::new(body, messages, names)?;
     request.choices = within("n", n.map(|it| it.0), 1..=StreamId::MAX_CHOICES)?.unwrap_or(1);
     request.chat.origins = return_token_origins;

@@ -21,7 +21,8 @@ use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
 use crate::openai::unsupported::{IN_RESPONSES, refuse};
 
-const NAMES: FieldNames = FieldNames { messages: "input", max_tokens: "max_output_tokens" };
+const NAMES: FieldNames =
+    FieldNames { messages: "input", max_tokens: "max_output_tokens", format: "text.format" };
 /// The most pairs in `metadata`, as at OpenAI.
 const MAX_METADATA: usize = 16;
 const MAX_METADATA_CHARACTERS: usize = 64 + 512;

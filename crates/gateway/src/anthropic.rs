@@ -1,0 +1,87 @@
+//! Anthropic's Messages API. It presents the same streams as Chat Completions does, so it reads
+//! bodies, opens streams and sends events with the code in `openai`.
+
+pub(crate) mod error;
+mod events;
+mod message;
+mod request;
+mod turns;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use protocol::Position;
+use protocol::serving::TokenizerTask;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use self::events::{MessageEvent, MessageEvents};
+use self::message::{AssistantMessage, MessageReply};
+use self::request::{MessagesRequest, Purpose};
+use crate::ApiError;
+use crate::auth::Caller;
+use crate::openai::headers::{ResumeHeaders, stream_headers};
+use crate::openai::open::{self, open_all};
+use crate::openai::sse::{self, Framing};
+use crate::openai::{chat, json, tokenize};
+use crate::state::Gateway;
+use crate::upstream::Reading;
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct TokenCount {
+    input_tokens: usize,
+}
+
+/// Reply to a conversation, in Anthropic's form.
+#[utoipa::path(post, path = "/v1/messages", params(ResumeHeaders), request_body = MessagesRequest,
+    responses((status = OK, content((AssistantMessage = "application/json"), (MessageEvent = "text/event-stream")))))]
+pub(crate) async fn create_message(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(framing): Extension<Framing>,
+    caller: Caller,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let request = request::read(json::receive(body, &caller.permit).await?, Purpose::Reply)?;
+    let (streamed, max_tokens) = (request.streamed, request.chat.max_tokens);
+    let (stream, reading) = open::prepare(&gateway, framing, &caller, &headers, &request).await?;
+    // A token can make several events or none, so a resumed stream is read again from its start.
+    let from_start = Reading { seen: Position(0), ..reading };
+    let reply = open_all(&gateway, &caller, request, stream, from_start).await?.remove(0);
+
+    let headers = stream_headers(&reply.opened, reply.cell);
+    let reply = MessageReply::new(reply, stream.id, max_tokens);
+    let body = match streamed {
+        true => sse::respond(MessageEvents::after(reading.seen.0, reply).await?),
+        false => reply.whole().await?,
+    };
+    Ok((headers, body).into_response())
+}
+
+/// End the stream of an `Idempotency-Key`, and erase it.
+#[utoipa::path(delete, path = "/v1/messages", params(ResumeHeaders), responses((status = NO_CONTENT)))]
+pub(crate) async fn erase_message(
+    gateway: State<Arc<Gateway>>,
+    caller: Caller,
+    headers: HeaderMap,
+) -> Result<StatusCode, ApiError> {
+    chat::erase(gateway, caller, headers).await
+}
+
+/// Count the tokens of a conversation's prompt.
+#[utoipa::path(post, path = "/v1/messages/count_tokens", request_body = MessagesRequest,
+    responses((status = OK, body = TokenCount)))]
+pub(crate) async fn count_tokens(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<TokenCount>, ApiError> {
+    let request = request::read(json::receive(body, &caller.permit).await?, Purpose::Count)?;
+    let task = TokenizerTask::Encode(Box::new(request.chat));
+    let prompt = tokenize::run(&gateway, &caller, request.model, task).await?;
+    Ok(Json(TokenCount { input_tokens: prompt.tokens.len() }))
+}

@@ -1,0 +1,137 @@
+//! A reply as one of Anthropic's messages. All of it comes from the ledger, so every gateway writes
+//! the same bytes.
+
+use axum::Json;
+use axum::response::{IntoResponse, Response};
+use model::{DEFAULT_MAX_TOKENS, Finish, ReplyParts, ToolCall};
+use protocol::{Position, StreamId};
+use serde::ser::Error;
+use serde::{Serialize, Serializer};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use crate::upstream::{Finished, Reply, StreamError};
+
+/// A stream that is being read as a message.
+pub(super) struct MessageReply {
+    pub(super) reply: Reply,
+    id: String,
+    max_tokens: u32,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct AssistantMessage<'a> {
+    id: &'a str,
+    r#type: &'static str,
+    role: &'static str,
+    model: &'a str,
+    content: Vec<ContentBlock<'a>>,
+    stop_reason: Option<&'static str>,
+    stop_sequence: Option<&'a str>,
+    usage: MessageUsage,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum ContentBlock<'a> {
+    Thinking {
+        thinking: &'a str,
+        signature: &'a str,
+    },
+    Text {
+        text: &'a str,
+    },
+    ToolUse {
+        id: &'a str,
+        name: &'a str,
+        #[serde(serialize_with = "verbatim")]
+        #[schema(value_type = Object)]
+        input: &'a str,
+    },
+}
+
+/// Why a message ended.
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct MessageEnd<'a> {
+    stop_reason: Option<&'static str>,
+    stop_sequence: Option<&'a str>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct MessageUsage {
+    input_tokens: u32,
+    output_tokens: u32,
+}
+
+impl MessageReply {
+    pub(super) fn new(reply: Reply, stream: StreamId, max_tokens: Option<u32>) -> Self {
+        let max_tokens = max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
+        Self { reply, id: format!("msg_{stream}"), max_tokens }
+    }
+
+    /// Waits for the end, and answers with the whole message.
+    pub(super) async fn whole(mut self) -> Result<Response, StreamError> {
+        let (steps, end) = self.reply.whole().await;
+        let mut parts = ReplyParts::default();
+        steps.all_verified().iter().for_each(|step| parts.extend(&step.parts));
+        let ReplyParts { reasoning: thinking, content: text, calls } = &parts;
+        let mut content = Vec::new();
+        if !thinking.is_empty() {
+            content.push(ContentBlock::Thinking { thinking, signature: self.signature() });
+        }
+        if !text.is_empty() {
+            content.push(ContentBlock::Text { text });
+        }
+        for ToolCall { id, name, arguments } in calls {
+            content.push(ContentBlock::ToolUse { id, name, input: arguments });
+        }
+        Ok(Json(self.message(content, Some(end?))).into_response())
+    }
+
+    pub(super) fn message<'a>(
+        &'a self,
+        content: Vec<ContentBlock<'a>>,
+        finished: Option<Finished>,
+    ) -> AssistantMessage<'a> {
+        let end = finished.map(|finished| self.end(finished)).unwrap_or_default();
+        AssistantMessage {
+            id: &self.id,
+            r#type: "message",
+            role: "assistant",
+            model: &self.reply.opened.model,
+            content,
+            stop_reason: end.stop_reason,
+            stop_sequence: end.stop_sequence,
+            usage: self.usage(finished.map_or(Position(0), |finished| finished.tokens)),
+        }
+    }
+
+    /// Clients expect a thinking block to have a signature. It is never checked, since a block that
+    /// is sent back does not reach the model.
+    pub(super) fn signature(&self) -> &str {
+        &self.id
+    }
+
+    pub(super) fn end(&self, finished: Finished) -> MessageEnd<'_> {
+        let stop_sequence = self.reply.stop_string().filter(|_| finished.finish == Finish::Stop);
+        let reason = match finished.finish {
+            Finish::Length if finished.tokens.0 < self.max_tokens => {
+                "model_context_window_exceeded"
+            }
+            Finish::Length => "max_tokens",
+            _ if stop_sequence.is_some() => "stop_sequence",
+            _ if finished.has_calls => "tool_use",
+            _ => "end_turn",
+        };
+        MessageEnd { stop_reason: Some(reason), stop_sequence }
+    }
+
+    pub(super) fn usage(&self, tokens: Position) -> MessageUsage {
+        MessageUsage { input_tokens: self.reply.opened.prompt_tokens, output_tokens: tokens.0 }
+    }
+}
+
+/// Writes JSON as the model wrote it. Parsing it would round its long numbers.
+fn verbatim<S: Serializer>(json: &str, serializer: S) -> Result<S::Ok, S::Error> {
+    serde_json::from_str::<&RawValue>(json).map_err(Error::custom)?.serialize(serializer)
+}

@@ -1,0 +1,170 @@
+//! The body of a request to the Messages API.
+
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use utoipa::ToSchema;
+
+use super::turns::{self, Turn};
+use crate::ApiError;
+use crate::openai::json::{self, TextOr, Whole, missing, must_be};
+use crate::openai::message::TextPart;
+use crate::openai::request::{
+    ChatRequest, CommonParams, FieldNames, ReasoningEffort, stop_strings,
+};
+use crate::openai::spec::all_of;
+use crate::openai::tools::{Function, ResponseFormat, ToolParams};
+use crate::openai::unsupported::{IN_COMPLETIONS, IN_MESSAGES, refuse};
+
+all_of!(MessagesRequest: CommonParams, MessagesParams);
+
+/// What is wanted for a conversation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Reply,
+    Count,
+}
+
+#[derive(Deserialize, ToSchema)]
+struct MessagesParams {
+    /// For a reply, the last must not be the assistant's.
+    messages: Vec<Turn>,
+    system: Option<TextOr<TextPart>>,
+    #[schema(value_type = Option<u32>, minimum = 1, default = 1024)]
+    #[serde(rename = "max_tokens")]
+    _max_tokens: Option<serde::de::IgnoredAny>,
+    /// Replaces `stop`, and has the same limits.
+    stop_sequences: Option<Vec<String>>,
+    #[serde(default)]
+    tools: Vec<CustomTool>,
+    tool_choice: Option<ToolUseChoice>,
+    thinking: Option<Thinking>,
+    #[serde(default)]
+    output_config: OutputConfig,
+    /// The older name of `output_config.format`.
+    output_format: Option<ResponseFormat>,
+}
+
+#[derive(Deserialize, ToSchema)]
+struct CustomTool {
+    #[serde(rename = "type")]
+    _kind: Option<CustomKind>,
+    name: String,
+    description: Option<String>,
+    #[schema(value_type = Object)]
+    input_schema: Map<String, Value>,
+    /// If true, the request is refused unless the whole schema can be enforced.
+    strict: Option<bool>,
+}
+
+/// Tools that Anthropic defines or runs, such as web search, are refused.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum CustomKind {
+    Custom,
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+struct ToolUseChoice {
+    r#type: ToolUseMode,
+    /// For the type `tool`: the one to call.
+    name: Option<String>,
+    disable_parallel_tool_use: Option<bool>,
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ToolUseMode {
+    #[default]
+    Auto,
+    Any,
+    Tool,
+    None,
+}
+
+#[derive(Deserialize, ToSchema)]
+struct Thinking {
+    r#type: ThinkingMode,
+    /// Chooses the effort that the chat template is given. Only `max_tokens` limits the thinking.
+    #[schema(value_type = Option<u32>)]
+    budget_tokens: Option<Whole<u32>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ThinkingMode {
+    Enabled,
+    Adaptive,
+    Disabled,
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+struct OutputConfig {
+    /// Applies if `thinking` is on, and then overrides its budget.
+    effort: Option<ReasoningEffort>,
+    format: Option<ResponseFormat>,
+}
+
+/// This takes `body` so as to free it. It needs many times the memory of its text.
+pub(super) fn read(mut body: Value, purpose: Purpose) -> Result<ChatRequest, ApiError> {
+    refuse(&body, IN_MESSAGES)?;
+    refuse(&body, IN_COMPLETIONS)?;
+    let params: MessagesParams = json::read(&body)?;
+    // The fields that all APIs share are read next, and these would be refused among them.
+    if let Some(members) = body.as_object_mut() {
+        members.retain(|name, _| !["system", "stop_sequences", "thinking"].contains(&&**name));
+    }
+    let (format_field, format) = match params.output_config.format {
+        Some(format) => ("output_config.format", Some(format)),
+        None => ("output_format", params.output_format),
+    };
+    let names = FieldNames { messages: "messages", max_tokens: "max_tokens", format: format_field };
+    names.require_some(&params.messages)?;
+    let last = params.messages.len() - 1;
+    if purpose == Purpose::Reply && body["messages"][last]["role"] == "assistant" {
+        let rule = "`user`; a reply cannot continue an assistant's message";
+        return Err(must_be(&format!("messages[{last}].role"), rule));
+    }
+    let mut request = ChatRequest::new(&body, turns::read(params.system, params.messages)?, names)?;
+    let chat = &mut request.chat;
+    if let Some(sequences) = params.stop_sequences {
+        chat.stop = stop_strings("stop_sequences", TextOr::List(sequences))?;
+    }
+    let functions = params.tools.into_iter().map(CustomTool::into_function).collect();
+    chat.tools = params.tool_choice.unwrap_or_default().into_params()?.apply(functions)?;
+    chat.json_schema = format.map_or(Ok(None), |it| it.json_schema(format_field))?;
+    chat.reasoning_effort = params.thinking.map(|it| it.effort(params.output_config.effort).name());
+    Ok(request)
+}
+
+impl CustomTool {
+    fn into_function(self) -> Function {
+        Function::new(self.name, self.description, self.input_schema, self.strict == Some(true))
+    }
+}
+
+impl ToolUseChoice {
+    fn into_params(self) -> Result<ToolParams, ApiError> {
+        let choice = match self.r#type {
+            ToolUseMode::Auto => json!("auto"),
+            ToolUseMode::Any => json!("required"),
+            ToolUseMode::None => json!("none"),
+            ToolUseMode::Tool => {
+                json!({"name": self.name.ok_or_else(|| missing("tool_choice.name"))?})
+            }
+        };
+        let parallel_tool_calls = self.disable_parallel_tool_use.map(|disabled| !disabled);
+        Ok(ToolParams { tool_choice: Some(choice), parallel_tool_calls })
+    }
+}
+
+impl Thinking {
+    fn effort(&self, asked: Option<ReasoningEffort>) -> ReasoningEffort {
+        match (&self.r#type, asked, self.budget_tokens) {
+            (ThinkingMode::Disabled, ..) => ReasoningEffort::None,
+            (_, Some(effort), _) => effort,
+            (_, None, Some(Whole(..4096))) => ReasoningEffort::Low,
+            (_, None, Some(Whole(16_384..))) => ReasoningEffort::High,
+            (_, None, _) => ReasoningEffort::Medium,
+        }
+    }
+}

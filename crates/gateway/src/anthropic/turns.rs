@@ -1,0 +1,132 @@
+//! A conversation as the Messages API spells it: turns that are lists of content blocks.
+
+use model::{Message, Role, ToolCall};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+use crate::ApiError;
+use crate::openai::json::{TextOr, missing, must_be};
+use crate::openai::message::TextPart;
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct Turn {
+    role: TurnRole,
+    /// Texts are joined by newlines, as are consecutive turns of one role.
+    content: TextOr<InputBlock>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum TurnRole {
+    System,
+    User,
+    Assistant,
+}
+
+// This is not an enum, because an error inside a tagged enum would not name the field at fault.
+/// A content block. Its `type` says which of the other fields it needs.
+#[derive(Default, Deserialize, ToSchema)]
+struct InputBlock {
+    r#type: BlockKind,
+    text: Option<String>,
+    id: Option<String>,
+    name: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    input: Option<Map<String, Value>>,
+    tool_use_id: Option<String>,
+    content: Option<TextOr<TextPart>>,
+    /// If true, the model is shown `Error: ` before the result.
+    is_error: Option<bool>,
+}
+
+/// Images, documents and the blocks of server tools are refused.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum BlockKind {
+    #[default]
+    Text,
+    ToolUse,
+    ToolResult,
+    Thinking,
+    RedactedThinking,
+}
+
+/// The messages that Chat Completions would have for the same conversation.
+pub(super) fn read(
+    system: Option<TextOr<TextPart>>,
+    turns: Vec<Turn>,
+) -> Result<Vec<Message>, ApiError> {
+    let system = system.map(TextOr::into_text).filter(|text| !text.is_empty());
+    let mut messages = Vec::from_iter(system.map(|text| Message::new(Role::System, text)));
+    for (turn, Turn { role, content }) in turns.into_iter().enumerate() {
+        let role = match role {
+            TurnRole::System => Role::System,
+            TurnRole::User => Role::User,
+            TurnRole::Assistant => Role::Assistant,
+        };
+        let blocks =
+            content.into_list(|text| InputBlock { text: Some(text), ..InputBlock::default() });
+        if blocks.is_empty() {
+            current(&mut messages, role);
+        }
+        for (index, block) in blocks.into_iter().enumerate() {
+            let field = |member: &str| format!("messages[{turn}].content[{index}].{member}");
+            block.add_to(&mut messages, role, field)?;
+        }
+    }
+    Ok(messages)
+}
+
+/// The last message, which is begun first if another role has spoken since.
+fn current(messages: &mut Vec<Message>, role: Role) -> &mut Message {
+    if messages.last().is_none_or(|last| last.role != role) {
+        messages.push(Message::new(role, ""));
+    }
+    messages.last_mut().expect("there is one now")
+}
+
+impl InputBlock {
+    /// `field` gives the full name of one of the block's members, for an error.
+    fn add_to(
+        self,
+        messages: &mut Vec<Message>,
+        role: Role,
+        field: impl Fn(&str) -> String,
+    ) -> Result<(), ApiError> {
+        let required = |value: Option<String>, member| value.ok_or_else(|| missing(&field(member)));
+        match (self.r#type, role) {
+            (BlockKind::Text, _) => {
+                let content = &mut current(messages, role).content;
+                content.extend((!content.is_empty()).then_some('\n'));
+                *content += &required(self.text, "text")?;
+            }
+            // As in the other APIs, the model is not shown its earlier reasoning.
+            (BlockKind::Thinking | BlockKind::RedactedThinking, Role::Assistant) => {
+                current(messages, role);
+            }
+            (BlockKind::ToolUse, Role::Assistant) => {
+                let arguments = self.input.map(|input| Value::Object(input).to_string());
+                current(messages, role).tool_calls.push(ToolCall {
+                    id: required(self.id, "id")?,
+                    name: required(self.name, "name")?,
+                    arguments: required(arguments, "input")?,
+                });
+            }
+            (BlockKind::ToolResult, Role::User) => {
+                let tool_call_id = Some(required(self.tool_use_id, "tool_use_id")?);
+                let mut result = self.content.map(TextOr::into_text).unwrap_or_default();
+                if self.is_error == Some(true) {
+                    result.insert_str(0, "Error: ");
+                }
+                messages.push(Message { tool_call_id, ..Message::new(Role::Tool, result) });
+            }
+            _ => {
+                let rule =
+                    "`text`, a user's `tool_result`, or an assistant's `tool_use` or `thinking`";
+                return Err(must_be(&field("type"), rule));
+            }
+        }
+        Ok(())
+    }
+}
