@@ -42,17 +42,30 @@ pub fn resolve(given: &Path, settings: &Settings) -> Result<PathBuf, Error> {
     }
 }
 
-/// A name keeps meaning the commit that it meant when it was first fetched. Otherwise a push to the
-/// hub would change an anchor's model at its next restart.
+/// The folder that `given` means, for a model that needs no conversion. If it is on the hub, its `wanted`
+/// files are downloaded. Only the first call for a model uses the network.
+pub fn folder(
+    given: &Path,
+    wanted: fn(&str) -> bool,
+    settings: &Settings,
+) -> Result<PathBuf, Error> {
+    let Some(name) = Name::parse(given)? else { return Ok(given.into()) };
+    pinned(&name, settings, |repository, own_files| {
+        // The list shows, with no network, whether a download is whole.
+        let list = own_files.join("files.txt");
+        files::make_once(&list, |part| {
+            fs::write(part, repository.paths(wanted)?.join("\n")).map_err(Error::at(part))
+        })?;
+        repository.files(fs::read_to_string(&list).map_err(Error::at(&list))?.lines())
+    })
+}
+
 fn fetch(name: &Name, settings: &Settings) -> Result<PathBuf, Error> {
-    let folder = settings.converted()?.join(name.cache_folder());
-    let pin = folder.join("pins").join(name.pin());
-    let fetch_commit = |commit: &str| {
-        let repository = Repository::new(name, commit, settings)?;
+    pinned(name, settings, |repository, own_files| {
         if let Some(file) = &name.file {
             return repository.gguf(file);
         }
-        let converted = gguf::path(&folder.join(commit), name.model());
+        let converted = gguf::path(own_files, name.model());
         files::make_once(&converted, |part| {
             let snapshot = repository.description()?;
             // This refuses a model that cannot be run, before any weights are downloaded.
@@ -61,7 +74,22 @@ fn fetch(name: &Name, settings: &Settings) -> Result<PathBuf, Error> {
             gguf::write(&checkpoint, part)
         })?;
         Ok(converted)
-    };
+    })
+}
+
+/// Runs `fetch` on the commit that `name` means, with a folder for what is made from that commit.
+///
+/// A name keeps meaning the commit that it meant when it was first fetched. Otherwise a push to the
+/// hub would change an anchor's model at its next restart.
+fn pinned(
+    name: &Name,
+    settings: &Settings,
+    fetch: impl Fn(&Repository, &Path) -> Result<PathBuf, Error>,
+) -> Result<PathBuf, Error> {
+    let folder = settings.converted()?.join(name.cache_folder());
+    let pin = folder.join("pins").join(name.pin());
+    let fetch_commit =
+        |commit: &str| fetch(&Repository::new(name, commit, settings)?, &folder.join(commit));
     files::make_once(&pin, |part| {
         let commit = repository::commit(name, settings)?;
         fetch_commit(&commit)?;

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use ring::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
 
 use crate::client::{Client, Entry};
-use crate::name::Name;
+use crate::name::{Name, stays_inside};
 use crate::{Error, Settings, checkpoint, files, gguf};
 
 /// A GGUF file names its architecture among its first keys, well within this many bytes.
@@ -78,6 +78,20 @@ impl<'a> Repository<'a> {
         }
         let entries: Result<Vec<_>, _> = shards.iter().map(|shard| self.entry(shard)).collect();
         entries?.into_iter().try_for_each(|entry| self.fetch(entry))
+    }
+
+    /// The `wanted` ones among the repository's files.
+    pub(crate) fn paths(&self, wanted: fn(&str) -> bool) -> Result<Vec<&str>, Error> {
+        let paths = self.listing()?.1.iter().map(|entry| &*entry.path);
+        Ok(paths.filter(|path| stays_inside(path) && wanted(path)).collect())
+    }
+
+    /// Fetches whichever of these files are missing, and returns their folder.
+    pub(crate) fn files<'p>(&self, paths: impl Iterator<Item = &'p str>) -> Result<PathBuf, Error> {
+        for path in paths.filter(|path| !self.snapshot.join(path).exists()) {
+            self.fetch(self.entry(path)?)?;
+        }
+        Ok(self.snapshot.clone())
     }
 
     /// Fetches a GGUF file, with its other parts if it is split, and returns the first.
