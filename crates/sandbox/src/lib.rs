@@ -176,6 +176,16 @@ pub fn disable() {
     IS_ENABLED.store(false, Ordering::Relaxed);
 }
 
+/// The running program's file. On Linux it is that even after an upgrade has replaced it.
+pub fn this_program() -> std::io::Result<std::path::PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
+
+/// On Linux, lets every other thread interrupt this one, and any that it starts from now on.
+pub fn run_only_when_idle() {
+    system::run_only_when_idle();
+}
+
 /// Whether workers use child processes.
 pub fn is_enabled() -> bool {
     IS_ENABLED.load(Ordering::Relaxed)

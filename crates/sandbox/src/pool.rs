@@ -115,11 +115,7 @@ impl<S: Service> Pool<S> {
 
     /// Starts a second copy of this program, and has it set the service up.
     fn spawn(&self) -> Result<Connection, Stopped> {
-        // On Linux this is the running program even after an upgrade has replaced its file.
-        let mut command = Command::new(match cfg!(target_os = "linux") {
-            true => "/proc/self/exe".into(),
-            false => std::env::current_exe()?,
-        });
+        let mut command = Command::new(crate::this_program()?);
         // Clear the environment, which may hold keys.
         command.env_clear().env(SERVICE_VARIABLE, S::NAME).stderr(Stdio::null());
         let process = Connection::spawn(command, S::NAME)?;
