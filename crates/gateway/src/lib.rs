@@ -11,6 +11,7 @@
 //! | `openai` | OpenAI's wire formats, and what all the APIs share; knows nothing of anchors |
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
+//! | `embedding_queue` | shares the embedding model's workers between keys |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `cors` | which other origins' pages may call |
@@ -24,6 +25,7 @@ mod admin;
 mod anthropic;
 mod auth;
 mod cors;
+mod embedding_queue;
 mod health;
 mod keep_alive;
 mod limits;
@@ -55,6 +57,7 @@ use tokio::task::JoinSet;
 
 pub use admin::overview;
 pub use auth::Operator;
+pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
 pub use limits::proxies::TrustedProxy;
 pub use openai::error::{ApiError, ErrorBody};
 pub use openai::oracle::{describe_reply, parse_chat};
@@ -90,6 +93,8 @@ pub struct Settings {
     pub patrons: bool,
     /// Those settings of the chat page that are not in the ledger.
     pub page: PageOptions,
+    /// The model that serves `/v1/embeddings`, if there is one.
+    pub embeddings: Option<Arc<EmbeddingQueue>>,
     /// Makes the ids and keys that the gateway draws the same in every run, for a simulation. It must
     /// differ between gateways. With `None` they come from the operating system.
     pub seed: Option<u64>,
@@ -130,6 +135,7 @@ impl Settings {
             keys,
             patrons: false,
             page: PageOptions::default(),
+            embeddings: None,
             seed: Some(seed),
             certificate: None,
             behind_proxy: false,

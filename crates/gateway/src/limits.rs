@@ -10,6 +10,6 @@ pub(crate) mod quotas;
 pub(crate) mod request_kind;
 pub(crate) mod response_body;
 mod swept_map;
-mod turns;
+pub(crate) mod turns;
 mod unmetered;
 mod usage;

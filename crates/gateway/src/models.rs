@@ -51,7 +51,9 @@ pub(crate) async fn list(
 ) -> Result<Json<ModelList>, ApiError> {
     gateway.catch_up_for(caller.id).await?;
     let for_anthropic = is_anthropics_client(&headers);
-    let names = Vec::from_iter(gateway.service.models().await?);
+    let mut names = Vec::from_iter(gateway.service.models().await?);
+    // It comes last, since many clients chat with the first model. Anthropic's API has no embeddings.
+    names.extend(gateway.embeddings.iter().filter(|_| !for_anthropic).map(|it| it.model.clone()));
     Ok(Json(ModelList {
         object: "list",
         has_more: for_anthropic.then_some(false),
@@ -72,7 +74,10 @@ pub(crate) async fn retrieve_model(
 ) -> Result<Json<Model>, ApiError> {
     gateway.catch_up_for(caller.id).await?;
     let name = name.map(|Path(name)| name).unwrap_or_default();
-    let id = gateway.model(Some(&name)).await?;
+    let id = match gateway.embeddings.as_ref().filter(|queue| queue.is_called(&name)) {
+        Some(queue) => queue.model.clone(),
+        None => gateway.model(Some(&name)).await?,
+    };
     Ok(Json(describe(id, is_anthropics_client(&headers))))
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod chat;
 mod draft_metrics;
+pub(crate) mod embeddings;
 pub(crate) mod error;
 pub(crate) mod headers;
 pub(crate) mod json;

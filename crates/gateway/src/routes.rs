@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, delete, get, post};
 use crate::health::health;
 use crate::limits::body;
 use crate::metrics::Metrics;
-use crate::openai::{chat, responses, tokenize};
+use crate::openai::{chat, embeddings, responses, tokenize};
 use crate::openapi::openapi;
 use crate::state::Gateway;
 use crate::{ApiError, admin, anthropic, cors, keep_alive, models, pages};
@@ -31,6 +31,7 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
         ("/v1/responses/{id}/cancel", post(responses::cancel)),
         ("/v1/messages", post(anthropic::create_message).delete(anthropic::erase_message)),
         ("/v1/messages/count_tokens", post(anthropic::count_tokens)),
+        ("/v1/embeddings", post(embeddings::embed)),
         ("/tokenize", post(tokenize::tokenize)),
         ("/detokenize", post(tokenize::detokenize)),
     ]
@@ -76,8 +77,8 @@ async fn wrong_method() -> ApiError {
 
 async fn unknown_path(uri: Uri) -> ApiError {
     let message = match uri.path().split('/').nth(2) {
-        Some(api @ ("embeddings" | "images" | "audio")) => {
-            format!("the {api} API is not supported: this service only generates text")
+        Some(api @ ("images" | "audio")) => {
+            format!("the {api} API is not supported: this service only handles text")
         }
         _ => "there is no such path; GET /openapi.json lists them".to_owned(),
     };

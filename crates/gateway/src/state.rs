@@ -7,6 +7,7 @@ use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
 
 use crate::admin::monitor::Monitor;
+use crate::embedding_queue::EmbeddingQueue;
 use crate::service::Service;
 use crate::shutdown::Shutdown;
 use crate::{ApiError, PageOptions, Settings};
@@ -24,6 +25,7 @@ pub(crate) struct Gateway {
     /// Whether patrons may do without a key.
     pub(crate) patrons: bool,
     pub(crate) page: PageOptions,
+    pub(crate) embeddings: Option<Arc<EmbeddingQueue>>,
     pub(crate) shutdown: Shutdown,
     monitor: Mutex<Monitor>,
 }
@@ -37,6 +39,7 @@ impl Gateway {
             new_secret: settings.new_secret,
             patrons: settings.patrons,
             page: settings.page.clone(),
+            embeddings: settings.embeddings.clone(),
             shutdown: Shutdown::new(settings.shutdown_delay),
             monitor: Mutex::default(),
         })

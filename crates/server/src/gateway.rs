@@ -92,6 +92,8 @@ pub(crate) struct Flags {
     drain: Duration,
     #[command(flatten)]
     page: crate::page::Flags,
+    #[command(flatten)]
+    embeddings: crate::embeddings::Flags,
 }
 
 /// Serves until SIGTERM or SIGINT, and then lets running replies finish.
@@ -128,6 +130,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
         certificate: flags.certificate(identity.acceptor())?,
         page: flags.page.read()?,
+        embeddings: flags.embeddings.start().await?,
         behind_proxy: flags.behind_proxy,
         trusted_proxies: flags.trusted_proxies,
         allowed_origins: flags.allow_origins,

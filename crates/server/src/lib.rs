@@ -5,6 +5,7 @@ mod anchors;
 mod cells;
 mod confirmation;
 mod doctor;
+mod embeddings;
 mod gateway;
 mod generate;
 mod https;
@@ -47,6 +48,9 @@ enum Command {
     Anchor(Box<anchor::Flags>),
     /// Serve the OpenAI API to clients, in front of the anchors
     Gateway(gateway::Flags),
+    /// Embed texts for the gateway that started this process
+    #[command(hide = true)]
+    EmbeddingWorker(embeddings::worker::Arguments),
     /// Show how a cluster is doing: anchors, streams, peers, and the speed-up
     Status(status::Flags),
     /// Found or recover a cluster, and list, drain or remove its anchors
@@ -100,6 +104,7 @@ pub fn main(commit: &str) -> ExitCode {
     cli::main(&build, cli::SERVER_SERVICES, |command| match command {
         Command::Anchor(flags) => anchor::main(*flags),
         Command::Gateway(flags) => gateway::main(flags),
+        Command::EmbeddingWorker(arguments) => embeddings::worker::main(arguments),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
         Command::Cells(flags) => Runtime::new()?.block_on(cells::run(flags)),

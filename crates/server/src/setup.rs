@@ -13,6 +13,7 @@ mod restore;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -52,6 +53,11 @@ pub(crate) struct Init {
     /// Have the chat page ask for an API key. Otherwise anyone who can reach it may use it
     #[arg(long)]
     no_patrons: bool,
+    // See the flag of the same name of `draftmesh gateway`.
+    /// Serve /v1/embeddings with this sentence-transformers model: a Hugging Face name, which each
+    /// server downloads, or a folder that every server has
+    #[arg(long, value_name = "MODEL")]
+    embedding_model: Option<PathBuf>,
 }
 
 /// The flags of `draftmesh invite`.
@@ -98,6 +104,9 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     );
     flags.host.iter().try_for_each(|name| check_host(name))?;
     cluster.check()?;
+    if let Some(model) = &flags.embedding_model {
+        crate::embeddings::try_model(model).await?;
+    }
     cluster.prepare()?;
     // A key that was never written down must be made again, which only a founding can import.
     if is_unfinished_pilot && !installation::may_hold_ledger(&here.data())? {
@@ -106,7 +115,14 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
         )?;
     }
     flags.make_secrets()?;
-    let settings = installation::first_settings(&cluster.servers, &flags.host, !flags.no_patrons);
+    let mut settings =
+        installation::first_settings(&cluster.servers, &flags.host, !flags.no_patrons);
+    if let Some(model) = &flags.embedding_model
+        && let Some(gateway) = settings["gateway"].as_table_mut()
+    {
+        let model = if model.exists() { std::path::absolute(model)? } else { model.clone() };
+        gateway.insert("embedding-model".into(), model.display().to_string().into());
+    }
     cluster.found(&settings, || flags.announce()).await
 }
 

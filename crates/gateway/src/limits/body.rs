@@ -17,15 +17,26 @@ use super::memory;
 use super::quotas::Permit;
 use crate::ApiError;
 
-/// The largest body. It has room for a prompt that fills the model's context, even with every
-/// character escaped.
-const MAX_BYTES: usize = 512 << 10;
+/// It has room for a prompt that fills the model's context, even with every character escaped.
+pub(crate) const CONVERSATION: Size =
+    Size { max_bytes: 512 << 10, field: "messages", advice: "shorten the conversation" };
+/// It has room for LangChain's batches, which are of 1,000 texts of up to 4,000 characters.
+pub(crate) const TEXTS: Size =
+    Size { max_bytes: 4 << 20, field: "input", advice: "send fewer texts at a time" };
 /// How much of a refused body is read and thrown away. If a socket is closed with bytes unread it
 /// is reset, and the client never sees the error.
 const MAX_DISCARDED_BYTES: usize = 32 << 20;
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 /// How long a response is delayed in order to read a request body that its handler did not need.
 const UNWANTED_TIME_LIMIT: Duration = Duration::from_secs(1);
+
+/// The largest body of one kind, and what to tell a client that sends more.
+#[derive(Clone, Copy)]
+pub(crate) struct Size {
+    max_bytes: usize,
+    field: &'static str,
+    advice: &'static str,
+}
 
 /// Reads and drops a body that the handler did not read, for example because it refused the key.
 /// Otherwise hyper would close the connection without warning, and the client's next request on it
@@ -53,8 +64,8 @@ async fn discard(body: Body) -> Result<(), axum::Error> {
 }
 
 /// Reads a whole body, and charges `permit` for holding and for parsing it.
-pub(crate) async fn read(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiError> {
-    let bytes = timeout(TIME_LIMIT, collect(body, permit)).await.map_err(|_| {
+pub(crate) async fn read(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, ApiError> {
+    let bytes = timeout(TIME_LIMIT, collect(body, size, permit)).await.map_err(|_| {
         ApiError::new(StatusCode::REQUEST_TIMEOUT, "body_too_slow", "the body came too slowly")
     })??;
     permit.charge_traffic(bytes.len())?;
@@ -63,7 +74,7 @@ pub(crate) async fn read(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiErro
     Ok(bytes)
 }
 
-async fn collect(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiError> {
+async fn collect(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, ApiError> {
     let mut chunks = body.into_data_stream();
     let (mut kept, mut length) = (Ok(Vec::new()), 0);
     while length <= MAX_DISCARDED_BYTES
@@ -74,7 +85,7 @@ async fn collect(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiError> {
         })?;
         length += chunk.len();
         kept = match kept {
-            _ if length > MAX_BYTES => Err(too_long()),
+            _ if length > size.max_bytes => Err(too_long(size)),
             Ok(mut bytes) => permit.reserve_memory(memory::for_json(&chunk)).map(|()| {
                 bytes.extend_from_slice(&chunk);
                 bytes
@@ -85,7 +96,7 @@ async fn collect(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiError> {
     kept
 }
 
-fn too_long() -> ApiError {
-    let message = format!("the body is longer than {MAX_BYTES} bytes; shorten the conversation");
-    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message).about("messages")
+fn too_long(Size { max_bytes, field, advice }: Size) -> ApiError {
+    let message = format!("the body is longer than {max_bytes} bytes; {advice}");
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message).about(field)
 }

@@ -27,6 +27,7 @@ impl RequestKind {
         let has_seen = last_event_id(&request.headers).is_ok_and(|seen| seen > Position(0));
         match request.method {
             _ if request.uri.path().starts_with("/v1/responses/") => Self::Resume,
+            _ if request.uri.path() == "/v1/embeddings" => Self::New,
             Method::DELETE if is_keyed => Self::Resume,
             Method::POST if is_keyed && has_seen => Self::Resume,
             Method::POST if is_keyed => Self::Repeat,

@@ -18,23 +18,28 @@ use super::swept_map::SweptMap;
 
 /// Whose turns a connection uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Payer {
+pub(crate) enum Payer {
     Account(AccountId),
     /// The client's address, while the connection serves no request of an account.
     Origin(IpAddr),
 }
 
 #[derive(Default)]
-pub(super) struct Turns(Mutex<SweptMap<Payer, Weak<Semaphore>>>);
+pub(crate) struct Turns(Mutex<SweptMap<Payer, Weak<Semaphore>>>);
 
 impl Turns {
     /// The turns that all of this payer's connections share.
     pub(super) fn of(&self, payer: Payer) -> Arc<Semaphore> {
+        let threads = Handle::current().metrics().num_workers();
+        self.with_count(payer, (threads / 2).max(1))
+    }
+
+    /// The payer's turns, of which it is given `count` if it has none yet.
+    pub(crate) fn with_count(&self, payer: Payer, count: usize) -> Arc<Semaphore> {
         let mut payers = self.0.lock().expect("no holder panics");
         let shared = payers.swept(|shared| shared.strong_count() == 0).entry(payer).or_default();
         shared.upgrade().unwrap_or_else(|| {
-            let threads = Handle::current().metrics().num_workers();
-            let new = Arc::new(Semaphore::new((threads / 2).max(1)));
+            let new = Arc::new(Semaphore::new(count));
             *shared = Arc::downgrade(&new);
             new
         })

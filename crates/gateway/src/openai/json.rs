@@ -22,7 +22,7 @@ use crate::limits::{body, json_shape};
 
 /// Reads a request's body at the expense of `permit`, and [parses](parse) it.
 pub(crate) async fn receive(body: Body, permit: &Permit) -> Result<Value, ApiError> {
-    parse(&body::read(body, permit).await?)
+    parse(&body::read(body, body::CONVERSATION, permit).await?)
 }
 
 /// The JSON object that a body holds. A member that is null counts as absent.

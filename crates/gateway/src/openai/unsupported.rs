@@ -91,6 +91,13 @@ pub(crate) const IN_MESSAGES: Fields = &[
     ("n", ONE),
 ];
 
+/// What would change a vector in vLLM, llama.cpp or Text Embeddings Inference.
+pub(super) const IN_EMBEDDINGS: Fields = &[
+    ("messages normalize embd_normalize prompt_name", NEVER),
+    ("truncate_prompt_tokens", &["-1"]),
+    ("add_special_tokens truncate", TRUE),
+];
+
 /// What would change the tokens of a prompt that the caller has written whole.
 pub(super) const WITH_A_TEXT: Fields =
     &[("add_special_tokens add_special add_bos_token parse_special", TRUE)];

@@ -7,6 +7,7 @@ mod cells;
 mod choices;
 mod clients;
 mod departures;
+mod embeddings;
 mod failover;
 mod hostile;
 mod keep_alive;

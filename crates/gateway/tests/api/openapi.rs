@@ -26,7 +26,7 @@ struct SpecChecker {
 
 impl SpecChecker {
     async fn start() -> Self {
-        let rig = Rig::start().await;
+        let rig = crate::embeddings::with_a_worker().await;
         let document = rig.get("/openapi.json").await.json().await;
         let mut strict = document.clone();
         forbid_unlisted_fields(&mut strict);
@@ -110,6 +110,8 @@ impl SpecChecker {
         }
         let body = self.every_field("MessagesRequest");
         statuses.insert(self.call("post", "/v1/messages/count_tokens", &[], body).await);
+        let body = json!({"model": "default", "input": ["Hi"], "dimensions": 2});
+        statuses.insert(self.call("post", "/v1/embeddings", &[], body).await);
         statuses.insert(self.call("post", "/tokenize", &[], json!({"prompt": "Hi"})).await);
         statuses.insert(self.call("post", "/detokenize", &[], json!({"tokens": [1]})).await);
         for (method, path) in [

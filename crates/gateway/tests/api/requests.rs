@@ -151,7 +151,7 @@ async fn the_model_is_the_anchors_and_other_paths_get_errors_in_the_usual_shape(
     assert_eq!(rig.get("/v1/models").await.json().await["data"][0]["id"], "stand-in");
     assert_eq!(rig.get("/v1/models/stand-in").await.json().await["object"], "model");
     assert_eq!(rig.get("/v1/models/%ff").await.error_param().await.0, 404);
-    assert_eq!(rig.get("/v1/embeddings").await.error_param().await.0, 404);
+    assert_eq!(rig.get("/v1/images").await.error_param().await.0, 404);
     assert_eq!(rig.get("/v1/chat/completions").await.error_param().await.0, 405);
 }
 

@@ -236,6 +236,7 @@ impl Plan<'_> {
             // whole network.
             flags.extend(listen.ip().is_loopback().then(|| "--patrons".into()));
             flags.push("--allow-origins=localhost".into());
+            flags.extend(self.settings.gateway_flags.iter().cloned());
             self.add(Role::Gateway, number, flags)?;
             if listen.ip().is_unspecified() {
                 listen = SocketAddr::from((Ipv4Addr::LOCALHOST, listen.port()));

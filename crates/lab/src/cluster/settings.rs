@@ -62,6 +62,8 @@ pub struct Settings {
     pub peer_threads: NonZero<u16>,
     /// More flags for every anchor, such as `["--retention", "2s"]`.
     pub anchor_flags: Vec<String>,
+    /// More flags for every gateway.
+    pub gateway_flags: Vec<String>,
 }
 
 impl Settings {
@@ -86,6 +88,7 @@ impl Settings {
             peer_models: Vec::new(),
             peer_threads: NonZero::<u16>::MIN,
             anchor_flags: Vec::new(),
+            gateway_flags: Vec::new(),
         }
     }
 

@@ -73,6 +73,9 @@ pub(crate) struct Flags {
     /// Changes to the anchors' speculation policy.
     #[arg(long, value_name = "JSON")]
     policy: Option<String>,
+    /// Serve /v1/embeddings with this sentence-transformers model: a Hugging Face name, or a folder.
+    #[arg(long, value_name = "MODEL")]
+    embedding_model: Option<String>,
 }
 
 impl Flags {
@@ -139,6 +142,9 @@ impl Flags {
             peer_models,
             peer_threads: self.peer_threads.unwrap_or(peer_threads),
             anchor_flags: given.flatten().collect(),
+            gateway_flags: Vec::from_iter(
+                self.embedding_model.map(|model| format!("--embedding-model={model}")),
+            ),
             ..Settings::new(cli::sibling("draftmesh")?, self.data)
         })
     }

@@ -1,0 +1,66 @@
+//! Turns texts into vectors with a sentence-transformers model, which candle runs.
+//!
+//! `recipe.rs` reads how the model wants its text prepared and its tokens pooled, and
+//! `transformer.rs` runs the network between those two steps.
+
+mod files;
+mod mpnet;
+mod recipe;
+mod transformer;
+
+use std::path::Path;
+
+use anyhow::{Error, Result, ensure};
+use model::Embedding;
+use tokenizers::{Tokenizer, TruncationParams};
+
+use crate::recipe::Recipe;
+use crate::transformer::Transformer;
+
+/// A model that has been loaded.
+pub struct Encoder {
+    tokenizer: Tokenizer,
+    transformer: Transformer,
+    recipe: Recipe,
+}
+
+/// Whether a file of a model's repository is one that [`Encoder::load`] may read.
+pub fn is_needed(path: &str) -> bool {
+    let is_description = path.ends_with(".json") && !path.contains('/');
+    is_description || path.ends_with("Pooling/config.json") || path == transformer::WEIGHTS
+}
+
+/// Runs `work` on one of candle's threads, of which there are `RAYON_NUM_THREADS`. From any other
+/// thread, candle would hand each operation over and wait for it.
+pub fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    candle_core::utils::with_threadpool(work)
+}
+
+impl Encoder {
+    /// Reads a folder as sentence-transformers or `transformers` saves it.
+    pub fn load(folder: &Path) -> Result<Self> {
+        ensure!(folder.is_dir(), "there is no such folder");
+        let recipe = Recipe::read(folder)?;
+        let transformer = Transformer::load(folder)?;
+        let mut tokenizer: Tokenizer = files::required(folder, "tokenizer.json")?;
+        let max_length = recipe.max_tokens.min(transformer.max_tokens);
+        ensure!(max_length > 2, "its length limit leaves no room for a text");
+        let truncation = TruncationParams { max_length, ..TruncationParams::default() };
+        tokenizer
+            .with_padding(None)
+            .with_truncation(Some(truncation))
+            .map_err(Error::from_boxed)?;
+        Ok(Self { tokenizer, transformer, recipe })
+    }
+
+    /// Embeds as much of `text` as the model reads. Texts are never batched, so a vector does not
+    /// depend on what else was asked for.
+    pub fn embed(&self, text: &str) -> Result<Embedding> {
+        let encoding = self.tokenizer.encode_fast(self.recipe.prepare(text), true);
+        let encoding = encoding.map_err(Error::from_boxed)?;
+        let vector = self.recipe.pool(&self.transformer.forward(encoding.get_ids())?)?;
+        ensure!(vector.iter().all(|it| it.is_finite()), "the model computed NaN or infinity");
+        let truncated = !encoding.get_overflowing().is_empty();
+        Ok(Embedding { vector, tokens: encoding.len(), truncated })
+    }
+}

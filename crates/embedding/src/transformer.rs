@@ -1,0 +1,91 @@
+//! The network that gives each token of a text a vector.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use candle_core::{DType, Device, Tensor};
+use candle_nn::VarBuilder;
+use candle_transformers::models::bert::BertModel;
+use candle_transformers::models::distilbert::DistilBertModel;
+use candle_transformers::models::xlm_roberta::XLMRobertaModel;
+use serde_json::{Map, Value, from_value};
+
+use crate::files::required;
+use crate::mpnet::{FIRST_POSITION, MpNet};
+
+pub(crate) const WEIGHTS: &str = "model.safetensors";
+
+pub(crate) struct Transformer {
+    network: Network,
+    /// How many positions it has been trained for.
+    pub(crate) max_tokens: usize,
+}
+
+enum Network {
+    Bert(BertModel),
+    DistilBert(DistilBertModel),
+    Roberta(XLMRobertaModel),
+    MpNet(MpNet),
+}
+
+impl Transformer {
+    pub(crate) fn load(folder: &Path) -> Result<Self> {
+        let mut config: Map<_, _> = required(folder, "config.json")?;
+        if *config.entry("position_embedding_type").or_insert("absolute".into()) != "absolute" {
+            bail!("only absolute position embeddings are supported");
+        }
+        let config = Value::Object(config);
+        let positions = config["max_position_embeddings"].as_u64().unwrap_or(0) as usize;
+        let network = match config["model_type"].as_str() {
+            Some("bert") => {
+                Network::Bert(BertModel::load(weights(folder, "bert")?, &from_value(config)?)?)
+            }
+            Some("distilbert") => {
+                let weights = weights(folder, "distilbert")?;
+                Network::DistilBert(DistilBertModel::load(weights, &from_value(config)?)?)
+            }
+            Some("roberta" | "xlm-roberta") => {
+                let weights = weights(folder, "roberta")?;
+                Network::Roberta(XLMRobertaModel::new(&from_value(config)?, weights)?)
+            }
+            Some("mpnet") => {
+                Network::MpNet(MpNet::load(&weights(folder, "mpnet")?, &from_value(config)?)?)
+            }
+            _ => bail!(
+                "its model_type is {}, and not bert, distilbert, mpnet, roberta or xlm-roberta",
+                config["model_type"]
+            ),
+        };
+        let max_tokens = match network {
+            Network::Bert(_) | Network::DistilBert(_) => positions,
+            Network::Roberta(_) | Network::MpNet(_) => positions.saturating_sub(FIRST_POSITION),
+        };
+        Ok(Self { network, max_tokens })
+    }
+
+    /// A row for each token.
+    pub(crate) fn forward(&self, tokens: &[u32]) -> Result<Tensor> {
+        let batch = Tensor::new(tokens, &Device::Cpu)?.unsqueeze(0)?;
+        let (zeros, ones) = (batch.zeros_like()?, batch.ones_like()?);
+        let states = match &self.network {
+            Network::Bert(model) => model.forward(&batch, &zeros, None),
+            // This model's mask marks the tokens to hide.
+            Network::DistilBert(model) => model.forward(&batch, &zeros),
+            Network::Roberta(model) => model.forward(&batch, &ones, &zeros, None, None, None),
+            Network::MpNet(model) => model.forward(tokens)?.unsqueeze(0),
+        };
+        Ok(states?.squeeze(0)?)
+    }
+}
+
+/// A model that was saved with a head has its own weights under `prefix`.
+fn weights(folder: &Path, prefix: &str) -> Result<VarBuilder<'static>> {
+    let read = || {
+        let bytes = fs::read(folder.join(WEIGHTS))?;
+        anyhow::Ok(VarBuilder::from_buffered_safetensors(bytes, DType::F32, &Device::Cpu)?)
+    };
+    let all = read().with_context(|| format!("cannot read its {WEIGHTS}"))?;
+    let prefixed = all.pp(prefix);
+    Ok(if prefixed.contains_tensor("embeddings.word_embeddings.weight") { prefixed } else { all })
+}

@@ -1,0 +1,152 @@
+//! The Embeddings API. Its texts stay on the gateway's machine: no anchor or peer is sent them.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use futures::StreamExt;
+use model::Embedding;
+use protocol::report::Count;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+use utoipa::ToSchema;
+
+use super::headers::NO_STORE;
+use super::json::{self, TextOr, Whole, must_be};
+use super::unsupported::{IN_EMBEDDINGS, refuse};
+use crate::ApiError;
+use crate::auth::Caller;
+use crate::embedding_queue::EmbeddingQueue;
+use crate::limits::body;
+use crate::state::{ANY_MODEL, Gateway};
+
+/// As at OpenAI.
+const MAX_TEXTS: usize = 2048;
+/// A text is tokenized whole before it is truncated. This is four times what OpenAI's models read.
+const MAX_TEXT_BYTES: usize = 128 << 10;
+/// A number takes up to 16 bytes as JSON, and is held in its vector and again in the body.
+const ANSWER_BYTES_PER_NUMBER: usize = 32;
+
+#[derive(Deserialize, ToSchema)]
+pub(crate) struct EmbeddingRequest {
+    /// The embedding model that is served, or `default`.
+    model: String,
+    /// Up to 2,048 texts, of up to 128 KiB each.
+    input: TextOr<String>,
+    encoding_format: Option<VectorEncoding>,
+    /// It can only be the model's own number.
+    #[schema(value_type = Option<usize>)]
+    dimensions: Option<Whole<usize>>,
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum VectorEncoding {
+    Float,
+    Base64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct EmbeddingList {
+    object: &'static str,
+    model: String,
+    data: Vec<EmbeddedText>,
+    usage: EmbeddingUsage,
+}
+
+#[derive(Serialize, ToSchema)]
+struct EmbeddedText {
+    object: &'static str,
+    index: usize,
+    /// An array of numbers, or their little-endian 32-bit floats in base64.
+    #[schema(value_type = Value)]
+    embedding: Box<RawValue>,
+    /// Whether the text was longer than the model reads, so that its end was left out.
+    truncated: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct EmbeddingUsage {
+    prompt_tokens: usize,
+    total_tokens: usize,
+}
+
+/// Turn texts into vectors.
+#[utoipa::path(post, path = "/v1/embeddings", request_body = EmbeddingRequest,
+    responses((status = OK, body = EmbeddingList)))]
+pub(crate) async fn embed(
+    State(gateway): State<Arc<Gateway>>,
+    Caller { id: caller, permit, .. }: Caller,
+    body: Body,
+) -> Result<impl IntoResponse, ApiError> {
+    let queue = gateway.embeddings.as_ref().ok_or_else(|| {
+        no_such_model("this gateway has no embedding model; its operator can set --embedding-model")
+    })?;
+    let body = json::parse(&body::read(body, body::TEXTS, &permit).await?)?;
+    let (texts, encoding) = read(body, queue)?;
+    permit.reserve_memory(texts.len() * queue.dimensions * ANSWER_BYTES_PER_NUMBER)?;
+    gateway.catch_up_for(caller).await?;
+
+    let (mut data, mut prompt_tokens) = (Vec::new(), 0);
+    let mut embeddings = queue.embed(permit.account(), texts);
+    while let Some(embedding) = embeddings.next().await {
+        let Embedding { vector, tokens, truncated } = embedding.ok_or_else(|| {
+            ApiError::unreachable("the embedding model failed; the gateway's log says why")
+        })?;
+        gateway.check_key(caller)?;
+        gateway.service.metrics().usage.add(Count::PromptTokens(caller), tokens);
+        prompt_tokens += tokens;
+        let (index, embedding) = (data.len(), encoding.write(&vector));
+        data.push(EmbeddedText { object: "embedding", index, embedding, truncated });
+    }
+    let usage = EmbeddingUsage { prompt_tokens, total_tokens: prompt_tokens };
+    Ok((NO_STORE, Json(EmbeddingList { object: "list", model: queue.model.clone(), data, usage })))
+}
+
+/// This takes `body` so as to free it before the long wait for the vectors.
+fn read(body: Value, queue: &EmbeddingQueue) -> Result<(Vec<String>, VectorEncoding), ApiError> {
+    refuse(&body, IN_EMBEDDINGS)?;
+    // LangChain sends the ids of OpenAI's tokenizer, which would mean other words to this model.
+    let first = &body["input"][0];
+    if first.is_number() || first.is_array() {
+        let rule = "text, and not token ids; in LangChain, set `check_embedding_ctx_length=False`";
+        return Err(must_be("input", rule));
+    }
+    let EmbeddingRequest { model, input, encoding_format, dimensions } = json::read(&body)?;
+    if model != ANY_MODEL && !queue.is_called(&model) {
+        return Err(no_such_model(format!("the only embedding model here is `{}`", queue.model)));
+    }
+    if dimensions.is_some_and(|asked| asked.0 != queue.dimensions) {
+        return Err(must_be("dimensions", format!("{}, or left out", queue.dimensions)));
+    }
+    let texts = input.into_list(String::from);
+    if !(1..=MAX_TEXTS).contains(&texts.len()) {
+        return Err(must_be("input", format!("1 to {MAX_TEXTS} texts")));
+    }
+    if let Some(index) = texts.iter().position(|text| text.len() > MAX_TEXT_BYTES) {
+        let field = if first.is_string() { format!("input[{index}]") } else { "input".into() };
+        return Err(must_be(&field, format!("at most {MAX_TEXT_BYTES} bytes long")));
+    }
+    Ok((texts, encoding_format.unwrap_or(VectorEncoding::Float)))
+}
+
+fn no_such_model(message: impl ToString) -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message).about("model")
+}
+
+impl VectorEncoding {
+    fn write(self, vector: &[f32]) -> Box<RawValue> {
+        let bytes = vector.iter().flat_map(|number| number.to_le_bytes());
+        let json = match self {
+            Self::Float => to_raw_value(vector),
+            Self::Base64 => to_raw_value(&STANDARD.encode(Vec::from_iter(bytes))),
+        };
+        json.expect("numbers and strings are valid JSON")
+    }
+}
