@@ -91,6 +91,7 @@ def main(folder: Path, question: str) -> None:
 if __name__ == "__main__":
     if len(sys.argv) != 3:
         sys.exit(__doc__)
+    sys.stdout.reconfigure(errors="replace")  # type: ignore[union-attr]
     try:
         main(Path(sys.argv[1]), sys.argv[2])
     except openai.OpenAIError as error:

@@ -33,7 +33,7 @@ pub(crate) async fn prepare(
         let message = "to resume, repeat a streamed request with the same `Idempotency-Key`";
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
-    check_model(gateway, &request, key.is_some()).await?;
+    check_model(gateway, request, key.is_some()).await?;
     let fresh = || StreamName { id: gateway.service.fresh_id(), location: Location::Any };
     let stream = key.map_or_else(fresh, |key| StreamName::keyed(caller.id, key));
     Ok((stream, Reading { repeatable: key.is_some(), seen, ..Reading::default() }))

@@ -6,12 +6,18 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
+use cpu_time::ThreadTime;
 use embedding::Encoder;
 use model::Embedding;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
+
+/// A worker slows down by up to this factor while others want its core. See journal/embeddings.md.
+const BACKOFF: u32 = 10;
 
 /// What the process sends: an embedding, or why there is none.
 type Answer = Result<Embedding, String>;
@@ -47,9 +53,24 @@ pub(crate) fn main(Arguments { folder }: Arguments) -> Result<()> {
         // A gateway that is starting waits for the trial, so a busy machine must not starve that.
         send(encoder.embed("trial"))?;
         sandbox::run_only_when_idle();
-        let mut lines = io::stdin().lines();
-        lines.try_for_each(|line| send(encoder.embed(&serde_json::from_str::<String>(&line?)?)))
+        for line in io::stdin().lines() {
+            let (began, cpu) = (Instant::now(), ThreadTime::now());
+            let embedding = encoder.embed(&serde_json::from_str::<String>(&line?)?);
+            let pause = pause_after(cpu.elapsed(), began.elapsed());
+            send(embedding)?;
+            thread::sleep(pause);
+        }
+        Ok(())
     })
+}
+
+/// How long to rest after a text that took `cpu` time within `wall` time.
+///
+/// Idle priority is not enough beside an anchor, whose threads yield their cores while they wait for
+/// each other. Having had to wait shows that the core is wanted, and the worker then takes only a
+/// small part of it. On a free core it does not rest.
+fn pause_after(cpu: Duration, wall: Duration) -> Duration {
+    (wall.saturating_sub(cpu) * BACKOFF).min((cpu * BACKOFF).saturating_sub(wall))
 }
 
 impl Worker {
@@ -84,6 +105,11 @@ impl Process {
         command.arg0("draftmesh").args(["embedding-worker", "--"]).arg(folder);
         // The gateway's environment may hold keys. Without this variable, candle would use every core.
         command.env_clear().env("RAYON_NUM_THREADS", "1");
+        // Otherwise glibc returns each large tensor to the kernel, and a long text takes 1.6 times as long.
+        for setting in ["MALLOC_MMAP_THRESHOLD_", "MALLOC_TOP_PAD_"] {
+            command.env(setting, (32 << 20).to_string());
+        }
+        command.env("MALLOC_TRIM_THRESHOLD_", (256 << 20).to_string());
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         // A library's panic may quote the text, which must not reach the log.
         let mut child = command.stderr(Stdio::null()).spawn()?;
@@ -96,5 +122,17 @@ impl Process {
     async fn answer(&mut self) -> Result<Embedding> {
         let line = self.answers.next_line().await?.context("its process crashed or was killed")?;
         serde_json::from_str::<Answer>(&line)?.map_err(Error::msg)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_rests_if_it_shared_its_core_but_not_if_it_was_alone_or_starved() {
+        let seconds = Duration::from_secs;
+        let pauses = [1, 2, 50].map(|wall| pause_after(seconds(1), seconds(wall)));
+        assert_eq!(pauses, [0, 8, 0].map(seconds));
     }
 }
