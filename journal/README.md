@@ -88,6 +88,7 @@ since changed; [a table below](#old-words) translates them.
 - [mirroring.md](mirroring.md): sharing KV blocks, and copying them to a standby as they fill.
 - [crashes-in-turn.md](crashes-in-turn.md): keeping those copies in shared memory, so that they outlive a crash.
 - [resuming.md](resuming.md): why each token is one event, so that any gateway can resume a reply.
+- [embeddings.md](embeddings.md): where embeddings are computed, and how they are kept from slowing chats.
 - [messages.md](messages.md): Anthropic's Messages API, as one more presentation of a stream.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 

@@ -16,3 +16,13 @@ Applications that are written for Anthropic's SDKs got 404, although vLLM and ll
 - **With no `thinking`, the model's default applies.** At Anthropic it means no thinking. But then the same conversation and seed would give a thinking model's clients different texts through the two APIs.
 - **`budget_tokens` is not enforced.** That would put a new rule on the token path, and a new field in the `Chat` by whose digest stored replies are found. It chooses an effort.
 - **A last message from the assistant is refused.** It asks for that message to be continued, which `Chat` cannot express. Beginning a new turn would be a wrong answer with no sign of it.
+
+## Time
+Medians of five requests for one token, from the stand-in at `--cost fast`, in a development build on an overloaded machine.
+
+| conversation | message, ms | chat completion, ms | count, ms |
+|---|---|---|---|
+| 1 turn | 27 | 17 | 5 |
+| 601 turns, 36 kB | 23 | 22 | 8 |
+| 8,001 turns, 484 kB: beyond the context, so only counted | 54 | 53 | 57 |
+| 726 kB: refused for its size | 4 | 4 | 3 |

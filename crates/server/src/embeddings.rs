@@ -1,6 +1,6 @@
 //! A gateway's embedding model, which runs in processes of its own.
 //!
-//! They run only on cores that would otherwise be idle. A thread of that priority inside the gateway
+//! They run at idle priority, so that chats come first. A thread of that priority inside the gateway
 //! could be starved while it held a lock that chats need, and the weights would count towards the
 //! memory at which the gateway refuses requests.
 
