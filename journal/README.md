@@ -19,6 +19,10 @@ since changed; [a table below](#old-words) translates them.
   change it.
 - [scheduler.md](scheduler.md): how a weight for each stream replaced the scheduler's separate rules for each case.
 - [own-drafts.md](own-drafts.md): the anchor's own draft model, as one more source of drafts for the same scheduler.
+- [relief.md](relief.md): how replies that end early pay for more drafts beside new streams, and the targets that are still missed.
+- [bounding-own-drafts.md](bounding-own-drafts.md): holding the anchor's own drafts to every stream's slack, without starving them.
+- [noisy-passes.md](noisy-passes.md): why a busy CPU anchor verified almost no drafts.
+- [private-bursts.md](private-bursts.md): how gathering private streams broke promise 4 for short replies.
 - [one-rule.md](one-rule.md): how one price for each draft token replaced the scheduler's guards, and what each change gained.
 - [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
   which stream.
@@ -78,6 +82,7 @@ since changed; [a table below](#old-words) translates them.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.
 - [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
 - [witness.md](witness.md): a fourth voter with no model, with which any three machines serve.
+- [sites.md](sites.md): one cluster on three sites: where the votes go, what a lost site costs, and the round trips of a first token.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
 - [stalls.md](stalls.md): timeouts that follow stalls, overbooked hosts and long round trips.
@@ -94,11 +99,14 @@ since changed; [a table below](#old-words) translates them.
 
 ## Cells
 - [directory.md](directory.md): why the directory is a ledger with no model, and how claims and fences keep a request in one cell.
+- [leases.md](leases.md): how a key's and a join token's limits hold for all cells together, and why no lease times out.
+- [peers-across-cells.md](peers-across-cells.md): how terminals find a cell and a model, and why cells are not balanced by drafting power.
 - [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.
 
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.
+- [operating-cells.md](operating-cells.md): setting up cells, revoking certificates and changing models across them, and what watching 120 anchors costs.
 - [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
@@ -109,6 +117,8 @@ since changed; [a table below](#old-words) translates them.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
 - [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
+- [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
+- [rests.md](rests.md): why streams that are ahead sit passes out.
 - [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its

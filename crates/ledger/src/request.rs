@@ -6,9 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use model::{Chat, Fingerprint, Request};
 use protocol::cells::Routing;
+use protocol::cells::leases::Shortage;
 use protocol::drafting::TicketKey;
 use protocol::serving::{OpenStream, Origin, SealKey};
-use protocol::{AccountId, CacheScope, ChatId, ChatTurn, Privacy, StreamId, digest};
+use protocol::{AccountId, CacheScope, CellId, ChatId, ChatTurn, Privacy, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::text::reply_bytes;
@@ -72,8 +73,8 @@ pub struct StreamRequest {
     pub(crate) generation: Arc<Request>,
     /// When it was submitted, in seconds since 1970.
     pub(crate) created: u64,
-    /// The number that the ledger gave it as it became pending. A stream's id may be used again by
-    /// another request, but this number never is.
+    /// The number that it [was given](Self::numbered_after) as it became pending. A stream's id may be
+    /// used again by another request, but this number never is.
     pub(crate) submission: u64,
     pub(crate) ticket_key: TicketKey,
     /// The model that it was tokenized for, once it has been submitted.
@@ -86,6 +87,12 @@ pub struct StreamRequest {
 }
 
 impl StreamRequest {
+    /// What this request lacks if `cell` has no place for it, and its key's limit, if there is one.
+    pub fn shortage_in(&self, cell: CellId) -> Option<(Shortage, NonZeroU32)> {
+        let (places, stream) = (self.choices.into(), Some(self.stream));
+        Some((Shortage { cell, account: self.account, places, stream }, self.at_once?))
+    }
+
     /// Builds the ledger's form of a request. `generation` is its chat, tokenized with the stream's
     /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
@@ -114,6 +121,15 @@ impl StreamRequest {
             model: None,
             model_name: opening.model.clone(),
             most_bytes,
+        }
+    }
+
+    /// Numbers the request by a digest of itself and of the `last` number. The leader can then decide it
+    /// before it is pending: if the leader foresaw the wrong number, its decision names no request at all.
+    pub(crate) fn numbered_after(self, last: u64) -> Self {
+        Self {
+            submission: u64::from_le_bytes(digest("draftmesh submission", &(last, &self))),
+            ..self
         }
     }
 

@@ -29,6 +29,9 @@ pub(crate) mod passes {
     pub(crate) const MAX_WEIGHT: f32 = 12.0;
     /// Derived. Promise 4 says that no stream is slowed by more than this share.
     pub(crate) const PROMISED_TOLERANCE: f32 = 0.2;
+    /// Chosen. The anchor's draft model may slow a stream by this share. If it took all the slack, none would
+    /// be left for verifying the drafts that could earn more.
+    pub(crate) const DRAFTING_TOLERANCE: f32 = 0.18;
     /// Chosen. A young stream may borrow the slack of its reply's first tokens, up to this many. The loan
     /// covers wrong estimates, the prefill that drafts bring, and the anchor's own drafts. It never pays for
     /// the expected time of verifying peers' drafts.
@@ -43,10 +46,9 @@ pub(crate) mod passes {
     /// Chosen in rehearsals. Where peers give a stream nearly all its tokens, this share of the anchor's own
     /// drafts for it would only repeat theirs.
     pub(crate) const PEERS_OVERLAP: f32 = 0.65;
-    /// Chosen. Peers are not worth having if they add less than this share to the anchor's own accepted tokens.
-    /// At the fast cost they add 3%, and their messages take more than that.
-    pub(crate) const LEAST_PEERS_SHARE: f32 = 0.1;
-    /// Chosen. This many streams get peers even then, to show when they have become useful.
+    /// Measured. What each stream that has a peer adds to the time between two passes, in which the model waits.
+    pub(crate) const JOB_PRICE: Seconds = Seconds(25e-6);
+    /// Chosen. This many streams get peers even while those are not worth that, to show when they are again.
     pub(crate) const SAMPLED_STREAMS: usize = 12;
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
@@ -56,12 +58,21 @@ pub(crate) mod passes {
     pub(crate) const SURE_WORTH: f32 = 0.4;
     /// Chosen in rehearsals. The most that it is worth to yield a token of which a peer was unsure.
     pub(crate) const DOUBTED_WORTH: f32 = 1.55;
+    /// Chosen in rehearsals. Doubts are compared on no finer a scale than this, since among nearly perfect
+    /// drafters their ratio is mostly noise.
+    pub(crate) const SLIGHT_DOUBT: f32 = 0.1;
+    /// Chosen. The most passes in a row that a stream sits out. More would gain little, and lengthen its pauses.
+    pub(crate) const MAX_RESTS: u8 = 2;
+    /// Bound. A pass is not planned again for fewer resting streams than this share of all.
+    pub(crate) const LEAST_RESTING: f32 = 0.1;
     /// Bound. How far down a peer's draft the scheduler looks for such a token.
     pub(crate) const DOUBT_LOOKAHEAD: usize = 6;
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
-    /// Chosen. The share of a pass's fixed cost that peers' drafts may waste, pass after pass.
+    /// Chosen. The share of a stream's slack that such an error may take. The rest covers the noise in timing it.
+    pub(crate) const RISKED_SHARE: f32 = 0.92;
+    /// Chosen. The share of a pass's fixed cost that each kind of draft may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;
     /// Chosen. The most credit that the waste cap can save up, in passes. This much can be lost at
     /// once if peers that have been right begin to lie.

@@ -177,6 +177,10 @@ impl Peers {
         now: Instant,
     ) {
         for (stream, drafters) in streams.values().zip(self.drafters.values_mut()) {
+            // A stream that has rested has nothing new to tell.
+            if stream.timing.rests > 0 {
+                continue;
+            }
             own.inspect(|own| drafters.add_own_drafts(stream, own));
             drafters.renew_jobs(stream, pass_left, conditions, &mut self.pool, now);
         }
@@ -322,9 +326,17 @@ impl Peers {
         given
     }
 
+    pub(crate) fn promising(&self) -> usize {
+        self.pool.index().newcomers() + self.pool.index().in_reserve.len()
+    }
+
+    pub(crate) fn last_untried(&self) -> Option<PeerId> {
+        self.pool.index().last_untried()
+    }
+
     /// The good peer that this anchor would miss least: the best idle one, or else the latest to join
     /// the largest team.
-    fn least_missed(&self) -> Option<PeerId> {
+    pub(crate) fn least_missed(&self) -> Option<PeerId> {
         let is_good = |&id: &PeerId| balancing::power_to_give(self.pool.peer(id)).is_some();
         let idle = self.pool.index().best_idle(Privacy::Open).max().map(|(_, id)| id);
         idle.filter(is_good).or_else(|| {

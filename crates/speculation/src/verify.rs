@@ -21,6 +21,8 @@ pub struct PassPlan {
     pub(crate) batch: Vec<Segment>,
     /// One for each segment.
     pub(crate) parts: Vec<Part>,
+    /// The streams that sit this pass out, and the tokens that each has cached.
+    pub(crate) resting: Vec<(StreamId, usize)>,
     /// How long the scheduler thinks that it will take.
     pub expected: Duration,
     /// The engine sets this while the pass runs, if it would rather plan another.
@@ -47,6 +49,8 @@ pub struct PassOutput {
     pub(crate) plan: PassPlan,
     /// One for each segment, or none at all if the pass was cancelled.
     pub(crate) outcomes: Vec<Outcome>,
+    /// How long the pass waited for all its segments to be sampled.
+    pub(crate) sampling: Duration,
 }
 
 /// What a pass gave one segment.
@@ -83,6 +87,10 @@ pub struct TokenCounts {
     pub let_down: usize,
     /// Tokens already cached for the streams in the pass.
     pub context: usize,
+    /// The streams that sat the pass out, to make room for others' drafts.
+    pub resting: usize,
+    /// Tokens already cached for those.
+    pub resting_context: usize,
 }
 
 impl TokenCounts {
@@ -93,7 +101,12 @@ impl TokenCounts {
 
     /// The tokens that the average stream gained, its own and its accepted drafts.
     pub(crate) fn tokens_each(&self) -> f32 {
-        1.0 + self.draft_accepted as f32 / self.decode.max(1) as f32
+        1.0 + (self.draft_accepted as f32 - self.resting as f32) / self.streams().max(1) as f32
+    }
+
+    /// The streams that would each have gained a token with no drafts.
+    pub(crate) fn streams(&self) -> usize {
+        self.decode + self.resting
     }
 
     /// Counts a segment that gave its stream one token, and one more for each of the drafts from `accepted`.
@@ -128,6 +141,8 @@ impl AddAssign for TokenCounts {
         self.unaided_accepted += other.unaided_accepted;
         self.let_down += other.let_down;
         self.context += other.context;
+        self.resting += other.resting;
+        self.resting_context += other.resting_context;
     }
 }
 
@@ -150,6 +165,12 @@ impl PassPlan {
             drafts: Vec::new(),
             samples: tokens == stream.unread().len(),
         });
+    }
+
+    /// Takes the first `count` segments out again, since their streams are to rest.
+    pub(crate) fn rest_first(&mut self, count: usize) {
+        let resting = self.parts.drain(..count).zip(self.batch.drain(..count));
+        self.resting = resting.map(|(part, segment)| (part.stream, segment.cached)).collect();
     }
 
     /// Adds a draft token to a segment's tree, and returns its index there.
@@ -193,9 +214,10 @@ impl PassPlan {
             part.sampler.prefetch(&segment.drafts);
         }
         if !model.forward_unless(&self.batch, &self.cancelled) {
-            return PassOutput { outcomes: Vec::new(), plan: self };
+            return PassOutput { outcomes: Vec::new(), sampling: Duration::ZERO, plan: self };
         }
         let outcomes: Vec<_> = self.batch.iter().map(|_| OnceLock::new()).collect();
+        let sampling_began = clock.now();
         // Each stream has its own sampler, so the order of these calls cannot change a token.
         model.verify_each(&self.batch, &|index, logits| {
             let began = clock.now();
@@ -203,8 +225,9 @@ impl PassPlan {
             let outcome = Outcome { tokens, path, time: clock.now() - began };
             outcomes[index].get_or_init(|| outcome).path.clone()
         });
+        let sampling = clock.now() - sampling_began;
         let outcomes: Option<_> = outcomes.into_iter().map(OnceLock::into_inner).collect();
-        PassOutput { outcomes: outcomes.expect("every segment was verified"), plan: self }
+        PassOutput { outcomes: outcomes.expect("every segment was verified"), sampling, plan: self }
     }
 }
 

@@ -20,7 +20,8 @@ use protocol::export::Export;
 use protocol::keys::{Grant, KeyAction, KeyLimits, KeyRefusal, Kind};
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CellId, StreamId};
-use replication::MemoryDisk;
+use replication::operator::{plan_recovery, recover};
+use replication::{DiskCopy, MemoryDisk};
 use secrets::remote::Reading;
 use stand_in::{Target, Weights};
 use tokio::time::sleep;
@@ -33,7 +34,30 @@ const POLL: Duration = Duration::from_millis(100);
 /// Changes the settings of an anchor of the cell that has this number.
 type Adjust = fn(u16, &mut Settings);
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Setup {
+    /// The second cell has another model, with another vocabulary.
+    pub has_two_models: bool,
+    pub adjust: Option<Adjust>,
+}
+
+impl Setup {
+    pub(crate) const TWO_MODELS: Self = Self { has_two_models: true, adjust: None };
+
+    fn is_other(self, cell: u16) -> bool {
+        self.has_two_models && cell == 1
+    }
+
+    pub(crate) fn weights(self, cell: u16) -> Arc<Weights> {
+        match self.is_other(cell) {
+            true => Weights::from_corpus(&Weights::built_in().prose(1, 60_000)).unwrap(),
+            false => Weights::built_in(),
+        }
+    }
+}
+
 pub(crate) struct Service {
+    pub setup: Setup,
     pub sim: turmoil::Sim<'static>,
     pub disks: [MemoryDisk; 9],
     clients: usize,
@@ -42,11 +66,15 @@ pub(crate) struct Service {
 impl Service {
     /// Starts every node. The directory has no cells yet.
     pub(crate) fn apart() -> Self {
-        Self::apart_with(|_, _| {})
+        Self::with(Setup::default())
     }
 
     /// The same, once `adjust` has seen each anchor's settings.
     pub(crate) fn apart_with(adjust: Adjust) -> Self {
+        Self::with(Setup { adjust: Some(adjust), ..Setup::default() })
+    }
+
+    pub(crate) fn with(setup: Setup) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(1)
             .simulation_duration(Duration::from_secs(150))
@@ -57,17 +85,20 @@ impl Service {
         for (id, disk) in (0..).zip(disks.clone()) {
             let starts = RefCell::new(0..);
             sim.host(host(id), move || {
-                node(id, starts.borrow_mut().next().unwrap(), disk.clone(), adjust)
+                node(id, starts.borrow_mut().next().unwrap(), disk.clone(), setup)
             });
         }
-        Self { sim, disks, clients: 0 }
+        Self { sim, setup, disks, clients: 0 }
     }
 
     /// Returns once both cells serve.
     pub(crate) fn joined() -> Self {
-        let mut service = Self::apart();
-        (0..2).for_each(|cell| service.run(add(cell)));
-        service
+        Self::apart().adding_both()
+    }
+
+    pub(crate) fn adding_both(mut self) -> Self {
+        (0..2).for_each(|cell| self.run(add(cell)));
+        self
     }
 
     pub(crate) fn run<T: 'static>(&mut self, script: impl Future<Output = T> + 'static) -> T {
@@ -89,13 +120,26 @@ impl Service {
         }
     }
 
+    /// Loses a group's nodes but the first, and forces a recovery from an `old` copy of that one's disk.
+    pub(crate) fn recover(&mut self, group: u16, old: &DiskCopy) {
+        let survivor = nodes(group).start;
+        self.cut_power(nodes(group));
+        self.disks[survivor as usize].roll_back(old);
+        self.restart(survivor..survivor + 1);
+        self.run(async move {
+            let (links, nodes) = (links(), addresses(group));
+            let plan = eventually(async || plan_recovery(&links, &nodes).await.ok()).await;
+            recover(&links, &nodes, &plan, Duration::from_secs(30)).await.unwrap();
+        });
+    }
+
     pub(crate) fn restart(&mut self, ids: Range<u32>) {
         ids.for_each(|id| self.sim.bounce(host(id)));
     }
 }
 
 /// Runs one node, and starts it again whenever its ledger asks for that.
-async fn node(id: u32, start: u64, disk: MemoryDisk, adjust: Adjust) -> turmoil::Result {
+async fn node(id: u32, start: u64, disk: MemoryDisk, setup: Setup) -> turmoil::Result {
     let (group, cost) = ((id / 3) as u16, Cost::reference());
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
@@ -104,10 +148,11 @@ async fn node(id: u32, start: u64, disk: MemoryDisk, adjust: Adjust) -> turmoil:
             retention: RETENTION,
             seed: 10_000 * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
-            export: Export::of((group == 0).then(key)),
+            export: Export::of(grants().into_iter().filter(|_| group == 0)),
+            peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
-        match run(ledger, cost, Arc::new(disk.clone()), |it| adjust(group, it)).await {
+        match run(ledger, cost, Arc::new(disk.clone()), setup).await {
             Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
             ended => ended?,
         }
@@ -119,7 +164,7 @@ async fn run(
     ledger: ledger::Settings,
     cost: Cost,
     disk: Arc<MemoryDisk>,
-    adjust: impl Fn(&mut Settings),
+    setup: Setup,
 ) -> Result<(), Error> {
     let (listen, identity) = (ledger.anchors[&ledger.id].clone(), Identity::unchecked());
     let (network, registry, never) =
@@ -128,16 +173,16 @@ async fn run(
         let settings = VoterSettings { ledger, listen, identity, secrets: None };
         return Voter::start(settings, network, disk, registry).await?.run(never).await;
     }
-    let clock = SimulatedClock::default();
-    let models = Models::new(Box::new(Target::new(Weights::built_in())), ledger.seed)
+    let (clock, cell) = (SimulatedClock::default(), (ledger.id.0 / 3) as u16);
+    let models = Models::new(Box::new(Target::new(setup.weights(cell))), ledger.seed)
         .wrapped(|model| Charged::new(model, cost, Pacing::Simulated(clock.clone())));
     let mut settings = Settings {
-        peer_listen: format!("{}:7001", ledger.id),
-        model_name: "stand-in".into(),
+        peer_listen: ledger.peer_address.clone(),
+        model_name: if setup.is_other(cell) { "other" } else { "stand-in" }.into(),
         kv_cache: KvCacheSettings::new(cost.cache_tokens, 0.0),
         model_thread: ModelThread::Simulated(clock),
         policy: Default::default(),
-        max_peers: 1,
+        max_peers: 400,
         ledger,
         listen,
         identity,
@@ -147,7 +192,7 @@ async fn run(
         draft_models: None,
         instructions: None,
     };
-    adjust(&mut settings);
+    setup.adjust.inspect(|adjust| adjust(cell, &mut settings));
     Anchor::start(settings, models, network, disk, registry).await?.run(never).await
 }
 
@@ -163,6 +208,10 @@ pub(crate) fn addresses(group: u16) -> Vec<Address> {
     nodes(group).map(|id| format!("{}:7000", host(id))).collect()
 }
 
+pub(crate) fn peer_address(id: u32) -> Address {
+    format!("{}:7001", host(id))
+}
+
 pub(crate) fn links() -> Links {
     Links::new(Arc::new(Simulated), Identity::unchecked())
 }
@@ -170,6 +219,21 @@ pub(crate) fn links() -> Links {
 /// The API key named "key", which only the first cell is founded with.
 pub(crate) fn key() -> Grant {
     Grant::new("key", Kind::ApiKey, KeyLimits::default(), "key")
+}
+
+/// An API key that may have this many streams running.
+pub(crate) fn limited_key(at_once: u32) -> Grant {
+    let limits = KeyLimits { at_once: at_once.try_into().ok(), ..KeyLimits::default() };
+    Grant::new(&format!("key-{at_once}"), Kind::ApiKey, limits, &at_once.to_string())
+}
+
+/// What the first cell is founded with.
+fn grants() -> [Grant; 5] {
+    let token = |name, terminals: u32| {
+        let limits = KeyLimits { terminals: terminals.try_into().ok(), ..KeyLimits::default() };
+        Grant::new(name, Kind::JoinToken, limits, name)
+    };
+    [key(), limited_key(1), limited_key(6), token("token", 0), token("ten", 10)]
 }
 
 /// A turn of the one chat that these tests hold.
@@ -180,7 +244,11 @@ pub(crate) fn opening(stream: u128, routing: Option<Routing>) -> OpenStream {
 }
 
 /// Sends a gateway's request to the first node of a group once that serves, and returns the answer.
-async fn ask<T>(group: u16, request: FromGateway, answer: impl Fn(ToGateway) -> Option<T>) -> T {
+pub(crate) async fn ask<T>(
+    group: u16,
+    request: FromGateway,
+    answer: impl Fn(ToGateway) -> Option<T>,
+) -> T {
     let attempt = async || {
         let link = links().dial(&addresses(group)[0], Purpose::Gateway).await?;
         let (mut sender, mut receiver) = link.split();

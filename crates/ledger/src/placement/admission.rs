@@ -132,7 +132,7 @@ impl Plan<'_> {
                 prefill,
                 tpot: self.tpot(anchor, holding, all_prefill),
                 slowness: anchor.slowness,
-                pass: self.plain_pass(holding, all_prefill),
+                pass: self.plain_pass(anchor.holding.with(stream), all_prefill),
                 streams: holding.streams,
                 speed_up: anchor.report.speed_up,
             })
@@ -169,7 +169,8 @@ impl Plan<'_> {
         let wanted = u64::from(request.choices);
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
         let reached = request.at_once.filter(|most| running + wanted > most.get().into());
-        reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
+        reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))?;
+        self.state.check_lease(request)
     }
 
     /// Refuses a request that is too large for every anchor's KV cache. It is refused as invalid
@@ -263,7 +264,10 @@ impl Plan<'_> {
         let slowed = slowed as f64 / decoding.max(1) as f64;
         let share = 1.0 - slowed * f64::from(1.0 - LoadReport::PREFILL_SHARE);
         let beyond_burst = own - f64::from(anchor.report.prefill_burst_tokens);
-        (own + ahead.sum::<f64>()).max(beyond_burst / share)
+        // Short prompts go first, so no one prompt holds the request up for longer than its own prefill
+        // takes. Otherwise two documents would fill the whole queue of a slow anchor.
+        let prompts = u64::from(anchor.holding.streams).saturating_sub(decoding) as f64;
+        (own + ahead.sum::<f64>()).min(prompts * NOMINAL_PREFILL_S * rate).max(beyond_burst / share)
             <= rate * self.policy.longest_queue.as_secs_f64()
     }
 }

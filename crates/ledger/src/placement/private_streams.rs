@@ -12,6 +12,9 @@ use super::Plan;
 use super::loads::Holding;
 use super::tpot_estimate::peer_supply;
 
+/// Private streams are gathered only if that gains this share. With no peers it gains nothing.
+const LEAST_GAIN: f64 = 0.01;
+
 /// The whole cluster's load, as if it could be divided freely.
 #[derive(Clone, Copy)]
 struct Totals {
@@ -20,6 +23,8 @@ struct Totals {
     /// The cost that all streams add to passes, and the private streams' part of it.
     work: f64,
     private_work: f64,
+    /// What bursts of prompts add to `work` during the unluckiest replies.
+    burst: f64,
     /// The speed-up of the slowest streams on a host, and on any other anchor.
     on_hosts: f64,
     on_others: f64,
@@ -30,14 +35,16 @@ impl Totals {
     /// If the mean were left out, a quiet cluster would give every private stream an anchor of its
     /// own, for almost no gain.
     fn cost(self, hosts: usize) -> f64 {
-        let Self { anchors, pass_cost, work, private_work, on_hosts, on_others } = self;
+        let Self { anchors, pass_cost, work, private_work, on_hosts, on_others, .. } = self;
         let (hosts, others) = (hosts as f64, anchors - hosts as f64);
         // The hosts also take open streams, until their TPOT equals that of the other anchors.
         let even_tpot = (anchors * pass_cost + work) / (hosts * on_hosts + others * on_others);
         let hosted = (hosts * (even_tpot * on_hosts - pass_cost)).max(private_work).min(work);
         let host_tpot = (pass_cost + hosted / hosts) / on_hosts;
         let other_tpot = (pass_cost + (work - hosted) / others.max(1.0)) / on_others;
-        host_tpot + (hosted * host_tpot + (work - hosted) * other_tpot) / work
+        // In a burst, each host has this much more prefill than if all anchors shared it.
+        let burst = self.burst * private_work / work * (1.0 / hosts - 1.0 / anchors);
+        host_tpot + burst + (hosted * host_tpot + (work - hosted) * other_tpot) / work
     }
 }
 
@@ -52,7 +59,9 @@ impl Plan<'_> {
         });
         let totals = self.totals();
         let best = (1..=anchors.len()).min_by(|&a, &b| totals.cost(a).total_cmp(&totals.cost(b)));
-        anchors.iter().take(best.unwrap_or(0)).map(|&(id, _)| id).collect()
+        let pays =
+            |&hosts: &usize| totals.cost(hosts) < (1.0 - LEAST_GAIN) * totals.cost(anchors.len());
+        anchors.iter().take(best.filter(pays).unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
     }
 
     /// Says which anchors should have the good peers. On a host, peers cannot help the private
@@ -96,11 +105,14 @@ impl Plan<'_> {
             supply = peer_supply(anchor, anchor.holding).max(supply);
         }
         let work = self.work(all, prefill).max(1.0);
+        // The share of the running text that is new each second. Long replies outlast bursts, and short ones do not.
+        let turnover = prefill / all.context.max(1) as f64;
         Totals {
             anchors,
             pass_cost: self.loads.speeds.pass_cost,
             work,
             private_work: work * self.work(all.private(), 0.0) / self.work(all, 0.0).max(1.0),
+            burst: self.work(Holding::default(), prefill) * turnover.powi(2),
             on_hosts: self.gains.speed_up(0.0),
             on_others: self.gains.speed_up(supply),
         }

@@ -111,6 +111,21 @@ impl Engine {
         self.peers.give_away(own, shares)
     }
 
+    /// How many peers have passed their probes, but not yet their trials.
+    pub fn promising_peers(&self) -> usize {
+        self.peers.promising()
+    }
+
+    /// Of the peers that have passed their probes, one whose trial is furthest off.
+    pub fn untried_peer(&self) -> Option<PeerId> {
+        self.peers.last_untried()
+    }
+
+    /// The good peer that this anchor would miss least.
+    pub fn spare_peer(&self) -> Option<PeerId> {
+        self.peers.least_missed()
+    }
+
     /// How many peers are doing what.
     pub fn peer_counts(&self) -> PeerCounts {
         self.peers.counts()
