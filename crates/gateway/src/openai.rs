@@ -2,20 +2,20 @@
 
 pub(crate) mod chat;
 mod draft_metrics;
+pub(crate) mod embeddings;
 pub(crate) mod error;
 pub(crate) mod headers;
 pub(crate) mod json;
 pub(crate) mod logprobs;
 mod memory_estimate;
-mod message;
-pub(crate) mod models;
-mod open;
+pub(crate) mod message;
+pub(crate) mod open;
 pub(crate) mod oracle;
 pub(crate) mod request;
 pub(crate) mod responses;
 mod schema_numbers;
-mod spec;
+pub(crate) mod spec;
 pub(crate) mod sse;
 pub(crate) mod tokenize;
-mod tools;
-mod unsupported;
+pub(crate) mod tools;
+pub(crate) mod unsupported;

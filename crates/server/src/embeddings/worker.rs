@@ -1,0 +1,138 @@
+//! A process that embeds one text at a time, and the gateway's end of it.
+//!
+//! Each message is a line of JSON. The process first sends the embedding of a trial text, and then
+//! answers each text that it is sent. It exits when its input is closed.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Error, Result};
+use cpu_time::ThreadTime;
+use embedding::Encoder;
+use model::Embedding;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout, Command};
+
+/// A worker slows down by up to this factor while others want its core. See journal/embeddings.md.
+const BACKOFF: u32 = 10;
+
+/// What the process sends: an embedding, or why there is none.
+type Answer = Result<Embedding, String>;
+
+/// The arguments of `draftmesh embedding-worker`.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    folder: PathBuf,
+}
+
+/// Starts its process whenever it needs one.
+pub(crate) struct Worker {
+    folder: PathBuf,
+    process: Option<Process>,
+}
+
+struct Process {
+    child: Child,
+    answers: Lines<BufReader<ChildStdout>>,
+}
+
+/// What the process runs.
+pub(crate) fn main(Arguments { folder }: Arguments) -> Result<()> {
+    let send = |embedding: Result<Embedding>| {
+        let answer: Answer = embedding.map_err(|error| format!("{error:#}"));
+        anyhow::Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&answer)?)?)
+    };
+    let encoder = match Encoder::load(&folder) {
+        Ok(encoder) => encoder,
+        Err(error) => return send(Err(error)),
+    };
+    embedding::on_own_thread(|| {
+        // A gateway that is starting waits for the trial, so a busy machine must not starve that.
+        send(encoder.embed("trial"))?;
+        sandbox::run_only_when_idle();
+        for line in io::stdin().lines() {
+            let (began, cpu) = (Instant::now(), ThreadTime::now());
+            let embedding = encoder.embed(&serde_json::from_str::<String>(&line?)?);
+            let pause = pause_after(cpu.elapsed(), began.elapsed());
+            send(embedding)?;
+            thread::sleep(pause);
+        }
+        Ok(())
+    })
+}
+
+/// How long to rest after a text that took `cpu` time within `wall` time.
+///
+/// Idle priority is not enough beside an anchor, whose threads yield their cores while they wait for
+/// each other. Having had to wait shows that the core is wanted, and the worker then takes only a
+/// small part of it. On a free core it does not rest.
+fn pause_after(cpu: Duration, wall: Duration) -> Duration {
+    (wall.saturating_sub(cpu) * BACKOFF).min((cpu * BACKOFF).saturating_sub(wall))
+}
+
+impl Worker {
+    /// Also returns the length of the model's vectors.
+    pub(super) async fn start(folder: PathBuf) -> Result<(Self, usize)> {
+        let (process, trial) = Process::start(&folder).await?;
+        Ok((Self { folder, process: Some(process) }, trial.vector.len()))
+    }
+
+    /// A worker for the same model, which takes no memory until its first text.
+    pub(super) fn another(&self) -> Self {
+        Self { folder: self.folder.clone(), process: None }
+    }
+
+    /// After any failure, the next call starts a new process.
+    pub(super) async fn embed(&mut self, text: &str) -> Result<Embedding> {
+        let mut process = match self.process.take() {
+            Some(process) => process,
+            None => Process::start(&self.folder).await?.0,
+        };
+        let input = process.child.stdin.as_mut().expect("it is piped");
+        input.write_all((serde_json::to_string(text)? + "\n").as_bytes()).await?;
+        let embedding = process.answer().await?;
+        self.process = Some(process);
+        Ok(embedding)
+    }
+}
+
+impl Process {
+    async fn start(folder: &Path) -> Result<(Self, Embedding)> {
+        let mut command = Command::new(sandbox::this_program()?);
+        command.arg0("draftmesh").args(["embedding-worker", "--"]).arg(folder);
+        // The gateway's environment may hold keys. Without this variable, candle would use every core.
+        command.env_clear().env("RAYON_NUM_THREADS", "1");
+        // Otherwise glibc returns each large tensor to the kernel, and a long text takes 1.6 times as long.
+        for setting in ["MALLOC_MMAP_THRESHOLD_", "MALLOC_TOP_PAD_"] {
+            command.env(setting, (32 << 20).to_string());
+        }
+        command.env("MALLOC_TRIM_THRESHOLD_", (256 << 20).to_string());
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+        // A library's panic may quote the text, which must not reach the log.
+        let mut child = command.stderr(Stdio::null()).spawn()?;
+        let answers = BufReader::new(child.stdout.take().expect("it is piped")).lines();
+        let mut process = Self { child, answers };
+        let trial = process.answer().await?;
+        Ok((process, trial))
+    }
+
+    async fn answer(&mut self) -> Result<Embedding> {
+        let line = self.answers.next_line().await?.context("its process crashed or was killed")?;
+        serde_json::from_str::<Answer>(&line)?.map_err(Error::msg)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_rests_if_it_shared_its_core_but_not_if_it_was_alone_or_starved() {
+        let seconds = Duration::from_secs;
+        let pauses = [1, 2, 50].map(|wall| pause_after(seconds(1), seconds(wall)));
+        assert_eq!(pauses, [0, 8, 0].map(seconds));
+    }
+}
