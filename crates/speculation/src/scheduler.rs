@@ -406,8 +406,10 @@ impl Scheduler {
     ) -> Vec<Option<Demand>> {
         let total = self.weight_of_all(streams, now);
         // A job is not worth its price if the anchor could draft as many tokens itself in that time.
-        let are_outrun =
-            self.usual.drafting * self.peers_tokens < JOB_PRICE * self.usual.own_tokens;
+        // Tokens that a grammar forces count as the anchor's own, and would make its drafting look free.
+        let are_outrun = self.draft_passes.has_model()
+            && streams.values().all(|stream| stream.request.processors.grammar.is_none())
+            && self.usual.drafting * self.peers_tokens < JOB_PRICE * self.usual.own_tokens;
         let last_to_serve = sampled(streams).last().filter(|_| are_outrun);
         let demand = |stream: &Stream| {
             let is_served = last_to_serve.is_none_or(|last| stream.id <= last.id);
