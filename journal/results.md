@@ -239,3 +239,155 @@ of 32 cores, and the arms were joined with `bench --from`. Costs, fleets and wor
 We guessed that a machine which was five sixths busy would not disturb the figures. That held for `peak`, whose p99 speed-up with both kinds of drafts was 1.34 against 1.33.
 It may not have held for short passes: `quiet` gave 2.14 against 2.36, and at the fast cost 1.25 against 2.02. A rehearsal of `quiet` gave 2.39, and 2.31 at 7a2eb1f. But a rehearsal
 does not include the machine's delays, and the code had changed too, so the cause is not known. Those loads should be timed against 702bd48, one run at a time.
+
+## Tables that the manual had for earlier schedulers
+
+Each figure is one run of `draftmesh bench SCENARIO --arm ARM --seed 202` at 9865aaa4, alternated with the same run at 5c974819. Up to five ran at once on a 32-core EPYC, each on four to eight cores of its own.
+No output differed, and every arm kept [the rule on first tokens](../docs/benchmark.md#when-a-run-counts). `private` and `full-pool` are compared with the run of `peak` that had no drafts.
+
+| scenario | who drafts | TPOT at p99, ms | speed-up at p99 | the same at 5c974819 | speed-up at p50 | the same at 5c974819 | TTFT at p50, ms |
+|---|---|---|---|---|---|---|---|
+| `peak` | no one | 48.7 | | | | | 99 |
+| `peak` | peers | 37.3 | 1.31 | 1.24 | 1.39 | 1.34 | 133 |
+| `peak` | anchors | 39.7 | 1.23 | 1.05 | 1.28 | 1.14 | 162 |
+| `peak` | both | 37.2 | 1.31 | 1.20 | 1.40 | 1.30 | 132 |
+| `private`, 10% | both | 37.5 | 1.30 | 1.14 | 1.38 | 1.28 | 143 |
+| `full-pool` | peers | 35.7 | 1.36 | 1.32 | 1.44 | 1.44 | 141 |
+| `trace-peak` | no one | 106.6 | | | | | 236 |
+| `trace-peak` | peers | 88.8 | 1.20 | 1.16 | 1.24 | 1.33 | 305 |
+| `quiet` | no one | 22.8 | | | | | 56 |
+| `quiet` | both | 9.4 | 2.42 | 2.28 | 2.63 | 2.48 | 60 |
+| `peak`, fast cost | no one | 17.5 | | | | | 49 |
+| `peak`, fast cost | peers | 18.7 | 0.94 | 0.94 | 1.00 | 1.02 | 103 |
+| `peak`, fast cost | anchors | 15.3 | 1.14 | 0.99 | 1.19 | 1.06 | 74 |
+| `peak`, fast cost | both | 16.8 | 1.04 | 0.94 | 1.09 | 1.01 | 88 |
+
+- The runs at the fast cost do not count, because the arm with no drafts was just over a tenth slower than predicted, at both commits.
+- At that cost the default is 10% slower than the anchors' own drafts alone. Handling peers lengthens the time between passes, which the scheduler does not price.
+- In `goodput`, peers alone missed the limit of 40 ms at 34 requests a second, with 56 ms at p99, against 67 at 5c974819. No search for the highest rate was run.
+
+`rush` was run once, with seed 201, at 45a3e018, which had a `tolerance` of 0.14:
+
+| who drafts | TPOT at p50, ms | TPOT at p99, ms | TTFT at p50, ms |
+|---|---|---|---|
+| no one | 66.0 | 76.1 | 139 |
+| anchors | 36.7 | 43.3 | 192 |
+| peers | 23.6 | 30.0 | 141 |
+| both | 23.6 | 30.2 | 138 |
+
+## Other scenarios
+
+These tables and charts are from builds with an earlier scheduler, and have not been measured again.
+Each cell is the median of three seeds, with the range in brackets. No output differed in any run. `scripts/results` lists the runs and makes the tables.
+Rows marked † are from 993ebbe, with an 8-core VM for each run. The rest are from 240f09c and 27b6de4, on 32 cores that ran five to eight benchmarks at once.
+
+- Eight cores are too few for the 2,400 simulated peers of `slow-peers`.
+- Five of the nine drafting runs of `trace-peak` just broke [the rule on first tokens](../docs/benchmark.md#when-a-run-counts), and one of `slow-peers` did by 135 ms. At the fast and compute-bound costs,
+  two runs with no drafts were just over a tenth slower than predicted.
+
+### Speed-up in TPOT at p99
+
+|  | no drafts, ms | anchors' own drafts | peers alone | both (the default) |
+| --- | --- | --- | --- | --- |
+| full-pool | 48.2 (48.2–48.4) | 1.16 (1.15–1.17) | 1.43 (1.43–1.47) | 1.43 (1.41–1.46) |
+| quiet | 23.1 (22.8–23.2) | 2.15 (2.12–2.16) | 2.16 (2.15–2.31) | 2.14 (2.12–2.18) |
+| chat | 65.0 (63.8–65.3) | 1.25 (1.24–1.26) | 1.60 (1.60–1.61) | 1.59 (1.58–1.61) |
+| trace at 5/s | 33.7 (31.5–35.9) | 1.95 (1.88–1.99) | 2.03 (2.01–2.19) | 2.06 (1.94–2.20) |
+| trace at 14/s | 64.1 (57.9–74.5) | 1.85 (1.79–1.87) | 2.26 (2.07–2.36) | 2.07 (2.04–2.20) |
+| replay at 14/s † | 69.7 (65.0–74.5) | 1.57 (1.38–1.86) | 2.53 (2.39–2.66) | 2.45 (2.20–2.67) |
+| trace-peak | 102.2 (101.7–110.0) | 1.12 (1.09–1.16) | 1.23 (1.23–1.31) | 1.24 (1.21–1.30) |
+| shared † | 63.3 (63.0–63.5) | 1.20 (1.20–1.21) | 1.36 (1.35–1.36) | 1.35 (1.35–1.36) |
+| private, 2% | 48.2 (48.1–48.4) | 1.16 (1.14–1.16) | 1.23 (1.22–1.23) | 1.30 (1.28–1.32) |
+| private, 10% | 47.9 (47.9–47.9) | 1.16 (1.16–1.16) | 1.21 (1.20–1.21) | 1.27 (1.23–1.28) |
+| sparse | 22.6 (22.4–23.1) | 2.18 (2.15–2.21) | 1.91 (1.77–1.92) | 2.08 (2.06–2.16) |
+| pilot | 21.7 (21.7–21.8) | 2.53 (2.52–2.55) | 1.45 (1.44–1.47) | 2.49 (2.47–2.53) |
+| far-peers † | 47.9 (47.5–48.1) | 1.15 (1.15–1.15) | 1.28 (1.28–1.29) | 1.28 (1.28–1.29) |
+| slow-peers † | 47.7 (47.5–47.8) | 1.14 (1.14–1.16) | 1.17 (1.17–1.22) | 1.13 (0.88–1.14) |
+| quiet, fast | 7.9 (7.9–8.1) | 2.01 (1.99–2.01) | 1.03 (1.02–1.03) | 1.25 (1.19–1.93) |
+| peak, compute-bound | 50.6 (50.3–51.6) | 1.00 (0.99–1.01) | 1.00 (0.99–1.00) | 1.01 (1.00–1.01) |
+| quiet, compute-bound | 3.2 (3.0–3.3) | 0.99 (0.96–0.99) | 1.04 (1.03–1.11) | 1.07 (1.00–1.08) |
+| all-bad peak, reference † | 47.6 (47.4–47.6) | 1.15 (1.14–1.16) | 1.00 (0.99–1.00) | 1.15 (1.14–1.15) |
+| all-bad quiet, reference | 23.1 (22.8–23.2) | 2.15 (2.12–2.16) | 1.01 (1.00–1.02) | 2.16 (2.15–2.21) |
+| all-bad peak, fast | 16.9 (16.4–17.5) | 1.02 (0.99–1.07) | 0.99 (0.95–1.00) | 1.05 (1.00–1.08) |
+| all-bad quiet, fast | 7.9 (7.9–8.1) | 2.01 (1.99–2.01) | 1.01 (1.00–1.01) | 2.02 (1.99–2.02) |
+| all-bad peak, compute-bound † | 51.3 (50.5–51.4) | 1.02 (1.01–1.02) | 1.00 (1.00–1.02) | 1.00 (1.00–1.01) |
+| all-bad quiet, compute-bound | 3.2 (3.0–3.3) | 0.99 (0.96–0.99) | 1.06 (0.97–1.08) | 1.03 (1.03–1.04) |
+
+### Speed-up in TPOT at p50
+
+|  | no drafts, ms | anchors' own drafts | peers alone | both (the default) |
+| --- | --- | --- | --- | --- |
+| full-pool | 46.6 (46.3–46.7) | 1.22 (1.22–1.23) | 1.53 (1.52–1.56) | 1.52 (1.52–1.55) |
+| quiet | 22.4 (22.4–22.5) | 2.30 (2.29–2.35) | 2.46 (2.43–2.53) | 2.35 (2.34–2.38) |
+| chat | 62.5 (62.2–63.4) | 1.35 (1.34–1.35) | 1.72 (1.71–1.73) | 1.71 (1.71–1.72) |
+| trace at 5/s | 26.8 (26.8–27.1) | 2.36 (2.32–2.40) | 2.51 (2.48–2.53) | 2.54 (2.47–2.54) |
+| trace at 14/s | 45.6 (44.1–47.5) | 2.04 (2.01–2.06) | 2.57 (2.56–2.64) | 2.42 (2.36–2.55) |
+| replay at 14/s † | 52.0 (46.0–52.3) | 2.05 (1.98–2.06) | 2.74 (2.66–2.75) | 2.64 (2.59–2.65) |
+| trace-peak | 92.2 (91.1–94.2) | 1.21 (1.21–1.22) | 1.35 (1.33–1.35) | 1.35 (1.35–1.36) |
+| shared † | 61.5 (61.4–61.6) | 1.28 (1.28–1.29) | 1.47 (1.46–1.48) | 1.48 (1.47–1.49) |
+| private, 2% | 46.5 (46.4–46.7) | 1.23 (1.22–1.23) | 1.31 (1.30–1.31) | 1.42 (1.41–1.42) |
+| private, 10% | 46.0 (46.0–46.3) | 1.23 (1.23–1.24) | 1.30 (1.30–1.31) | 1.41 (1.38–1.41) |
+| sparse | 22.3 (22.1–22.4) | 2.36 (2.35–2.37) | 2.13 (2.13–2.16) | 2.33 (2.29–2.35) |
+| pilot | 21.6 (21.6–21.6) | 2.89 (2.87–2.91) | 1.82 (1.80–1.85) | 2.87 (2.87–2.90) |
+| far-peers † | 46.1 (46.0–46.2) | 1.23 (1.22–1.24) | 1.37 (1.36–1.38) | 1.36 (1.35–1.37) |
+| slow-peers † | 46.1 (46.1–46.3) | 1.24 (1.23–1.24) | 1.25 (1.23–1.28) | 1.21 (0.99–1.21) |
+| quiet, fast | 7.7 (7.7–7.7) | 2.19 (2.14–2.26) | 1.07 (1.06–1.07) | 2.08 (2.08–2.13) |
+| peak, compute-bound | 46.1 (45.9–46.3) | 1.00 (1.00–1.00) | 1.00 (0.99–1.00) | 1.00 (0.99–1.00) |
+| quiet, compute-bound | 1.9 (1.8–1.9) | 0.94 (0.93–0.95) | 1.05 (1.02–1.07) | 0.98 (0.95–1.00) |
+| all-bad peak, reference † | 46.0 (46.0–46.2) | 1.23 (1.22–1.24) | 1.00 (1.00–1.00) | 1.22 (1.22–1.23) |
+| all-bad quiet, reference | 22.4 (22.4–22.5) | 2.30 (2.29–2.35) | 1.00 (1.00–1.01) | 2.35 (2.32–2.37) |
+| all-bad peak, fast | 16.3 (15.9–16.5) | 1.10 (1.09–1.14) | 0.99 (0.95–0.99) | 1.14 (1.10–1.16) |
+| all-bad quiet, fast | 7.7 (7.7–7.7) | 2.19 (2.14–2.26) | 1.01 (1.00–1.01) | 2.21 (2.15–2.21) |
+| all-bad peak, compute-bound † | 46.2 (45.9–46.2) | 1.00 (1.00–1.00) | 1.00 (1.00–1.00) | 1.00 (1.00–1.00) |
+| all-bad quiet, compute-bound | 1.9 (1.8–1.9) | 0.94 (0.93–0.95) | 1.00 (0.99–1.05) | 0.95 (0.94–0.98) |
+
+### TTFT at p50, in ms
+
+|  | no drafts | anchors' own drafts | peers alone | both (the default) |
+| --- | --- | --- | --- | --- |
+| full-pool | 98 (97–98) | 154 (149–159) | 146 (140–146) | 145 (142–147) |
+| quiet | 56 (54–57) | 55 (54–61) | 69 (60–78) | 78 (75–83) |
+| chat | 125 (124–125) | 158 (155–162) | 186 (186–188) | 187 (187–188) |
+| trace at 5/s | 151 (144–153) | 139 (139–142) | 163 (153–165) | 144 (143–151) |
+| trace at 14/s | 173 (165–178) | 211 (207–211) | 186 (178–195) | 188 (185–198) |
+| replay at 14/s † | 167 (160–168) | 206 (199–210) | 174 (164–177) | 180 (171–184) |
+| trace-peak | 228 (224–232) | 340 (332–363) | 342 (332–355) | 346 (336–352) |
+| shared † | 121 (121–121) | 168 (167–175) | 164 (162–164) | 161 (160–167) |
+| private, 2% | 96 (96–97) | 136 (132–136) | 141 (138–142) | 142 (138–142) |
+| private, 10% | 95 (94–96) | 127 (125–127) | 138 (138–139) | 140 (140–152) |
+| sparse | 56 (52–57) | 53 (52–58) | 59 (55–60) | 54 (51–58) |
+| pilot | 41 (41–45) | 41 (40–43) | 42 (39–42) | 42 (41–43) |
+| far-peers † | 95 (95–95) | 125 (123–134) | 128 (127–136) | 130 (129–133) |
+| slow-peers † | 96 (95–96) | 125 (121–136) | 161 (144–166) | 169 (139–305) |
+| quiet, fast | 26 (26–26) | 28 (27–28) | 27 (27–30) | 29 (29–29) |
+| peak, compute-bound | 129 (129–131) | 131 (127–131) | 131 (129–133) | 132 (129–132) |
+| quiet, compute-bound | 63 (63–64) | 60 (60–65) | 61 (60–61) | 60 (60–61) |
+| all-bad peak, reference † | 94 (94–95) | 130 (123–138) | 96 (95–97) | 145 (133–147) |
+| all-bad quiet, reference | 56 (54–57) | 55 (54–61) | 55 (54–56) | 53 (50–58) |
+| all-bad peak, fast | 47 (38–50) | 74 (73–75) | 52 (47–54) | 73 (70–73) |
+| all-bad quiet, fast | 26 (26–26) | 28 (27–28) | 27 (26–27) | 28 (27–29) |
+| all-bad peak, compute-bound † | 130 (130–131) | 128 (127–132) | 131 (130–133) | 134 (129–135) |
+| all-bad quiet, compute-bound | 63 (63–64) | 60 (60–65) | 61 (59–65) | 61 (60–64) |
+
+### Goodput, in requests a second
+
+|  | no drafts | anchors' own drafts | peers alone | both (the default) |
+| --- | --- | --- | --- | --- |
+| goodput † | 18.3 (17.5–19.2) | 26.9 (25.7–26.9) | 32.2 (30.8–33.7) | 32.2 (30.8–32.2) |
+
+### The longest gap when an anchor is killed, in ms
+
+|  | no drafts | anchors' own drafts | peers alone | both (the default) |
+| --- | --- | --- | --- | --- |
+| failover † | 475 (458–525) | 656 (623–739) | 601 (554–793) | 577 (569–747) |
+
+## Limiting how many peers read a reply
+With `peers_per_reply`, a stream that loses its last allowed peer gets no other. These are TPOTs in ms with peers alone, at 993ebbe (702bd48 for the last row).
+By default the anchor would draft for such a stream itself, which was not measured.
+
+| limit | peak, p50 | peak, p99 | quiet, p50 | quiet, p99 |
+|---|---|---|---|---|
+| 1 | 38.1 | 52.4 | 13.7 | 22.6 |
+| 2 | 37.0 | 50.2 | 10.6 | 21.3 |
+| 4 | 34.6 | 44.7 | 9.5 | 20.5 |
+| none | 32.4 | 36.0 | 8.7 | 9.9 |
