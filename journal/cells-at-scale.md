@@ -84,3 +84,21 @@ The rest ran on one machine, all at once, under `bench failover`, with the fault
 | a site, from a cell of nine | 4.0 s | 1.2 s | none |
 
 The other cells did not pause, but they took over the lost cell's new requests, and no reply broke. Five minutes without the directory were run only [in the simulation](checking-cells.md).
+
+## What breaks first at 300 and at 1,000
+This is arithmetic from the figures above and those in [directory.md](directory.md), for cells of six and a gateway for every eight anchors. It supposes that every request has an `Idempotency-Key`, and that one in ten begins a private chat.
+
+| | 120 | 300 | 1,000 | the limit |
+|---|---|---|---|---|
+| requests a second | 1,400 | 3,500 | 11,700 | |
+| private chats in four hours of that, millions | 2.0 | 5.0 | 17 | 2.1, in a quarter of the largest `--storage-mib` |
+| claims, millions | 3.8 | 9.5 | 32 | 13, of which one key or all patrons may have half |
+| claims to release in a second | 1,400 | 3,500 | 11,700 | the sweep looks at 16,000, most of which are still in use |
+| cores of the directory's leader | 0.5 | 1.1 | 3.3 | most of its work is in one task |
+| gateways' links to each anchor | 15 | 38 | 125 | 39 cost an anchor 0.08 of a core |
+
+**The directory's records go first.** Private chats last a day, so they are at the limit even at 120 anchors if a tenth of requests begin one. New private chats are then refused. At 300, patrons alone would also reach their share of the claims,
+and the leader needs more than the one core that its task can use. A higher ceiling on storage, a smaller record of a chat, and a task for each cell would carry the service to about 300.
+
+At 1,000 a sweep takes over half an hour, and a snapshot 4 s. Claims and chats would have to be sharded over several ledgers by their ids, and a gateway would have to link to only a few anchors of each cell.
+A cell's own ledger does not grow with the service at all.
