@@ -24,7 +24,11 @@ Each figure is TPOT at p99, divided by that with no peers. The rows do not all s
 | no preference at all where prefill is heavy | 8 | 1.15 | 1.18 | no: nine of placement's tests failed |
 | that, and no anchor is ever behind | 4 | 1.05 | 1.08 | no: that rule guards clients that ask again |
 
-With a fixed weight, the price of bursts also stopped the gathering of long replies that had merely arrived together. It now grows with the share of the running text that is new each second, and is about the same in this load.
+With a fixed weight, the price of bursts also stopped the gathering of long replies that had merely arrived together. It now grows with the share of the running text that is new each second.
+
+## What is left
+The final build was run with two seeds. The one that had given 1.36 passes, but another gives 1.203, so promise 4 is still broken. Two stricter rules against gathering left that figure exactly as it was, so there is a third cause.
+Widening the margin by which an anchor is behind, from 3% to 10%, gave 1.27 and 1.24. The next suspects are the noisy measurement in `Gains::on`, and that a private stream's estimate ignores open streams even when every anchor is a host.
 
 ## Wrong guesses
 - That `Gains::fit`, which assumes that peers help, was to blame. Once ties went to all the anchors, the same load with no drafts gave 1.005.
