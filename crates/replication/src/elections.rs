@@ -4,6 +4,9 @@
 //! connections is dead, and is replaced at once. Either way a pre-vote comes first, so a follower
 //! that is mistaken does not disturb the cluster.
 //!
+//! A leader that wakes just after a pre-vote logs more entries, so the candidate may lose, and yet its
+//! term deposes the leader. So no replica waits for a candidate whose log is behind its own.
+//!
 //! The lease follows the node's recent [delays](link::Delays), but openraft's own is fixed. So that one
 //! is set very long, and is ended early by pretending that the leader has handed over to someone
 //! else. That is safe, because no read relies on a lease.
@@ -26,8 +29,7 @@ use crate::raft::{HEARTBEAT, LEASE, TICK, Types, Vote, contact, instant};
 /// A refused connection counts as a crash only once a heartbeat has been missed too, since a
 /// firewall can refuse connections while the leader's heartbeats still arrive.
 const MISSED_HEARTBEAT: Duration = HEARTBEAT.saturating_add(TICK);
-/// An election that has given no leader is repeated after once to twice this time. No allowance is
-/// added, since there is no leader to protect, and the pre-vote itself takes a round trip.
+/// An election that has given no leader is repeated after once to twice this time.
 const RETRY_AFTER: Duration = Duration::from_millis(150);
 
 /// Starts an election as soon as the leader is known to be dead, and again until there is a new one.
@@ -37,8 +39,7 @@ pub(crate) async fn replace_dead_leaders(
     mut random: SmallRng,
 ) -> Infallible {
     let metrics = raft.server_metrics();
-    let mut last_vote = metrics.borrow_watched().vote;
-    let (mut last_highest, mut election_began) = (last_vote, None);
+    let (mut last_vote, mut voted) = (metrics.borrow_watched().vote, None);
     let (mut lease, mut retry, mut next_try) = (LEASE, RETRY_AFTER, Instant::now());
     loop {
         let (vote, leads, heard) = {
@@ -48,21 +49,17 @@ pub(crate) async fn replace_dead_leaders(
         // Raft's own timer is needed only by a leader whose handover has failed.
         raft.runtime_config().elect(leads);
         if replace(&mut last_vote, vote) != vote {
-            // A pre-vote that was refused for its low term may be granted now.
-            next_try = Instant::now();
-        }
-        // A candidate deposes the leader even if it loses, so an election counts from its request
-        // for a vote. Those who refused may be the only ones whose logs are long enough to win.
-        let highest = higher(vote, *lock(&node.requested_vote));
-        if replace(&mut last_highest, highest) != highest {
-            election_began = Some(Instant::now());
+            (voted, next_try) = (Some(Instant::now()), Instant::now());
             lease = LEASE + random.random_range(TICK..6 * TICK);
             retry = random.random_range(RETRY_AFTER..2 * RETRY_AFTER);
         }
-        let is_overdue = match heard {
-            Some(heard) if highest == vote => !node.delays().is_within(lease, heard),
+        let is_overdue = match (heard, voted) {
+            (Some(heard), _) => !node.delays().is_within(lease, heard),
+            // No pre-vote can be sent until the ballot is saved.
+            _ if *lock(&node.stale_candidate) == Some(vote) => !node.log.is_saving_ballot(),
+            (None, Some(voted)) => !node.delays().is_within(retry, voted),
             // At the start there is no leader to wait for. If the others have one, they refuse.
-            _ => heard.max(election_began).is_none_or(|at| node.delays().uptime_since(at) >= retry),
+            (None, None) => true,
         };
         let has_crashed = heard.is_some_and(|at| at.elapsed() > MISSED_HEARTBEAT)
             && node.connections.has_crashed(vote.leader_id.node_id);
@@ -81,10 +78,6 @@ pub(crate) async fn replace_dead_leaders(
         }
         sleep(TICK).await;
     }
-}
-
-fn higher(vote: Vote, other: Option<Vote>) -> Vote {
-    other.filter(|other| *other > vote).unwrap_or(vote)
 }
 
 async fn end_lease(node: &Node, raft: &Raft, vote: Vote) {
@@ -125,9 +118,8 @@ pub(crate) async fn vote(
     raft: &Raft,
     request: VoteRequest<Types>,
 ) -> Option<VoteResponse<Types>> {
-    {
-        let mut requested = lock(&node.requested_vote);
-        *requested = Some(higher(request.vote, *requested));
+    if request.last_log_id < node.log.last() {
+        *lock(&node.stale_candidate) = Some(request.vote);
     }
     let leadership_transfer_from = lapsed_vote(node, raft).or(request.leadership_transfer_from);
     raft.vote(VoteRequest { leadership_transfer_from, ..request }).await.ok()

@@ -96,7 +96,7 @@ pub(crate) async fn start(
         is_founding: Default::default(),
         awaits_choice: Default::default(),
         is_vetoed: Default::default(),
-        requested_vote: Default::default(),
+        stale_candidate: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
         is_stopping: Default::default(),

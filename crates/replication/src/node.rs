@@ -61,8 +61,8 @@ pub(crate) struct Node {
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(crate) is_cut_back: watch::Sender<bool>,
     pub(crate) status: watch::Sender<Status>,
-    /// The highest vote that a candidate has asked of this replica, whether or not it was granted.
-    pub(crate) requested_vote: Mutex<Option<raft::Vote>>,
+    /// The vote last asked of this replica by a candidate whose log was behind its own.
+    pub(crate) stale_candidate: Mutex<Option<raft::Vote>>,
     /// The latest time as of which this replica is known to have all that the leader had applied.
     pub(crate) confirmed: Mutex<Option<Instant>>,
     /// Whether this replica is the leader and has been unable to commit.

@@ -148,20 +148,23 @@ fn once_a_leader_has_been_seen_to_stall_a_stall_of_nearly_half_a_second_causes_n
     assert!(cluster.commits_through(&[first, second]) < ms(750));
 }
 
-/// The leader wakes while a candidate is saving its ballot. It renews the other follower's lease, so
-/// the candidate is refused, and is then deposed by the candidate's term.
+/// The leader wakes while a candidate is saving its ballot, and sends the other follower more entries.
 #[test]
-fn a_leader_that_wakes_only_to_spoil_an_election_is_replaced_within_half_a_second() {
-    fails_over(ms(500), |cluster, leader| {
+fn an_election_that_a_waking_leader_spoils_is_repeated_at_once() {
+    let times = (0..20).map(|seed| {
+        let mut cluster = Cluster::serving(3, seed);
+        let [leader, followers @ ..] = cluster.roles::<3>();
         let term = cluster.status(leader).term;
-        cluster.others(leader).for_each(|it| cluster.disk(it).set_delay(ms(30)));
+        followers.iter().for_each(|&it| cluster.disk(it).set_delay(ms(30)));
         cluster.hold(leader);
-        cluster.until(|cluster| cluster.others(leader).any(|it| cluster.status(it).term > term));
+        cluster.until(|cluster| followers.iter().any(|&it| cluster.status(it).term > term));
         cluster.heal();
-        cluster.others(leader).for_each(|it| cluster.disk(it).set_delay(ms(1)));
-        cluster.run(ms(60));
-        cluster.hold(leader);
+        cluster.run(ms(100));
+        ms(100) + cluster.commits_through(&followers)
     });
+    let times = Vec::from_iter(times);
+    println!("{times:?}");
+    assert!(times.iter().all(|&time| time < ms(400)), "{times:?}");
 }
 
 /// The three that can elect a new leader include the one that still hears the old.
