@@ -4,6 +4,9 @@
 //! connections is dead, and is replaced at once. Either way a pre-vote comes first, so a follower
 //! that is mistaken does not disturb the cluster.
 //!
+//! A leader that wakes just after a pre-vote logs more entries, so the candidate may lose, and yet its
+//! term deposes the leader. So no replica waits for a candidate whose log is behind its own.
+//!
 //! The lease follows the node's recent [delays](link::Delays), but openraft's own is fixed. So that one
 //! is set very long, and is ended early by pretending that the leader has handed over to someone
 //! else. That is safe, because no read relies on a lease.
@@ -19,6 +22,7 @@ use rand::rngs::SmallRng;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
+use crate::lock;
 use crate::node::Node;
 use crate::raft::{HEARTBEAT, LEASE, TICK, Types, Vote, contact, instant};
 
@@ -45,12 +49,14 @@ pub(crate) async fn replace_dead_leaders(
         // Raft's own timer is needed only by a leader whose handover has failed.
         raft.runtime_config().elect(leads);
         if replace(&mut last_vote, vote) != vote {
-            voted = Some(Instant::now());
+            (voted, next_try) = (Some(Instant::now()), Instant::now());
             lease = LEASE + random.random_range(TICK..6 * TICK);
             retry = random.random_range(RETRY_AFTER..2 * RETRY_AFTER);
         }
         let is_overdue = match (heard, voted) {
             (Some(heard), _) => !node.delays().is_within(lease, heard),
+            // No pre-vote can be sent until the ballot is saved.
+            _ if *lock(&node.stale_candidate) == Some(vote) => !node.log.is_saving_ballot(),
             (None, Some(voted)) => !node.delays().is_within(retry, voted),
             // At the start there is no leader to wait for. If the others have one, they refuse.
             (None, None) => true,
@@ -112,6 +118,9 @@ pub(crate) async fn vote(
     raft: &Raft,
     request: VoteRequest<Types>,
 ) -> Option<VoteResponse<Types>> {
+    if request.last_log_id < node.log.last() {
+        *lock(&node.stale_candidate) = Some(request.vote);
+    }
     let leadership_transfer_from = lapsed_vote(node, raft).or(request.leadership_transfer_from);
     raft.vote(VoteRequest { leadership_transfer_from, ..request }).await.ok()
 }

@@ -148,6 +148,25 @@ fn once_a_leader_has_been_seen_to_stall_a_stall_of_nearly_half_a_second_causes_n
     assert!(cluster.commits_through(&[first, second]) < ms(750));
 }
 
+/// The leader wakes while a candidate is saving its ballot, and sends the other follower more entries.
+#[test]
+fn an_election_that_a_waking_leader_spoils_is_repeated_at_once() {
+    let times = (0..20).map(|seed| {
+        let mut cluster = Cluster::serving(3, seed);
+        let [leader, followers @ ..] = cluster.roles::<3>();
+        let term = cluster.status(leader).term;
+        followers.iter().for_each(|&it| cluster.disk(it).set_delay(ms(30)));
+        cluster.hold(leader);
+        cluster.until(|cluster| followers.iter().any(|&it| cluster.status(it).term > term));
+        cluster.heal();
+        cluster.run(ms(100));
+        ms(100) + cluster.commits_through(&followers)
+    });
+    let times = Vec::from_iter(times);
+    println!("{times:?}");
+    assert!(times.iter().all(|&time| time < ms(400)), "{times:?}");
+}
+
 /// The three that can elect a new leader include the one that still hears the old.
 #[test]
 fn a_leader_that_only_a_minority_hears_lets_the_others_replace_it() {
