@@ -36,6 +36,7 @@ pub(crate) mod attention;
 mod checksum;
 pub(crate) mod elementwise;
 pub(crate) mod five_bit_matmul;
+pub(crate) mod five_bit_words;
 mod instructions;
 pub(crate) mod matmul;
 #[cfg(target_arch = "x86_64")]

@@ -14,7 +14,7 @@ use self::format::{Format, Scaling, Strip};
 pub(crate) use self::pack::floats;
 use crate::Error;
 use crate::kernels::rotation::BLOCK_GROUPS;
-use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, matmul};
+use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, five_bit_words, matmul};
 use crate::threads::Threads;
 
 /// How a matrix's weights are quantized.
@@ -56,7 +56,7 @@ impl Encoding {
         match self {
             Self::Gguf(_) => row_length,
             Self::Rotated => rotated::columns(rotated::BITS, row_length),
-            Self::FiveBits => rotated::columns(five_bits::BITS, row_length * size_of::<i16>()),
+            Self::FiveBits => rotated::columns(five_bit_words::BITS, row_length * size_of::<i16>()),
         }
     }
 
@@ -72,7 +72,7 @@ impl Encoding {
         match self {
             Self::Gguf(format) => format.strip_lines(groups),
             Self::Rotated => rotated::strip_lines(rotated::BITS, groups),
-            Self::FiveBits => rotated::strip_lines(five_bits::BITS, groups),
+            Self::FiveBits => rotated::strip_lines(five_bit_words::BITS, groups),
         }
     }
 

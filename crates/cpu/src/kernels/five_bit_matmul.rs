@@ -1,4 +1,4 @@
-//! Products with [rotated weights of 5 bits](five_bits).
+//! Products with [rotated weights of 5 bits](crate::matrix::five_bits).
 //!
 //! A few tokens are multiplied as the weights are unpacked. For more tokens, each block is first widened
 //! to 8 bits for the other kernels. Both ways give the same integer sums.
@@ -6,10 +6,10 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{i8x64, i32x8, i32x16};
 
+use super::five_bit_words::{self, BITS, ZERO};
 use super::rotated_matmul::Sweep;
 use super::rotation::{BLOCK_GROUPS, Rounded, ZEROS};
 use super::{Floats, GROUP, InstructionSet, Instructions, Line};
-use crate::matrix::five_bits::{self, BITS, ZERO};
 use crate::matrix::rotated::{BLOCK_LINES, Block, GROUP_LINES, HEADER_LINES, strip_lines};
 
 /// The most tokens that [`multiply`] takes.
@@ -135,5 +135,5 @@ fn unpack<S: Simd>(simd: S, group: &Group, half: usize) -> [i32x16<S>; GROUP / 4
     for (words, lines) in words.iter_mut().zip(group) {
         *words = lines[half].words(simd);
     }
-    five_bits::unpack(words)
+    five_bit_words::unpack(words)
 }
