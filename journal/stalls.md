@@ -59,3 +59,30 @@ Counting a refused connection as proof of a crash for longer did not help. The c
 
 ## A race that the new timing exposed
 An anchor could serve a moment before its disk recorded that it had caught up. After a power cut in that moment, `--trust-disk` did not let it resume. It now syncs first.
+
+## An election that a waking leader spoils
+Simulation seed 8000038 paused replies for 2.9 s, against the limit of 2.5 s. The leader's first stall lasted 340 ms, so a follower won a pre-vote. The leader woke while that candidate was saving its ballot.
+It sent the third voter more entries, and was then deposed by the candidate's term. The candidate's log was now behind both of the others', so it could not win.
+Yet each of them, on learning its term, gave it 400 to 550 ms to do so. Their own stalls did not count towards that wait, and there was no leader for 1.9 s.
+
+The new path of first tokens was suspected, but a scenario with no ledger shows the same wait. So was the rule for unread links, which can only shorten a timeout.
+
+| rule | the seed serves again at, s | its new terms and evictions |
+|---|---|---|
+| wait for every candidate | 3.54 | 2 |
+| time the wait from the request for a vote, and add no allowance (c912e49d) | 3.05 | 4 |
+| wait for no candidate whose log is behind one's own (chosen) | 2.39 | 2 |
+
+The second rule gave up on a sound candidate that had only stalled, and that anchor was then evicted. The third changes nothing until a voter is asked by a candidate that is behind.
+Among five voters such a candidate may still win, and the rule could then cost a second election. That case was only reasoned about.
+
+These figures are in simulated time. The seeds are 8000000 to 8000179.
+
+| | before | after |
+|---|---|---|
+| seeds that fail, of the 122 with stalls | 1 | 0 |
+| their longest gaps: median, 90th percentile and worst, ms | 928, 1350, 2908 | 928, 1350, 1868 |
+| the same after a kill, in 68 seeds | 498, 870, 956 | 498, 870, 956 |
+| from the leader's waking to a commit, in 20 runs that force the race, ms | 143 to 657, and over 500 in 12 | 143 to 174 |
+
+The race is rare. No other seed's longest gap changed, even among 13 more that were picked for a first stall of about that length. So the evidence is mostly that of the forced runs.
