@@ -93,6 +93,8 @@ since changed; [a table below](#old-words) translates them.
 - [mirroring.md](mirroring.md): sharing KV blocks, and copying them to a standby as they fill.
 - [crashes-in-turn.md](crashes-in-turn.md): keeping those copies in shared memory, so that they outlive a crash.
 - [resuming.md](resuming.md): why each token is one event, so that any gateway can resume a reply.
+- [embeddings.md](embeddings.md): where embeddings are computed, and how they are kept from slowing chats.
+- [messages.md](messages.md): Anthropic's Messages API, as one more presentation of a stream.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 
 ## Cells
@@ -124,6 +126,8 @@ since changed; [a table below](#old-words) translates them.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
 - [between-passes.md](between-passes.md): where the time between two passes goes, and why little of it can be saved.
+- [cells-at-scale.md](cells-at-scale.md): 120 anchors in twenty cells on three sites, beside 30, 6 and 3.
+- [checking-cells.md](checking-cells.md): how the fault tests judge cells, and what they found.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
 
 ## Checking

@@ -13,6 +13,7 @@ use std::num::NonZero;
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use protocol::Privacy;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -180,6 +181,8 @@ pub struct Head {
     pub cell: Option<u32>,
     /// The cell that a new Idempotency-Key should name.
     pub suggested_cell: Option<u32>,
+    /// Which peers the gateway says may read the stream, once the cluster has a directory.
+    pub privacy: Option<Privacy>,
     /// The seed that the gateway says the stream has.
     pub seed: Option<i64>,
 }
@@ -273,6 +276,8 @@ pub enum Harm {
     Quorum,
     /// Anything that this cell does. The other cells must carry on.
     Cell(u32),
+    /// One gateway's links to a cell, which also counts as harmed. The other gateways go on using the cell.
+    CellLink,
     /// Anything that the directory does.
     Directory,
     /// Nothing, but a cell is being added, drained or removed, or is out of the directory's reach.

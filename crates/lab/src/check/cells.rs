@@ -1,7 +1,9 @@
 //! The rules about a service of several cells, and what the loss of a cell or of the directory excuses.
 
+use protocol::Privacy;
+
 use super::{Report, Rule};
-use crate::history::{Attempt, Chat, Fault, Harm, History, Millis};
+use crate::history::{Attempt, Behaviour, Chat, Fault, Harm, History, Millis};
 
 /// After a cell has been lost for this long, no gateway may send it a new request.
 const NOTICING: Millis = 2_000;
@@ -13,6 +15,14 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
         let seen =
             format!("chat {} is of cell {due}, and cell {} answered", chat.number, other.cell());
         report.broken(Rule::OneStream, other.sent, seen);
+    }
+    let level = chat.accepted().filter_map(|attempt| attempt.head?.privacy).min();
+    if let Some((first, level)) = chat.private_in.zip(level) {
+        report.count("private chats continued in another cell", (first != cell).into());
+        if level < Privacy::Private {
+            let seen = format!("chat {} continues a private chat, and was {level}", chat.number);
+            report.broken(Rule::StaysPrivate, chat.sent(), seen);
+        }
     }
     let asked = chat.body["model"].as_str().filter(|&name| name != "default");
     if let Some((asked, got)) = asked.zip(chat.model()).filter(|(asked, got)| asked != got) {
@@ -52,6 +62,8 @@ pub(super) fn needs_of(history: &History, chat: &Chat, since: Millis) -> Vec<Har
         (Harm::Cell(_), None) => {
             !(fault.from + fault.onset + NOTICING..fault.until).contains(&chat.sent())
         }
+        // Another gateway may be the first to claim the key.
+        (Harm::CellLink, None) => matches!(chat.behaviour, Behaviour::Racing | Behaviour::Erasing),
         (Harm::Directory, named) => {
             chat.body["private"] == true || chat.key.is_some() && named.is_none()
         }

@@ -42,7 +42,7 @@ impl Cluster {
             Step::Cut(from, to, packets) => self.firewall.drop_packets(from, to, packets),
             Step::HoldTraffic(host) => self.links(host, |a, b| self.network.hold(a, b)),
             Step::Delay(host, most) => self.links(host, |a, b| {
-                self.network.set_link_max_message_latency(a, b, millis(most));
+                self.set_latency(a, b, millis(most));
             }),
             Step::Heal => self.heal(),
             Step::SlowDisk(id, delay) => self.disks.all[&id].set_delay(millis(delay)),
@@ -77,8 +77,12 @@ impl Cluster {
             }
             Step::Recover(wait) => {
                 self.was_recovered = true;
-                // A directory can read all that it loses from its cells.
-                let most_missing = if self.aim == Part::Directory { usize::MAX } else { 1 };
+                // With more missing the ledger could split, unless their disks are gone.
+                let most_missing = if self.disks.lost.map(Part::of) == Some(Part::Directory) {
+                    usize::MAX
+                } else {
+                    1
+                };
                 self.spawn(force_recovery(self.addresses(self.aim), most_missing, millis(wait)));
             }
             Step::ChangeCell(cell, change) => self.change_cell(cell, change),
@@ -152,9 +156,15 @@ impl Cluster {
         for host in self.hosts() {
             self.links(host, |a, b| {
                 self.network.release(a, b);
-                self.network.set_link_max_message_latency(a, b, USUAL_LATENCY);
+                self.set_latency(a, b, USUAL_LATENCY);
             });
         }
+    }
+
+    /// This also ends any distance between sites, which could otherwise exceed `most`.
+    fn set_latency(&self, one: &str, other: &str, most: Duration) {
+        self.network.set_link_latency(one, other, Duration::ZERO);
+        self.network.set_link_max_message_latency(one, other, most);
     }
 
     /// Visits each of a host's links, except those to clients. turmoil never resends a lost

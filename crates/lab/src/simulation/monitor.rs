@@ -46,6 +46,8 @@ pub(super) struct Seen {
     pub(super) parts: BTreeMap<CellId, Part>,
     /// The streams that continue private chats, and have yet to be audited.
     pub(super) later_turns: BTreeSet<StreamId>,
+    /// The streams that were asked for with an Idempotency-Key.
+    pub(super) keyed: BTreeSet<StreamId>,
     delivered: BTreeMap<StreamId, Delivered>,
 }
 
@@ -67,11 +69,9 @@ impl Monitor {
         let sent = chat.attempts.first().unwrap_or(attempt).sent;
         let kept_until = if chat.behaviour == Behaviour::Erasing { sent } else { sent + retention };
         let cell = attempt.cell();
-        if let Some(first) = chat.private_in.filter(|_| attempt.reached() == 1) {
-            self.count("private chats continued in another cell", (first != cell).into());
-            self.seen().later_turns.insert(stream);
-        }
         let mut seen = self.seen();
+        seen.keyed.extend(chat.key.is_some().then_some(stream));
+        seen.later_turns.extend(chat.private_in.and(Some(stream)));
         let known = seen.delivered.entry(stream).or_insert(Delivered {
             stream,
             cell,
