@@ -21,6 +21,8 @@ use self::cell_by_cell::Turn;
 use crate::maintenance::{Session, links, retrying};
 use crate::service::{Changes, Directory};
 
+/// How long a repeated command waits for the anchors that an earlier run has had restart.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long an anchor may take to start. A large model takes minutes to load and to test itself.
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
 /// What an operator is told whose real model has no draft model.
@@ -83,9 +85,19 @@ impl Cluster {
         cell_by_cell::turns(&chosen, &self.anchors, &self.secrets).await
     }
 
+    /// A drained cell that is changing its model is given time to finish, since its anchors restart for that.
     async fn open(&self, turn: &Turn) -> Result<Vec<Session>> {
         turn.cell.iter().for_each(|cell| println!("In {cell}:"));
-        Session::open_all_with_models(&links(&self.secrets)?, &turn.anchors).await
+        let (links, began) = (links(&self.secrets)?, Instant::now());
+        let has_settled = |it: &Session| it.found.intended_model == Some(it.found.model);
+        loop {
+            let sessions = Session::open_all_with_models(&links, &turn.anchors).await;
+            let is_ready = sessions.as_ref().is_ok_and(|all| all.iter().all(has_settled));
+            if is_ready || !turn.is_drained || began.elapsed() > SETTLING_TIMEOUT {
+                return sessions;
+            }
+            sleep(BETWEEN_QUESTIONS).await;
+        }
     }
 }
 

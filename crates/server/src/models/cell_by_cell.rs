@@ -17,6 +17,8 @@ pub(super) struct Turn {
     pub cell: Option<CellId>,
     /// Whether the service has other cells, which can take its requests meanwhile.
     pub can_be_spared: bool,
+    /// A run that was interrupted may have drained it, and ordered its change already.
+    pub is_drained: bool,
 }
 
 /// The clusters to change, in order. In a service they are the `chosen` cells, or else the one that has the
@@ -27,7 +29,12 @@ pub(super) async fn turns(
     secrets: &Path,
 ) -> Result<Vec<Turn>> {
     let alone = || {
-        Ok(vec![Turn { anchors: known_anchors(given, secrets)?, cell: None, can_be_spared: false }])
+        Ok(vec![Turn {
+            anchors: known_anchors(given, secrets)?,
+            cell: None,
+            can_be_spared: false,
+            is_drained: false,
+        }])
     };
     let Some(layout) = service::layout(secrets).await? else {
         ensure!(chosen.is_empty(), service::ON_ITS_OWN);
@@ -62,6 +69,7 @@ fn in_order(layout: &Layout, chosen: &[CellId]) -> Result<Vec<Turn>> {
         anchors: cell.description.anchors.clone(),
         cell: Some(id),
         can_be_spared: layout.cells.len() > 1,
+        is_drained: cell.stage == Stage::Draining,
     }));
     ensure!(!turns.is_empty(), "there is no default cell; name the cells with --cell");
     // The directory would refuse to drain that cell, but only after the model had been sent and tried.
