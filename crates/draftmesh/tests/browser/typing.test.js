@@ -122,7 +122,8 @@ test("the warning about an edit stays for as long as the edit does", async (t) =
   await until("more has come", async () => (await patron.shown()).length > length + 20);
   const status = () => patron.page.getByRole("status").textContent();
   assert((await status()).includes(WARNING));
-  await patron.page.getByRole("button", { name: "Copy" }).click();
+  // The page is scrolling with the reply, which could move the button out from under a click.
+  await patron.page.getByRole("button", { name: "Copy" }).press("Enter");
   await patron.sees(/cop(y|ied).*Sending will replace/);
   await assertAccessible(patron.page);
   await patron.press("Cancel editing");
