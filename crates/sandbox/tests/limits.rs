@@ -111,12 +111,17 @@ fn a_call_in_slices_computes_nothing_between_them_and_is_still_held_to_its_limit
         figures.split(' ').next().unwrap().parse::<u64>().unwrap()
     };
     let mut while_held = Vec::new();
-    let mut hold = || {
-        let before = nanos();
-        std::thread::sleep(Duration::from_millis(50));
-        while_held.push(Duration::from_nanos(nanos() - before));
-    };
-    worker.call_in_slices(Order::SpinFor(LIMITS.cpu_time / 2), LIMITS, Some(&mut hold)).unwrap();
+    // The kernel ends a slice only at a tick that finds the process running. On a busy machine none may.
+    while while_held.is_empty() {
+        let mut hold = || {
+            let before = nanos();
+            std::thread::sleep(Duration::from_millis(50));
+            while_held.push(Duration::from_nanos(nanos() - before));
+        };
+        worker
+            .call_in_slices(Order::SpinFor(LIMITS.cpu_time / 2), LIMITS, Some(&mut hold))
+            .unwrap();
+    }
     assert!(*while_held.iter().max().unwrap() < Duration::from_millis(15), "{while_held:?}");
     let endless = worker.call_in_slices(Order::Spin, LIMITS, Some(&mut || {}));
     assert_eq!(endless.err(), Some(Stopped::OutOfTime));
