@@ -50,8 +50,17 @@ All three faults needed a directory that had been recovered or replaced. None wa
 
 - **A replaced directory still gave out chats' levels.** Cells checked the generation of a claim, but a request with no key has no claim. One gateway went on asking the old directory, because that had taken a few more orders and so had
   the higher revision. 28 turns then ran below their chats' levels. Every answer now names its generation, a new generation's revisions start above any that the old one can reach, and a new key succeeds only once some cell has it.
-- **A removed cell's private chats were then only in the directory**, whose successor knows only what the cells know. A leaving cell now hands them to the others first. Its tombstones are not handed over, since two cells would then have records of one stream.
+- **A removed cell's private chats were then only in the directory**, whose successor knows only what the cells know. A leaving cell now hands them to the others first.
 - **A directory that was recovered twice from one old copy could never enrol its cells**, which belonged to a generation that it had not heard of. `cells add` now lets it take them over, as long as it has not served.
+
+## The tombstones of a removed cell
+The same check showed that an erased key of a removed cell got a second reply, if the directory was then recovered or replaced within half an hour. Its claims had stood in for the cell's tombstones.
+
+| design | verdict |
+|---|---|
+| The cell stays until its tombstones have expired. | The simplest rule, but a removal would take 45 minutes, and a client that repeats its `DELETE` would delay it for ever. |
+| Another cell takes the tombstones as they are. | Two cells can then have records of one stream. A tombstone that outlived its claim could hide a later reply to the same key from a recovered directory, so that `DELETE` would miss it. |
+| **Another cell takes them under derived ids.** | Chosen. Their storage, expiry and import need no new code. The directory refuses a key that has no claim of its own if its derived id has one. At worst a key gets 410 for longer than it need. |
 
 ## What it costs
 120 anchors start about 1,400 streams a second. If every one has a key, the directory holds 3.8 million claims, since each lasts through the retention and the tombstone. On a busy Zen 5:

@@ -47,7 +47,7 @@ async fn answer(
     request: FromGateway,
 ) -> Option<ToGateway> {
     // Until it has read every cell, a recovered directory may lack a key or its revocation.
-    let is_partial = || !ledger.directory().is_whole;
+    let is_partial = || !ledger.is_directory_whole();
     Some(match request {
         FromGateway::CatchUp { request_id } if is_partial() => {
             ToGateway::CaughtUp { request_id, outcome: Err(Refusal::Unavailable) }
@@ -66,7 +66,7 @@ async fn answer(
         }
         FromGateway::GetReport { request_id, .. } => {
             let serving = *ledger.serving().borrow();
-            let unread_cells = ledger.directory().unread();
+            let unread_cells = ledger.directory().unread;
             let report = Report {
                 anchor,
                 serving,

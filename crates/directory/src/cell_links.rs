@@ -32,7 +32,7 @@ pub(crate) enum Failure {
     WrongReply,
     #[error("it did not answer in time")]
     Late,
-    #[error("no serving cell has taken over its private chats")]
+    #[error("no serving cell has taken over its records")]
     NoTaker,
     #[error(transparent)]
     Directory(#[from] CellsError),

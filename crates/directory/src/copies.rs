@@ -2,8 +2,8 @@
 
 use futures::future::join_all;
 use protocol::CellId;
-use protocol::cells::CellDescription;
 use protocol::cells::enrolment::{CellStatus, CellUpdate};
+use protocol::cells::{Cell, CellDescription};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
 
@@ -19,4 +19,12 @@ pub(crate) async fn send_to_all(cells: &CellLinks) -> Vec<CellId> {
         promptly(send(cells, &cell.description)).await.is_err().then_some(id)
     });
     join_all(attempts).await.into_iter().flatten().collect()
+}
+
+/// Sends every cell its copy. Returns whether a cell that `counts` has committed it, or there is no such cell.
+pub(crate) async fn reach_any(cells: &CellLinks, counts: impl Fn(&Cell) -> bool) -> bool {
+    let mut counted = cells.ledger.directory().layout.cells;
+    counted.retain(|_, cell| counts(cell));
+    let behind = send_to_all(cells).await;
+    counted.is_empty() || counted.keys().any(|cell| !behind.contains(cell))
 }

@@ -39,7 +39,7 @@ impl Metrics {
             let view = ledger.directory();
             self.claims.set(view.claims as i64);
             self.serving_cells.set(view.layout.serving().count() as i64);
-            self.whole.set(view.is_whole.into());
+            self.whole.set(ledger.is_directory_whole().into());
             sleep(READ_EVERY).await;
         }
     }

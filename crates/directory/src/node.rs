@@ -69,9 +69,7 @@ impl Directory {
     /// Sends every cell the keys and the page, and returns whether any has committed them. A change that only
     /// the directory has would be lost if this one has been replaced.
     pub async fn copy_to_cells(&self) -> bool {
-        let cells = self.cells.ledger.directory().layout.cells;
-        let behind = copies::send_to_all(&self.cells).await;
-        cells.is_empty() || cells.keys().any(|cell| !behind.contains(cell))
+        copies::reach_any(&self.cells, |_| true).await
     }
 
     /// What the operator is told of a change of keys that had this `outcome` in the directory's ledger.
@@ -89,7 +87,7 @@ impl Directory {
             }
             (KeyAction::Revoke(_), Ok(()) | Err(KeyRefusal::NoSuchName)) => {
                 // A cell that has yet to be read may know of keys and cells that the directory lacks.
-                let mut behind = BTreeSet::from_iter(self.cells.ledger.directory().unread());
+                let mut behind = BTreeSet::from_iter(self.cells.ledger.directory().unread);
                 behind.extend(copies::send_to_all(&self.cells).await);
                 if behind.is_empty() {
                     outcome

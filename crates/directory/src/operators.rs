@@ -56,7 +56,7 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>) -> ServiceStatus {
     ServiceStatus {
         cells: join_all(statuses).await.into_iter().collect(),
         added: added.and_then(|cluster| view.layout.cell_of(cluster)),
-        awaited: view.unread(),
+        awaited: view.unread,
         claims: view.claims,
         layout: view.layout,
     }

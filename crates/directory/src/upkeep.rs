@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, DirectoryView, Ledger};
-use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
+use protocol::cells::enrolment::{CellStatus, CellUpdate};
 use protocol::cells::operating::CellChange;
 use protocol::cells::{CellDescription, Stage};
 use protocol::{CellId, ClusterId};
@@ -94,7 +94,7 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
     match cell.stage {
         Stage::Joining => promote(cells, id).await,
         Stage::Leaving if status.running_streams + status.kept_streams == 0 => {
-            hand_over_private_chats(cells, &cell.description).await?;
+            hand_over(cells, &cell.description).await?;
             Ok(ledger.change_directory(DirectoryCommand::Change(id, CellChange::Forget)).await?)
         }
         _ => Ok(()),
@@ -130,24 +130,19 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     Ok(())
 }
 
-/// Spreads a leaving cell's private chats over those that stay. A directory that is recovered or replaced
-/// knows only what the cells know, and would otherwise show those chats' next turns to peers.
-async fn hand_over_private_chats(
-    cells: &CellLinks,
-    leaving: &CellDescription,
-) -> Result<(), Failure> {
+/// Spreads a leaving cell's records over the cells that stay. A directory that is recovered or replaced knows
+/// only what the cells know. It would otherwise run an erased request again, or show a private chat to peers.
+async fn hand_over(cells: &CellLinks, leaving: &CellDescription) -> Result<(), Failure> {
     let ((records, ..), layout) =
         (cells.inventory(leaving).await?, cells.ledger.directory().layout);
     let silent = copies::send_to_all(cells).await;
     let takers = Vec::from_iter(layout.serving().filter(|(id, _)| !silent.contains(id)));
     let mut turns = takers.iter().cycle();
     for records in records {
-        if let Records::PrivateChats(chats) = records {
-            let (_, taker) = turns.next().ok_or(Failure::NoTaker)?;
-            cells.commit(&taker.description, CellUpdate::KeepPrivate(chats)).await?;
-        }
+        let (_, taker) = turns.next().ok_or(Failure::NoTaker)?;
+        cells.commit(&taker.description, CellUpdate::TakeOver(records)).await?;
     }
-    // A cell that has begun to leave meanwhile may have handed its own chats over before it got these.
+    // A cell that has begun to leave meanwhile may have handed its own records over before it got these.
     cells.ledger.catch_up().await.or(Err(Failure::Late))?;
     let now = cells.ledger.directory().layout;
     let all_stay = takers.iter().all(|&(id, _)| now.stage(id) == Some(Stage::Serving));
@@ -157,10 +152,7 @@ async fn hand_over_private_chats(
 /// Lets a new cell serve, once an older one knows of it. A directory that is recovered from an old copy
 /// could otherwise miss the cell, and grant second claims for its streams.
 async fn promote(cells: &CellLinks, id: CellId) -> Result<(), Failure> {
-    let mut older = cells.ledger.directory().layout.cells;
-    older.retain(|_, cell| cell.stage != Stage::Joining);
-    let behind = copies::send_to_all(cells).await;
-    if older.is_empty() || older.keys().any(|it| !behind.contains(it)) {
+    if copies::reach_any(cells, |cell| cell.stage != Stage::Joining).await {
         cells.ledger.change_directory(DirectoryCommand::Promote(id)).await?;
     }
     Ok(())

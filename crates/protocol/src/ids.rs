@@ -97,6 +97,13 @@ impl StreamId {
     pub fn completion(self) -> Self {
         Self(self.0 & ((1 << Self::CHOICE_SHIFT) - 1))
     }
+
+    /// The id under which another cell keeps this completion's tombstone once its own cell has been removed.
+    /// It differs from the completion's, so that only one cell ever has a record of a stream. Handing the
+    /// tombstone over a second time does not change it again.
+    pub fn handed_over(self) -> Self {
+        Self(self.completion().0 | u128::from(u32::MAX) << (Self::CHOICE_SHIFT - u32::BITS))
+    }
 }
 
 impl CallerId {

@@ -281,3 +281,26 @@ fn a_key_that_is_added_or_revoked_through_one_gateway_is_so_at_once_through_all(
         assert_eq!(models.send(1).await.status, 401);
     });
 }
+
+#[test]
+fn a_removed_cells_key_starts_no_second_reply_although_the_directory_has_lost_its_claim() {
+    let mut service = serving();
+    let old = service.disks[nodes(DIRECTORY).start as usize].copy();
+    service.run(async {
+        serve_from(1).await;
+        assert_eq!(Request::chat(0).keyed("once").send(0).await.cell(), 1);
+        change(0, CellChange::Resume).await;
+        change(1, CellChange::Remove).await;
+        until(|service| service.layout.has_forgotten(CellId(1))).await;
+    });
+    service.cut_power(nodes(1));
+    service.recover(DIRECTORY, &old);
+    service.run(async {
+        let forget = CellsRequest::Change(CellId(1), CellChange::Forget);
+        eventually(async || operate(forget.clone()).await.ok()).await;
+        let fresh = Request::chat(1).keyed("fresh");
+        eventually(async || (fresh.send(0).await.status == 200).then_some(())).await;
+        assert_eq!(Request::chat(0).keyed("once").send(0).await.status, 410);
+        assert_eq!(Request::new(ERASE).keyed("once").send(0).await.status, 204);
+    });
+}

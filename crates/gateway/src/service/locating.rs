@@ -118,6 +118,7 @@ impl Service {
                 .await
             {
                 Err(Refusal::Fenced) => continue,
+                Err(Refusal::Erased) => return Ok(()),
                 route => route?,
             };
             let (cell, routing) = route.destination().ok_or(Refusal::Unavailable)?;

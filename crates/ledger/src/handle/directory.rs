@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use protocol::cells::operating::CellsError;
-use protocol::cells::{Claim, Layout, RouteRequest, Routing, Stage};
+use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::serving::Refusal;
 use protocol::{CellId, StreamId};
 use replication::Status;
@@ -22,20 +22,12 @@ pub struct DirectoryView {
     pub ancestors: Vec<u64>,
     /// The cells whose records have been taken in.
     pub imported: BTreeSet<CellId>,
-    /// Whether those are all the records of the service, so that gateways can be answered.
-    pub is_whole: bool,
+    /// The cells that have served, and whose records have yet to be taken in.
+    pub unread: Vec<CellId>,
     /// How many claims are held.
     pub claims: u64,
     /// The number that the next claim will get.
     pub next_claim: u64,
-}
-
-impl DirectoryView {
-    /// The cells that have served, and whose records have yet to be taken in.
-    pub fn unread(&self) -> Vec<CellId> {
-        let joined = self.layout.cells.iter().filter(|(_, cell)| cell.stage != Stage::Joining);
-        joined.map(|(&id, _)| id).filter(|id| !self.imported.contains(id)).collect()
-    }
 }
 
 impl Ledger {
@@ -46,11 +38,16 @@ impl Ledger {
             layout: directory.layout().verified().clone(),
             ancestors: directory.ancestors().into(),
             imported: directory.imported().clone(),
-            is_whole: directory.is_whole(),
+            unread: directory.unread().collect(),
             claims: directory.claims().len() as u64,
             next_claim: directory.claims().next_number(),
         });
         view.unwrap_or_default()
+    }
+
+    /// Whether this replica has all the records of the service, so that gateways can be answered.
+    pub fn is_directory_whole(&self) -> bool {
+        self.local.state().directory().is_some_and(|directory| directory.is_whole())
     }
 
     /// Up to `count` claims, from the completion `first` on.

@@ -49,15 +49,26 @@ impl Parts {
                 self.enrolment.as_mut().filter(is_own)?;
                 self.update_leases(update)?;
             }
-            CellUpdate::KeepPrivate(chats) => {
+            CellUpdate::TakeOver(records) => {
                 self.enrolment.as_mut().filter(is_own)?;
-                self.keep_private(chats);
+                self.take_over(records);
             }
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
             }
         }
         Some(())
+    }
+
+    fn take_over(&mut self, records: Records) {
+        match records {
+            Records::Streams(streams) => {
+                for (stream, account) in streams {
+                    self.streams.erase(stream.handed_over(), account, self.clocks.expiry());
+                }
+            }
+            Records::PrivateChats(chats) => self.keep_private(chats),
+        }
     }
 
     /// Whether the directory must commit something before it can answer `request`.
@@ -78,6 +89,8 @@ impl Parts {
         };
         match directory.claim_of(stream) {
             Some(claim) if Some(claim) != fenced => Ok(None),
+            // The stream's cell was removed before this generation began.
+            None if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
             _ if directory.layout().stage(cell) == Some(Stage::Serving) => Ok(Some((stream, cell))),
             _ => Err(Refusal::Fenced),
         }

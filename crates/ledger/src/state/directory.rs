@@ -61,8 +61,16 @@ impl Directory {
     /// Whether every stream and private chat of the service is on record here. A cell that is joining has
     /// served none of the service's requests, unless it is to be the first.
     pub(crate) fn is_whole(&self) -> bool {
-        let joined = || self.layout.cells.iter().filter(|(_, cell)| cell.stage != Stage::Joining);
-        joined().next().is_some() && joined().all(|(id, _)| self.imported.contains(id))
+        self.joined().next().is_some() && self.unread().next().is_none()
+    }
+
+    /// The cells that have served, and whose records have yet to be taken in.
+    pub(crate) fn unread(&self) -> impl Iterator<Item = CellId> {
+        self.joined().filter(|id| !self.imported.contains(id))
+    }
+
+    fn joined(&self) -> impl Iterator<Item = CellId> {
+        self.layout.cells.iter().filter(|(_, cell)| cell.stage != Stage::Joining).map(|(&id, _)| id)
     }
 
     pub(super) fn claim_of(&self, stream: StreamId) -> Option<Claim> {

@@ -298,6 +298,23 @@ fn a_recovered_directory_answers_only_once_it_has_read_every_cell_even_one_that_
 }
 
 #[test]
+fn a_tombstone_that_is_handed_from_cell_to_cell_bars_its_key_but_is_no_record_of_the_stream() {
+    let mut streams = vec![(StreamId(1), AccountId(0))];
+    for mut cell in [Cluster::cell(), Cluster::cell()] {
+        cell.apply(Command::UpdateCell(
+            GENERATION,
+            CellUpdate::TakeOver(Records::Streams(streams)),
+        ));
+        assert!(!cell.state.streams().has_record_of(StreamId(1)));
+        streams = cell.state.streams().completions().collect();
+    }
+    let mut directory = Cluster::directory();
+    directory.direct(DirectoryCommand::ImportRecords(FIRST, Records::Streams(streams))).unwrap();
+    assert_eq!(directory.route(claiming(1, SECOND_CELL, None)), Err(Refusal::Erased));
+    assert!(directory.route(claiming(2, SECOND_CELL, None)).is_ok());
+}
+
+#[test]
 fn a_recovered_directory_awaits_a_cell_that_it_last_saw_joining() {
     let mut directory = Cluster::directory();
     let description = description(CellId(2), "small");

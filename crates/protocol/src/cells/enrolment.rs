@@ -60,8 +60,8 @@ pub enum CellUpdate {
     Copy(Layout, Box<Export>),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
-    /// Takes over private chats from a cell that is leaving.
-    KeepPrivate(Vec<PrivateChat>),
+    /// Takes over tombstones or private chats from a cell that is leaving.
+    TakeOver(Records),
     /// Changes how many places some keys and join tokens have in the cell.
     Leases(LeaseUpdate),
 }
