@@ -51,6 +51,10 @@ pub(crate) async fn health(
         }
         (0, _) => Err(gateway.unavailable()),
         (_, Some(Purpose::New)) if gateway.service.is_full(model.as_deref()) => {
+            // A model that no cell serves has no room either, but its name is the likelier mistake.
+            if model.is_some() {
+                gateway.model(model.as_deref()).await?;
+            }
             let message = "no anchor has room for even a short request";
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "service_full", message))
         }

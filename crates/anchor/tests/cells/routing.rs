@@ -304,3 +304,13 @@ fn a_removed_cells_key_starts_no_second_reply_although_the_directory_has_lost_it
         assert_eq!(Request::new(ERASE).keyed("once").send(0).await.status, 204);
     });
 }
+
+#[test]
+fn a_health_check_for_a_model_that_no_cell_serves_says_so() {
+    serving().run(async {
+        for (model, status) in [("default", 200), ("misspelt", 404)] {
+            let check = Request::new(&format!("GET /health?for=new&model={model}"));
+            assert_eq!(check.send(0).await.status, status);
+        }
+    });
+}

@@ -36,7 +36,11 @@ pub(crate) fn print(status: &ServiceStatus) {
         println!("{line}.");
     }
     for cell in &status.awaited {
-        println!("The directory answers no gateway until it has read {cell}, or you forget that.");
+        println!(
+            "The directory answers no gateway until it has read {cell}. Start that cell, or run \
+             `draftmesh cells add` with its address if it belongs to a lost directory. Forget it only \
+             if it is lost."
+        );
     }
 }
 
