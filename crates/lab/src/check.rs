@@ -1,6 +1,6 @@
 //! Checks a history against the promises, whichever driver recorded it.
 //!
-//! The rules come from `docs/checks.md`, and know nothing of how the cluster works. They read
+//! The rules come from `docs/promises.md`, and know nothing of how the cluster works. They read
 //! no clock, file or socket.
 
 mod cells;

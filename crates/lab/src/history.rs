@@ -255,7 +255,8 @@ pub struct Fault {
     pub anchors: Option<Vec<u32>>,
 }
 
-/// What a fault takes away.
+/// What a fault takes away. JSON spells these as `"one_anchor"` or `{"gateway_stall": 0}`. A fault
+/// that does two kinds of harm is recorded once for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Harm {

@@ -2,65 +2,89 @@
 
 use serde::{Deserialize, Serialize};
 
-/// One thing that is promised. `docs/checks.md` gives the source of each.
+/// One thing that `docs/promises.md` promises, or that follows from it.
+///
+/// Only the simulation can read disks and replicas as they change, so only it checks `Synced`,
+/// `OneCluster`, `NoAlarm`, `NoOverbooking`, `QuotaInSum` and `Sealed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
-    /// Tokens, text and finish reason are the oracle's.
+    /// Every event's token, text and finish reason equals the output of `draftmesh generate`. A
+    /// fifth of the peers are inaccurate or hostile, some characters span tokens, and clients hang
+    /// up just as a possible stop string is held back.
     Exact,
-    /// Every attempt at one key gets the same reply, and only one cell makes one.
+    /// Every attempt at one key gets the same reply, and only one cell makes one. Many requests
+    /// have no seed, so a second stream would differ.
     OneStream,
     /// Events count up from the Last-Event-ID, with none missed or repeated.
     InOrder,
-    /// Only a whole reply looks finished.
+    /// `[DONE]` comes right after the finish reason, and no body ends cleanly without it.
     HonestEnd,
-    /// What was delivered can be resumed, and no replica that has caught up lacks it.
+    /// A resume after a delivered token never gets 400, 410 or 429, and no replica that serves
+    /// lacks that token. A lost token would be generated again from its seed, so after the fault
+    /// `destroy-owner` clients resume every 50 ms, before a survivor can do that.
     Durable,
-    /// What was delivered is synced on a majority of the voters' disks.
+    /// A majority of the voters' disks, and at least two, hold every token that a client has. The
+    /// disks are read as a loss of power would leave them.
     Synced,
     /// Every log is of the same cluster.
     OneCluster,
     /// No anchor tries to commit a different token at a position that is already filled.
     NoAlarm,
-    /// No more is reserved than all the anchors but one can hold.
+    /// No more is reserved than all the anchors but one can hold, and nothing when the run ends.
     NoOverbooking,
-    /// A resume beyond the reply is refused.
+    /// A resume from beyond a reply's end is refused, which shows that `Durable` can fail.
     NoOverreach,
-    /// A key is refused with another body.
+    /// Repeating a key with another seed, length or message gets 422.
     KeyBindsBody,
-    /// An API key works from its confirmed addition to its revocation, and does nothing after that.
+    /// An API key works from the confirmation of its addition until its revocation is asked for,
+    /// and never after that is confirmed. `chaos` checks this only with cells.
     KeysInForce,
-    /// A later turn of a private chat is private, in whichever cell it runs.
+    /// A later turn of a private chat is private, in whichever cell it runs. The simulation also
+    /// checks that the cell's ledger has the level that the gateway reported.
     StaysPrivate,
     /// All the cells together run no more of a key's streams than its limit.
     QuotaInSum,
-    /// With no quorum no stream begins or advances.
+    /// In an outage nothing is accepted, erased or delivered. The fault `stale-majority` leaves a
+    /// majority running in which no disk has the latest tokens, and that too must serve nothing.
     NeedsQuorum,
-    /// An accepted stream finishes.
+    /// No stream breaks unless its own gateway was killed, and every client that resumes reaches
+    /// the end. A client gives up after 90 s without a token.
     Finishes,
-    /// A refusal has the right status, and says when to try again.
+    /// 429 and 503 carry `Retry-After`, and no valid request gets any other error.
     ClearRefusal,
-    /// No node panics or exits unasked, and each comes back by itself.
+    /// No node panics or exits unasked, and each serves within a minute of a fault's end.
     Recovers,
-    /// An anchor stays under 1 GiB.
+    /// With the default storage, an anchor's own process stays under 1 GiB.
     Memory,
-    /// An erased stream gets 410, and leaves nothing on the disks.
+    /// A stream that is erased or has expired gets 410 through any fault, and no other cell answers
+    /// its key. Every file is searched for each prompt and reply, as text and as tokens. The search
+    /// must find them before the erasure, and not after its time limit.
     Erased,
     /// A response that is not stored is read by a repeat of its request, and by nothing else.
     Sealed,
     /// No log holds a patron's text.
     QuietLogs,
-    /// No gap is longer than the load allows.
+    /// Every gap between tokens keeps the promised limits, also through drains, restarts and
+    /// upgrades. So does the wait for a first token under quiet load, and for the headers at the
+    /// peak. Under overload the limit is 5 s, or 90 s within 10 s of a fault. The loss of a site
+    /// allows 3 s, or 8 s at the peak. The rule is too strict in one case: it excuses a gap after
+    /// an outage only if the gap began within a second of the anchors' serving again.
     ShortGaps,
-    /// Requests are accepted while there is a quorum and room.
+    /// While one anchor or the peers fail, no request gets 503, nor 429 short of overload. A
+    /// partial failure, or a restart beside a dead anchor, may cause 503 for 5 s. A tiny request is
+    /// sent every 200 ms to test this.
     Available,
-    /// With no quorum, requests get 503 and tokens stop at once.
+    /// In an outage new requests get 503 within 5 s, and no token comes later than 1.5 s into it.
     PromptOutage,
-    /// A stream with an Idempotency-Key runs to its end while no one reads it.
+    /// A stream with an Idempotency-Key runs to its end while no one reads it. A client hangs up on
+    /// a reply of 300 tokens, and when it returns after 25 s the whole reply must come at once.
     RunsOn,
-    /// An anchor that has returned gets streams again.
+    /// After the last fault, the anchor with the fewest streams gets at least half of an even share
+    /// of new ones. The simulation switches its few peers off first, which hides a known issue: in
+    /// a quiet cluster with fewer good peers than anchors, one that returns gets no streams.
     Shares,
-    /// Under overload the anchors run all that they can, refuse the rest, and still admit the
-    /// callers who ask for little.
+    /// At 130 requests a second, nine tenths of them from one caller, 600 streams run at some
+    /// moment, and half of the other callers' full-size requests are admitted.
     Admission,
 }
 
