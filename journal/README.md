@@ -38,9 +38,14 @@ since changed; [a table below](#old-words) translates them.
 - [grammar-sandbox.md](grammar-sandbox.md): running grammars in child processes, so that no schema can stall or kill a node.
 - [templates.md](templates.md): following a model's chat template, and keeping callers from forging control tokens.
 - [waiting.md](waiting.md): why a pass never waits for a draft.
+- [rests.md](rests.md): why streams that are ahead sit passes out.
+- [between-passes.md](between-passes.md): why the model waits between passes, the pass loop's own thread, and why little more can be saved.
 - [prompts.md](prompts.md): the order in which prompts are prefilled, and reusing a chat's earlier turns.
 - [trust.md](trust.md): probing and quarantining peers, and what it costs to turn each defence off.
+- [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [peer-sockets.md](peer-sockets.md): the most that a hostile peer can cost an anchor.
+
+## Real models
 - [real-model.md](real-model.md): the llama.cpp backend, since removed, and when peers help an anchor that runs on a
   CPU.
 - [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
@@ -52,6 +57,10 @@ since changed; [a table below](#old-words) translates them.
 - [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
 - [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits, and in which format.
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
+- [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
+- [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
+- [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.
+- [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 
 ## Serving clients
@@ -60,6 +69,10 @@ since changed; [a table below](#old-words) translates them.
 - [white-space-in-json.md](white-space-in-json.md): why forbidding white space gave junk, and how much is allowed.
 - [tools-that-are-not-strict.md](tools-that-are-not-strict.md): serving a tool whose schema cannot be wholly enforced.
 - [cut-replies.md](cut-replies.md): keeping a cut reply from looking complete behind a proxy.
+- [resuming.md](resuming.md): why each token is one event, so that any gateway can resume a reply.
+- [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
+- [messages.md](messages.md): Anthropic's Messages API, as one more presentation of a stream.
+- [embeddings.md](embeddings.md): where embeddings are computed, and how they are kept from slowing chats.
 - [ending-a-chat.md](ending-a-chat.md): how End chat reaches other tabs and the clipboard, and why a long system prompt can bring a 429.
 
 ## Surviving failures
@@ -69,7 +82,6 @@ since changed; [a table below](#old-words) translates them.
 - [placing-by-tpot.md](placing-by-tpot.md): one estimate for where streams and good peers go; private chats, restarted anchors and a first terminal.
 - [least-speed.md](least-speed.md): why replies were slow under overload, admitting streams by the time that they cost, and waiting briefly for room.
 - [slow-anchors.md](slow-anchors.md): measuring each anchor's speed, and giving a slow one less work.
-- [between-passes.md](between-passes.md): why the model waits between passes, and the pass loop's own thread.
 - [metering.md](metering.md): limiting the bytes that each account can store, bounding uncommitted tokens, and finding a
   stream that crashes its anchors.
 - [costs-of-inputs.md](costs-of-inputs.md): the full list of what each input could cost, and what bounded it.
@@ -82,7 +94,6 @@ since changed; [a table below](#old-words) translates them.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.
 - [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
 - [witness.md](witness.md): a fourth voter with no model, with which any three machines serve.
-- [sites.md](sites.md): one cluster on three sites: where the votes go, what a lost site costs, and the round trips of a first token.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
 - [stalls.md](stalls.md): timeouts that follow stalls, overbooked hosts and long round trips.
@@ -92,21 +103,20 @@ since changed; [a table below](#old-words) translates them.
   advance.
 - [mirroring.md](mirroring.md): sharing KV blocks, and copying them to a standby as they fill.
 - [crashes-in-turn.md](crashes-in-turn.md): keeping those copies in shared memory, so that they outlive a crash.
-- [resuming.md](resuming.md): why each token is one event, so that any gateway can resume a reply.
-- [embeddings.md](embeddings.md): where embeddings are computed, and how they are kept from slowing chats.
-- [messages.md](messages.md): Anthropic's Messages API, as one more presentation of a stream.
-- [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 
 ## Cells
 - [directory.md](directory.md): why the directory is a ledger with no model, and how claims and fences keep a request in one cell.
 - [leases.md](leases.md): how a key's and a join token's limits hold for all cells together, and why no lease times out.
+- [sites.md](sites.md): one cluster on three sites: where the votes go, what a lost site costs, and the round trips of a first token.
+- [operating-cells.md](operating-cells.md): setting up cells, revoking certificates and changing models across them, and what watching 120 anchors costs.
+- [checking-cells.md](checking-cells.md): how the fault tests judge cells, and what they found.
+- [cells-at-scale.md](cells-at-scale.md): 120 anchors in twenty cells on three sites, beside 30, 6 and 3.
 - [peers-across-cells.md](peers-across-cells.md): how terminals find a cell and a model, and why cells are not balanced by drafting power.
 - [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.
 
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.
-- [operating-cells.md](operating-cells.md): setting up cells, revoking certificates and changing models across them, and what watching 120 anchors costs.
 - [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
@@ -116,18 +126,9 @@ since changed; [a table below](#old-words) translates them.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
-- [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
-- [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
-- [rests.md](rests.md): why streams that are ahead sit passes out.
-- [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.
-- [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.
-- [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
-- [between-passes.md](between-passes.md): where the time between two passes goes, and why little of it can be saved.
-- [cells-at-scale.md](cells-at-scale.md): 120 anchors in twenty cells on three sites, beside 30, 6 and 3.
-- [checking-cells.md](checking-cells.md): how the fault tests judge cells, and what they found.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
 
 ## Checking

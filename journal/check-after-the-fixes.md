@@ -387,7 +387,7 @@ No delivered token was wrong or repeated, and no node's log had a panic. In 26 r
 | 120032 | B9 | With the usual 600 peers, replies took 69.3 ms a token at p99, against 56.1 with none. | Probably the machine, since the recorders stalled 281 times. Seed 120036, at a load of about 30, gave 45.9 against 52.1. |
 | 120018 | A13 | The peer did not start. | The check's own fault: its folder lacked the peer's program. |
 
-At the brief's size, two kills moved 130 and 106 streams, with pauses of 0.58 s at most. An anchor whose disk is full exits, as the runbook says, and the check restarted it and counted no breach of A13.
+At full size, two kills moved 130 and 106 streams, with pauses of 0.58 s at most. An anchor whose disk is full exits, as the runbook says, and the check restarted it and counted no breach of A13.
 Five unstored responses could still be read 3 to 7 s after they had been sent, each while its gateway was stuttering or cut off. Those were counted and not judged.
 
 Of the cases that first showed bugs 1 to 79, 72 held at once, and that of bug 79 broke. Six could not set themselves up, and were tried up to twice more. Four of those held, that of bug 72 never gave a result,
@@ -421,7 +421,7 @@ Apart from the control, which failed as it must, there were 34 runs with seeds f
 | 130023, 130024 | as in the ninth check | These runs aimed at open bugs. | The same ten showed. |
 
 The machine's disk was full for about 15 s, which spoilt the first tries of four runs and of six bugs' cases. Each was run once more, with the same seed, and the second try is the one counted.
-At the brief's size, two kills moved 108 and 136 streams, with pauses of 0.6 s at most. Fourteen unstored responses were still kept just after they had been sent, each beside a fault, and were not examined.
+At full size, two kills moved 108 and 136 streams, with pauses of 0.6 s at most. Fourteen unstored responses were still kept just after they had been sent, each beside a fault, and were not examined.
 
 The cases of 69 of the first 79 bugs were run, and all held but that of bug 79. The other ten concern speed, memory or stalls. The check did not reach T9, D10, L4, L11, L15, L17, P4, P5, P11, P12, S5, S7, S9, S11, S13 or S14.
 

@@ -137,6 +137,8 @@ them, as its counts of prefilled tokens show, but their next tokens came from th
 owner's backlog, and evened the backlogs by moving replies that would have been served before it. Since 872f822 it does not. In the last run, no
 stream paused for more than 1.48 s. Its 275 replies were not compared with the oracle's.
 
+An anchor with one of these models took 25 to 35 s to restart. The checksums that came later added about 30% to a small model's processor time for a failover.
+
 ## Why drafts gain little at 64 streams
 One more run timed 64 streams with and without drafts, back to back, with 66 peers on 24 further cores.
 

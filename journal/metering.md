@@ -177,7 +177,7 @@ With SmolLM2 on a machine that had twice as much work as processors, 128 costly 
 960 short streams raised it to as much as 301 ms. In one such run, 9 of 24 other requests were refused, for a reason that was not found.
 
 ## A sixth independent attack
-This round looked mostly at the gateway, and tried no hostile peer. It found four ways for one caller to harm others. Three were fixed, and its own scripts were then run
+This attack looked mostly at the gateway, and tried no hostile peer. It found four ways for one caller to harm others. Three were fixed, and its own scripts were then run
 again, once each. No node crashed, and none of 2,477 replies was wrong.
 
 | attack | cause | before | after |

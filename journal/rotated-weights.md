@@ -29,6 +29,8 @@ the inputs to 203. Their dot product then fits, and a group is widened once. Rot
 | rotated, with the limit on pairs and an 8-bit KV cache | 0.00233 |
 | the same, with the limits on lengths | 0.00285 |
 
+The last row's first choice was the float model's for 97.3% of the tokens, and Q8_0's for 97.9%. The two files have 1,727 and 1,820 MB, and with many streams the conversion was about 1.5 times as fast.
+
 The allowance was Q8_0's plus 0.002. One scale for a whole row was not tried: scaling is about 3% of the kernel's instructions, so it could gain little.
 
 ## What each change gained

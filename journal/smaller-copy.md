@@ -51,6 +51,8 @@ Agreement is over 3,355 positions that had chosen neither format. Speeds are for
 | K-quants, with the new path | 1,104 | 0.910 | 30 | 40 | 59 | 100 | 111 |
 | **rotated, 5 bits** | 1,161 | 0.910 | 38 | 37 | 52 | 96 | 133 |
 
+The copy takes about 15 s to make on one core.
+
 In the other two runs, one token took 39 and 50 ms with K-quants, and 41 and 43 with 5 bits. Prefill was 90 and 97 against 105 and 88. On the busy Zen 5, the steps of all three were within the noise of each other.
 So **this is a narrow choice**. We took the rotated format because a terminal must prefill before it can draft at all, and it needs less code for rounding.
 

@@ -172,4 +172,4 @@ of one thread each, beside the same run on the build from before these checksums
 | processor time of the busier anchor during that pause, in each of 3 runs | 0.8 to 0.9 s | 1.0 to 1.1 s |
 
 Two of those pauses passed 2 s, both at a load average above 170, when the machine had over five runnable threads for each core. The promise is for CPUs that are sized for their load, so that does not show it broken. But a failover does take about 30% more work, and
-the [mixture of experts](../../docs/real-models.md#when-an-anchor-fails), which paused for 1.5 s, has not been timed again. It may now be close to the limit.
+the [mixture of experts](../experts.md#the-mixtures-failover), which paused for 1.5 s, has not been timed again. It may now be close to the limit.
