@@ -178,6 +178,7 @@ impl Connection {
             | FromGateway::ChangePage { request_id, .. }
             | FromGateway::CatchUp { request_id }
             | FromGateway::Search { request_id, .. }
+            | FromGateway::Usage { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -252,6 +253,12 @@ impl Connection {
                 self.answers.spawn(async move {
                     let outcome = ledger.search(stream, turn, is_exact).await;
                     ToGateway::Searched { request_id, outcome }
+                });
+            }
+            FromGateway::Usage { request_id, request } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    ToGateway::Usage { request_id, outcome: ledger.usage(request).await }
                 });
             }
             // This anchor has taken over the address of a directory's node.

@@ -106,6 +106,9 @@ async fn answer(
             }
             Ok(Reply::Ledger(ledger.export(), changes))
         }
+        Request::Usage(request) => {
+            Ok(Reply::Usage(ledger.usage(request).await.map_err(|_| unavailable())?))
+        }
         Request::Change(change) => {
             let outcome = ledger.change_keys_as_server(change.clone()).await;
             let outcome = outcome.map_err(|_| unavailable())?;

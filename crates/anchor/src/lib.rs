@@ -19,6 +19,8 @@ mod models;
 mod operators;
 pub mod peers;
 mod pins;
+mod restored_usage;
+mod supply;
 mod voter;
 
 use std::path::{Path, PathBuf};
@@ -32,12 +34,13 @@ use link::{Identity, Incoming, Links, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::Address;
+use protocol::usage::LAST_REPORT_TIMEOUT;
 use replication::Disk;
 use secrets::Keyring;
 use speculation::{KvCache, Policy};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub use self::draft_models::DraftModels;
 pub use self::error::Error;
@@ -50,6 +53,7 @@ pub use self::maintenance::ModelChanges;
 pub use self::model_folder::{DRAFT_MODELS, ModelFolder, ModelSettings};
 pub use self::models::Models;
 use self::peers::{JoinRules, OtherCells, TerminalLimits};
+use self::supply::SupplyReporter;
 pub use self::voter::{Voter, VoterSettings};
 
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
@@ -119,6 +123,7 @@ pub struct Anchor {
     model: Fingerprint,
     /// The anchor's tasks. Each should run for ever, and returns an error if it stops.
     parts: JoinSet<Error>,
+    supply: Arc<SupplyReporter>,
 }
 
 impl Anchor {
@@ -187,6 +192,7 @@ impl Anchor {
             Arc::new(RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing));
         let model_folder = settings.model_changes.as_ref().map(|it| it.folder.clone());
         let (status_client, status) = StatusClient::new(policy.privacy);
+        let supply = SupplyReporter::new(ledger.clone(), status_client.clone(), model_name.clone());
         let maintenance = Arc::new(Maintenance {
             id,
             ledger: ledger.clone(),
@@ -235,6 +241,7 @@ impl Anchor {
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance, other_cells));
         parts.spawn(async { match borrowing.await {} });
+        parts.spawn(supply.clone().run().map(|never| match never {}));
         parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             let keeping = member::keep_folder(folder, configured, ledger.clone(), network);
@@ -256,7 +263,7 @@ impl Anchor {
             status,
             registry,
         ));
-        Ok(Self { ledger, model: fingerprint, parts })
+        Ok(Self { ledger, model: fingerprint, parts, supply })
     }
 
     /// Its replica of the ledger.
@@ -274,7 +281,8 @@ impl Anchor {
             _ = stop => {}
         }
         self.ledger.leave().await;
-        sleep(SHUTDOWN_DELAY).await;
+        let last_report = timeout(LAST_REPORT_TIMEOUT, self.supply.report().boxed());
+        _ = tokio::join!(sleep(SHUTDOWN_DELAY), last_report);
         Ok(())
     }
 }

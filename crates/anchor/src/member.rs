@@ -1,7 +1,9 @@
 //! What an anchor and a witness both do, as members of a cluster.
 
+use std::future::pending;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use ledger::Ledger;
 use link::{Link, Listener, Network, Purpose};
 use protocol::Address;
@@ -10,7 +12,7 @@ use secrets::Folder;
 
 use crate::error::Error;
 use crate::maintenance::Maintenance;
-use crate::{addresses, keys, operators, pins};
+use crate::{addresses, keys, operators, pins, restored_usage};
 
 /// The most connections that may wait to be accepted. It has room for a dead anchor's peers, who dial
 /// the survivors at once. It must not be much longer: a peer gives up after 4 s, so if a busy anchor
@@ -60,6 +62,7 @@ pub(crate) async fn keep_folder(
         biased;
         () = keys::export(folder.clone(), ledger.clone()) => {}
         () = pins::watch(folder.clone(), ledger.clone(), network) => {}
+        () = restored_usage::commit(folder.clone(), ledger.clone()).then(|()| pending()) => {}
         () = addresses::record(folder, configured, ledger) => {}
     }
 }

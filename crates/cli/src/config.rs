@@ -21,7 +21,7 @@ const INSTALLED: &str = "/etc/draftmesh/draftmesh.toml";
 /// The commands that an operator types on a server, each with a second table of the settings file.
 /// They read [`INSTALLED`] if no other file is named, and take from the second table any setting
 /// that their own leaves out.
-const OPERATORS_COMMANDS: [(&str, &str); 8] = [
+const OPERATORS_COMMANDS: [(&str, &str); 9] = [
     ("anchors", "anchors"),
     ("backup", "anchors"),
     ("cells", "anchors"),
@@ -30,6 +30,7 @@ const OPERATORS_COMMANDS: [(&str, &str); 8] = [
     ("model", "anchors"),
     ("secrets", "anchors"),
     ("status", "status"),
+    ("usage", "status"),
 ];
 
 /// The settings that an earlier release had, each with its table and the reason why it has gone.

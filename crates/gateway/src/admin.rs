@@ -1,6 +1,7 @@
-//! The operator's API, which the dashboard reads. `overview` gives the cluster's present state, and
-//! `history` its last day.
+//! The operator's API, which the dashboard reads. `overview` gives the cluster's present state,
+//! `history` its last day, and `daily_totals` its use over the years.
 
+pub(crate) mod daily_totals;
 mod events;
 mod history;
 pub(crate) mod keys;

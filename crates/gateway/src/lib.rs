@@ -18,7 +18,8 @@
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `service` | sends each request to its cell, or to the one cluster; knows nothing of HTTP |
 //! | `upstream` | opens and follows one cluster's streams across failovers; knows nothing of HTTP |
-//! | `admin` | the operator's API: the overview, a day of history, keys, the chat page's settings |
+//! | `admin` | the operator's API: the overview, a day of history, the daily totals, keys, the chat page's settings |
+//! | `spreadsheet` | writes CSV |
 //! | `pages` | the dashboard and the chat page |
 
 mod admin;
@@ -38,6 +39,7 @@ mod routes;
 mod server;
 mod service;
 mod shutdown;
+pub mod spreadsheet;
 mod state;
 mod upstream;
 
@@ -49,12 +51,15 @@ use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
 use protocol::cells::Layout;
 use protocol::cluster::MembershipId;
+use protocol::usage::LAST_REPORT_TIMEOUT;
 use protocol::{Address, ClusterId};
 use secrets::{Keyring, Kind};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
+pub use admin::daily_totals::report as usage;
 pub use admin::overview;
 pub use auth::Operator;
 pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
@@ -172,10 +177,14 @@ pub fn run<Stop: Future<Output = ()>>(
         let (service, _connections) = Service::connect(&settings, links, metrics.clone());
         let (gateway, mut monitor) = (Gateway::new(service, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
+            monitor.spawn(gateway.service.clone().keep_reporting_usage());
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
         let router = routes::router(gateway.clone(), metrics, &settings.allowed_origins);
-        server::serve(listener, tls, router, &settings, gateway, stop).await;
+        server::serve(listener, tls, router, &settings, gateway.clone(), stop).await;
+        if settings.name.is_some() {
+            timeout(LAST_REPORT_TIMEOUT, gateway.service.report_usage()).await.ok();
+        }
         Ok(())
     }
 }

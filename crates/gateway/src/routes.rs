@@ -61,6 +61,7 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
             get(admin::keys::list).post(admin::keys::add).delete(admin::revoke_named),
         )
         .route("/operator/keys/{name}", delete(admin::keys::revoke))
+        .route("/operator/usage", get(admin::daily_totals::read))
         .route("/operator/page", get(admin::page::read).put(admin::page::replace))
         .merge(pages::router())
         // Without this route, `compact` would be taken for a response's id, and clients that test

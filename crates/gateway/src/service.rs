@@ -11,6 +11,7 @@ mod models;
 mod names;
 mod opening;
 mod randomness;
+mod usage;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -31,6 +32,7 @@ use self::candidates::Budget;
 use self::catch_up::CatchUps;
 use self::cells::Linker;
 use self::randomness::Randomness;
+use self::usage::Unreported;
 use crate::Settings;
 use crate::metrics::Metrics;
 use crate::upstream::{Contacts, KnownPage, LiveChats, Shared, Upstream};
@@ -51,6 +53,7 @@ pub(crate) struct Service {
     openings: TaskTracker,
     detours: Budget,
     live_chats: LiveChats,
+    unreported: Unreported,
 }
 
 impl Service {
@@ -75,6 +78,7 @@ impl Service {
             openings: TaskTracker::new(),
             detours: Budget::default(),
             live_chats: LiveChats::default(),
+            unreported: Unreported::default(),
         });
         tasks.spawn(catch_up::serve(service.clone()));
         tasks.spawn(service.clone().follow_layout());

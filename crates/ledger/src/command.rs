@@ -18,6 +18,7 @@ use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::usage::{BatchId, Lines, Sheet, Supply, Today};
 use protocol::{
     AccountId, Address, AnchorId, Append, CellId, JoinTokenId, LoadReport, PeerSupply, Site,
     StreamId,
@@ -65,6 +66,14 @@ pub(crate) enum Command {
     /// Makes the claims that gateways have asked a directory for, and notes their private chats.
     Route(Vec<RouteRequest>),
     ChangeDirectory(DirectoryCommand),
+    /// Says what the date is on the leader. Use is counted on that day from now on.
+    SetDate(Today),
+    /// Adds what a gateway has counted to the daily totals, unless that batch has been added.
+    AddUsage(BatchId, Lines),
+    /// Notes what an anchor's peers have done, unless that batch has been noted.
+    NoteSupply(BatchId, Supply),
+    /// Takes in copies of daily totals.
+    KeepUsage(Vec<Sheet>),
 }
 
 /// A change to a directory's ledger.

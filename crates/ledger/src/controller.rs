@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use protocol::usage::Today;
 use replication::{Lookahead, Status};
 use tokio::time::{Instant, sleep_until};
 
@@ -18,7 +19,7 @@ use crate::placement::Round;
 /// The time between rounds when no one is waiting for a decision.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
-pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
+pub(crate) async fn run(local: Arc<Local>, replica: Replica, today: fn() -> Today) {
     let (mut status, mut crashed) = (replica.status(), replica.crashed());
     let (mut last_round, mut next_reading) = (Instant::now(), Instant::now());
     let mut submissions = None;
@@ -59,6 +60,11 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
             leads.then(|| planner.plan(&state, round))
         };
         if let Some(decisions) = decisions {
+            // The date goes first, so that no stream is admitted under that of the last shutdown.
+            let today = today();
+            if *local.state().daily_totals().today() != today {
+                _ = replica.propose(Command::SetDate(today)).await;
+            }
             // If the proposal is lost, the next round makes the same decisions again.
             _ = replica.propose(Command::Decide(decisions)).await;
         }

@@ -7,6 +7,7 @@ mod keys;
 mod leases;
 mod roster;
 mod streams;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -79,7 +80,7 @@ impl Ledger {
         tasks.spawn(heartbeat.run());
         tasks.spawn(first_tokens::run(local.clone(), replica.clone()));
         if settings.role != Role::Witness {
-            tasks.spawn(controller::run(local.clone(), replica.clone()));
+            tasks.spawn(controller::run(local.clone(), replica.clone(), settings.today));
         }
         tasks.spawn(track_serving(
             local.clone(),

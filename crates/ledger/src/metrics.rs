@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     running_streams: Gauge,
     ended_streams: Gauge,
     stored_bytes: Gauge,
+    usage_bytes: Gauge,
     reserved_tokens: Gauge,
     mirrored_streams: Gauge,
     live_anchors: Gauge,
@@ -43,6 +44,7 @@ impl Metrics {
             running_streams: add(registry, "running_streams", "Streams running on any anchor"),
             ended_streams: add(registry, "ended_streams", "Ended streams kept for a resume"),
             stored_bytes: add(registry, "stored_bytes", "Memory reserved or used for streams"),
+            usage_bytes: add(registry, "usage_bytes", "Memory used for the daily totals"),
             reserved_tokens: add(registry, "reserved_tokens", "Cache reserved by running streams"),
             mirrored_streams: add(registry, "mirrored_streams", "Streams with a copy on a standby"),
             live_anchors: add(registry, "live_anchors", "Anchors that may be given streams"),
@@ -72,6 +74,7 @@ impl Metrics {
             (state.streams().running_charges().total() + state.streams().ended().charges().total())
                 as i64,
         );
+        self.usage_bytes.set(state.daily_totals().bytes() as i64);
         self.reserved_tokens.set(usage.reserved_tokens as i64);
         self.mirrored_streams.set(state.streams().totals().mirrored_streams as i64);
         self.live_anchors

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
+use protocol::usage::Today;
 use protocol::{Address, AnchorId, ClusterId, Site};
 use replication::OldFormats;
 
@@ -91,6 +92,8 @@ pub struct Settings {
     /// The date at start-up, from which streams' creation times are computed. The ledger never
     /// reads the system's date itself, so that a simulation can set it.
     pub started: SystemTime,
+    /// Gives the local date, by which the daily totals are kept while this anchor leads.
+    pub today: fn() -> Today,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
     /// The source of the keys that sign peers' tickets. Outside a simulation it must be random.
@@ -133,6 +136,7 @@ impl Settings {
             tombstone_bytes: Self::TOMBSTONE_BYTES,
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,
+            today: Today::default,
             seed: 0,
             secret: [0; 32],
         }

@@ -1,6 +1,7 @@
 //! The replicated state, and what each command does to it.
 //!
-//! The state has three parts, [`Streams`], [`Anchors`] and [`Settings`], which know nothing of one another.
+//! The state has four parts, [`Streams`], [`Anchors`], [`Settings`] and [`DailyTotals`], which know nothing of
+//! one another.
 //! In a larger service, a cell's state also has an [`Enrolment`], and the directory's a [`Directory`].
 //! This file has what several of them must agree on, and `commands` applies each command to them.
 //!
@@ -15,6 +16,7 @@ mod checksums;
 mod clocks;
 mod commands;
 mod compact_map;
+mod daily_totals;
 #[cfg(test)]
 mod damage;
 mod decisions;
@@ -40,6 +42,7 @@ pub(crate) use self::anchors::{Anchor, Anchors};
 pub(crate) use self::charges::Charges;
 use self::checksums::{Checksummed, Guarded};
 use self::clocks::Clocks;
+use self::daily_totals::DailyTotals;
 pub(crate) use self::directory::BYTES_PER_CLAIM;
 use self::directory::Directory;
 pub use self::directory::{Lease, LeaseTable};
@@ -66,6 +69,7 @@ pub(crate) struct Parts {
     anchors: Anchors,
     streams: Streams,
     settings: Settings,
+    daily_totals: DailyTotals,
     enrolment: Option<Enrolment>,
     directory: Option<Directory>,
 }
@@ -143,6 +147,10 @@ impl Parts {
         &self.settings
     }
 
+    pub(crate) fn daily_totals(&self) -> &DailyTotals {
+        &self.daily_totals
+    }
+
     pub(crate) fn enrolment(&self) -> Option<&Enrolment> {
         self.enrolment.as_ref()
     }
@@ -194,7 +202,11 @@ impl Parts {
     /// Ends a stream that is running, or drops its request if that is pending.
     fn end(&mut self, id: StreamId, end: End) {
         match self.streams.running().get(&id) {
-            Some(stream) => self.anchors.unassign(stream.placement.owner, id),
+            Some(stream) => {
+                self.anchors.unassign(stream.placement.owner, id);
+                let running = id.choices().filter(|it| self.streams.running().contains_key(it));
+                self.daily_totals.add([stream.usage(running.count() == 1)]);
+            }
             None => self.streams.drop_pending(|it| it.completion() == id.completion()),
         }
         self.streams.end(id, end, &self.clocks);
@@ -235,11 +247,13 @@ impl Parts {
 
 impl Checksummed for Parts {
     fn checksum(&self) -> u64 {
-        let Self { clocks, anchors, streams, settings, enrolment, directory } = self;
+        let Self { clocks, anchors, streams, settings, daily_totals, enrolment, directory } = self;
         let service = (
             enrolment.as_ref().map(Enrolment::checksum),
             directory.as_ref().map(Directory::checksum),
         );
-        checksum(&(clocks, anchors.checksum(), streams.checksum(), settings.checksum(), service))
+        let parts =
+            [anchors.checksum(), streams.checksum(), settings.checksum(), daily_totals.checksum()];
+        checksum(&(clocks, parts, service))
     }
 }

@@ -7,6 +7,7 @@ mod changes;
 mod checksums;
 mod choices;
 mod crashing_streams;
+mod daily_totals;
 mod decisions;
 mod drafts;
 mod draining;

@@ -9,6 +9,7 @@ use crate::changes::ChangeCount;
 use crate::cluster::{LedgerId, MembershipId};
 use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
 use crate::page::Page;
+use crate::usage;
 
 /// A copy of a ledger's keys and page, or what a ledger is to begin with.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -73,6 +74,8 @@ pub enum Request {
     },
     /// Has the ledger add or revoke a key. Send it on a link that has answered `ReadLedger`.
     Change(ServerChange),
+    /// Reads the daily totals, or adds to them. Send it on such a link too.
+    Usage(usage::Request),
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -97,6 +100,8 @@ pub enum Reply {
     Changed(Result<(), KeyRefusal>),
     /// Why the anchor has no answer. A change may still be made.
     Failed(String),
+    /// To `Usage`.
+    Usage(usage::Sheets),
 }
 
 #[cfg(test)]

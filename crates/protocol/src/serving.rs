@@ -27,7 +27,7 @@ use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
 use crate::{
     AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, Site,
-    StreamId, digest,
+    StreamId, digest, usage,
 };
 
 /// A message from a gateway to an anchor.
@@ -149,6 +149,13 @@ pub enum FromGateway {
         turn: Option<ChatTurn>,
         /// The anchor must first catch up, since the gateway will rely on a record's absence.
         is_exact: bool,
+    },
+    /// Reads the daily totals, or adds to them. Answered by [`ToGateway::Usage`].
+    Usage {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// What to do.
+        request: usage::Request,
     },
 }
 
@@ -374,6 +381,13 @@ pub enum ToGateway {
     },
     /// How busy the cell is. Sent a few times a second, but never by a cluster on its own.
     Load(CellLoad),
+    /// The answer to a `Usage`.
+    Usage {
+        /// As in the request.
+        request_id: u64,
+        /// What the ledger said, if it could be reached.
+        outcome: Result<usage::Sheets, Refusal>,
+    },
 }
 
 /// How an anchor is doing.

@@ -4,6 +4,7 @@ mod export;
 mod layout;
 mod pins;
 mod removals;
+mod usage;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 
 pub use self::pins::Pins;
+pub use self::usage::SavedUsage;
 use crate::durable::{self, EVERYONE, OWNER_AND_GROUP, OWNER_ONLY, create_folder, write_private};
 use crate::{Authority, Certificates, Error, Export, Kind, Role, new_secret};
 

@@ -17,7 +17,7 @@ use std::path::PathBuf;
 
 pub use certificates::{Authority, Certificates, Role};
 pub use durable::{create_folder, write_private, write_public};
-pub use folder::{Folder, Pins};
+pub use folder::{Folder, Pins, SavedUsage};
 pub use host::check_host;
 pub use keyring::Keyring;
 pub use protocol::export::Export;

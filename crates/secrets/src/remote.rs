@@ -9,6 +9,7 @@ use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
+use protocol::usage;
 
 use crate::Export;
 
@@ -120,5 +121,11 @@ impl Reading {
     pub async fn send(&mut self, change: ServerChange) -> Result<Result<(), KeyRefusal>, NoAnswer> {
         let changed = |reply| if let Reply::Changed(it) = reply { Some(it) } else { None };
         self.connection.ask(&Request::Change(change), changed).await
+    }
+
+    /// Reads the ledger's daily totals, or adds to them.
+    pub async fn usage(&mut self, request: usage::Request) -> Result<usage::Sheets, NoAnswer> {
+        let sheets = |reply| if let Reply::Usage(it) = reply { Some(it) } else { None };
+        self.connection.ask(&Request::Usage(request), sheets).await
     }
 }

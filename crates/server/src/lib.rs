@@ -12,6 +12,7 @@ mod https;
 mod maintenance;
 mod models;
 mod offer;
+mod operator_api;
 mod page;
 mod secrets;
 mod self_draft;
@@ -19,6 +20,7 @@ mod service;
 mod setup;
 mod status;
 mod upgrade;
+mod usage;
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -53,13 +55,15 @@ enum Command {
     EmbeddingWorker(embeddings::worker::Arguments),
     /// Show how a cluster is doing: anchors, streams, peers, and the speed-up
     Status(status::Flags),
+    /// Report chats, tokens, refusals and speed by day, month or year, and by key, branch or model
+    Usage(usage::Flags),
     /// Found or recover a cluster, and list, drain or remove its anchors
     Anchors(anchors::Flags),
     /// Join several clusters into one service, and list, drain or remove them
     Cells(cells::Flags),
     /// Add, list or revoke keys and join tokens, and make or rotate certificates
     Secrets(secrets::Flags),
-    /// Save the keys, the certificates and all settings in one file. It has no patron's text
+    /// Save the keys, the certificates, all settings and the daily totals in one file. It has no patron's text
     Backup(setup::backup::Flags),
     /// Set up this server from a backup, and found a cluster in place of one that is lost
     Restore(setup::Restore),
@@ -106,6 +110,7 @@ pub fn main(commit: &str) -> ExitCode {
         Command::Gateway(flags) => gateway::main(flags),
         Command::EmbeddingWorker(arguments) => embeddings::worker::main(arguments),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
+        Command::Usage(flags) => Runtime::new()?.block_on(usage::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
         Command::Cells(flags) => Runtime::new()?.block_on(cells::run(flags)),
         Command::Secrets(flags) => Runtime::new()?.block_on(secrets::run(flags)),

@@ -10,6 +10,7 @@ mod installation;
 mod invitation;
 mod machine;
 mod restore;
+mod saved_usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

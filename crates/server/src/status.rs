@@ -1,40 +1,23 @@
 //! `draftmesh status`: the dashboard, in a terminal.
 
 mod cells;
-mod fetch;
-mod table;
+pub(crate) mod table;
 mod text;
 
-use std::fs;
 use std::io::Write;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use gateway::overview::{Cluster, Health, Overview};
 use protocol::CellId;
 use protocol::cells::operating::CellsError;
-use serde_json::Value;
 
-const USUAL_URL: &str = "http://127.0.0.1:8080";
+use crate::operator_api::OperatorApi;
 
 /// The flags of `draftmesh status`.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
-    /// Any gateway [default: the one in --data, or http://127.0.0.1:8080]
-    #[arg(long)]
-    url: Option<String>,
-    /// The operator's key [default: the one in --data]
-    #[arg(long, env = "DRAFTMESH_OPERATOR_KEY", hide_env_values = true, value_name = "KEY")]
-    operator_key: Option<String>,
-    /// A file that holds the operator's key
-    #[arg(long, value_name = "FILE")]
-    operator_key_file: Option<PathBuf>,
-    /// The folder of a cluster that `up` started. Read only if no key is given
-    #[arg(long, value_name = "DIR", default_value = "draftmesh-data")]
-    data: PathBuf,
-    /// Also trust this certificate authority, such as the secrets folder's authority.pem
-    #[arg(long, value_name = "FILE")]
-    authority: Option<PathBuf>,
+    #[command(flatten)]
+    api: OperatorApi,
     /// List only the peers whose names hold this
     #[arg(long, value_name = "NAME")]
     peer: Option<String>,
@@ -49,36 +32,11 @@ pub(crate) struct Flags {
     json: bool,
 }
 
-impl Flags {
-    fn url_and_key(&self) -> Result<(String, String)> {
-        let (url, key) = if let Some(file) = &self.operator_key_file {
-            let unreadable = || format!("--operator-key-file: cannot read {}", file.display());
-            (USUAL_URL.into(), text_file::read(file).with_context(unreadable)?)
-        } else if let Some(key) = &self.operator_key {
-            (USUAL_URL.into(), key.clone())
-        } else {
-            let file = self.data.join("cluster.json");
-            let manifest = fs::read(&file).with_context(|| {
-                format!(
-                    "no operator's key, and no {}: set DRAFTMESH_OPERATOR_KEY, or give \
-                     --operator-key-file, or give --data the folder that `up` uses",
-                    file.display()
-                )
-            })?;
-            let manifest: Value = serde_json::from_slice(&manifest).context("--data")?;
-            let field = |name| manifest[name].as_str().context("--data: start `up` again");
-            (field("url")?.to_owned(), field("operator_key")?.to_owned())
-        };
-        Ok((self.url.clone().unwrap_or(url), key.trim().into()))
-    }
-}
-
 /// Prints how the cluster is doing. Fails if it cannot serve, so that a script can tell.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
-    let (url, key) = flags.url_and_key()?;
     let peer = flags.peer.as_deref().unwrap_or_default();
-    let overview =
-        fetch::overview(&url, &key, peer, flags.cell, flags.authority.as_deref()).await?;
+    let query = [("peer", flags.peer.clone()), ("cell", flags.cell.map(|it| it.to_string()))];
+    let overview: Overview = flags.api.get("status", &query).await?;
     let cell = flags.cell.map(|cell| find(&overview, CellId(cell))).transpose()?;
     let page = if flags.json {
         serde_json::to_string_pretty(&overview)?

@@ -1,4 +1,4 @@
-//! Counting the API's requests by key, for the dashboard.
+//! Counting the API's requests by key, for the dashboard and the daily totals.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use protocol::report::Count;
+use protocol::usage::Tally;
 
 use crate::auth;
 use crate::state::Gateway;
@@ -25,8 +26,11 @@ pub(crate) async fn count(
     if let Some(caller) = caller {
         let (usage, status) = (&gateway.service.metrics().usage, response.status());
         usage.add(Count::Requests(caller), 1);
-        usage.add(Count::Refusals(caller), (status == StatusCode::TOO_MANY_REQUESTS).into());
+        let is_refusal = status == StatusCode::TOO_MANY_REQUESTS;
+        usage.add(Count::Refusals(caller), is_refusal.into());
         usage.add(Count::Errors(caller), is_failure(status, is_from_page).into());
+        let (refusals, errors) = (is_refusal.into(), status.is_server_error().into());
+        gateway.service.count_usage("", caller, Tally { refusals, errors, ..Tally::default() });
     }
     response
 }

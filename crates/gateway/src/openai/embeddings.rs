@@ -12,6 +12,7 @@ use base64::engine::general_purpose::STANDARD;
 use futures::StreamExt;
 use model::Embedding;
 use protocol::report::Count;
+use protocol::usage::Tally;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
@@ -105,6 +106,8 @@ pub(crate) async fn embed(
         let (index, embedding) = (data.len(), encoding.write(&vector));
         data.push(EmbeddedText { object: "embedding", index, embedding, truncated });
     }
+    let tally = Tally { embedding_tokens: prompt_tokens as u64, ..Tally::default() };
+    gateway.service.count_usage(&queue.model, caller, tally);
     let usage = EmbeddingUsage { prompt_tokens, total_tokens: prompt_tokens };
     Ok((NO_STORE, Json(EmbeddingList { object: "list", model: queue.model.clone(), data, usage })))
 }

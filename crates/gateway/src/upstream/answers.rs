@@ -5,6 +5,7 @@ use protocol::changes::ChangeCount;
 use protocol::keys::KeyRefusal;
 use protocol::page::PageRefusal;
 use protocol::serving::{Opened, Refusal, Tokenized, Traces};
+use protocol::usage::Sheets;
 
 /// What became of one attempt.
 pub(super) enum News {
@@ -25,6 +26,7 @@ pub(crate) enum Outcome {
     CaughtUp(ChangeCount),
     Routed(Routing),
     Searched(Traces),
+    Usage(Sheets),
 }
 
 /// The answer that one kind of request expects.
@@ -78,6 +80,14 @@ impl Expected for Traces {
 
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::Searched(traces) = outcome { Some(traces) } else { None }
+    }
+}
+
+impl Expected for Sheets {
+    const IS_RISKY: bool = false;
+
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Usage(sheets) = outcome { Some(sheets) } else { None }
     }
 }
 

@@ -212,6 +212,7 @@ impl AnchorRouter {
             ToGateway::CaughtUp { request_id, .. }
             | ToGateway::Routed { request_id, .. }
             | ToGateway::Searched { request_id, .. }
+            | ToGateway::Usage { request_id, .. }
                 if self.connections[connection.0].serving().is_none() =>
             {
                 self.answer(request_id, Err(Refusal::Unavailable))
@@ -224,6 +225,9 @@ impl AnchorRouter {
             }
             ToGateway::Searched { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Searched))
+            }
+            ToGateway::Usage { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Usage))
             }
             ToGateway::Layout(layout) => {
                 self.connections[connection.0].layout = Some(Arc::new(layout));

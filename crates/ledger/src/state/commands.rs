@@ -4,6 +4,7 @@ use protocol::cells::Routing;
 use protocol::keys::KeyRefusal;
 use protocol::operating::AdminError;
 use protocol::serving::{End, Opened, Refusal, StreamAction};
+use protocol::usage::{Subject, Supply};
 use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};
@@ -70,7 +71,32 @@ impl Parts {
                 Outcome::Routed(requests.iter().map(|request| self.route(request)).collect())
             }
             Command::ChangeDirectory(command) => self.change_directory(command),
+            Command::SetDate(today) => {
+                self.daily_totals.set_today(today);
+                Outcome::Recorded
+            }
+            Command::AddUsage(batch, lines) => {
+                if self.daily_totals.accept(batch) {
+                    self.daily_totals.add(lines.iter());
+                }
+                Outcome::Recorded
+            }
+            Command::NoteSupply(batch, supply) => {
+                if self.daily_totals.accept(batch) {
+                    self.note_supply(supply);
+                }
+                Outcome::Recorded
+            }
+            Command::KeepUsage(sheets) => {
+                self.daily_totals.keep(sheets);
+                Outcome::Recorded
+            }
         }
+    }
+
+    fn note_supply(&mut self, Supply { model, branches }: Supply) {
+        let line = |(token, tally)| (model.as_str(), Subject::Branch(token), tally);
+        self.daily_totals.add(branches.into_iter().map(line));
     }
 
     fn change_anchor(&mut self, anchor: AnchorId, change: AnchorChange) -> Result<(), AdminError> {
@@ -93,6 +119,7 @@ impl Parts {
             None => return Outcome::TableWanted,
         }
         self.note_generation(join.generation);
+        self.daily_totals.set_ledger(join.generation);
         // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);
         let cause = if join.after_eviction { Cause::Silence } else { Cause::Crash };

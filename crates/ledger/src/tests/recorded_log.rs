@@ -165,6 +165,8 @@ fn history() -> Vec<Command> {
         cluster.apply(Command::ClaimTerminals(AnchorId(anchor), vec![claim]));
     }
 
+    cluster.log_some_usage();
+
     cluster.send(1, |heartbeat| heartbeat.is_stalled = true);
     cluster.join(1);
     cluster.run(LEASE, &[0, 1]);

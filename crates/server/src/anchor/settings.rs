@@ -143,6 +143,7 @@ impl Flags {
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))
                 .max(ledger::Settings::TOMBSTONE_BYTES),
             started: SystemTime::now(),
+            today: || protocol::usage::Today::at(&jiff::ZonedDateTime::now()),
             seed: rand::random(),
             secret: rand::random(),
             ..ledger::Settings::new(id, anchors, cache_tokens)

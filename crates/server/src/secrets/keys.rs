@@ -108,12 +108,8 @@ impl Keys {
 
     async fn read_ledger(&self, deadline: Instant) -> Result<Reading> {
         let links = links(&self.path).context("run this on a server that has an anchor")?;
-        loop {
-            match self.try_to_read(&links).await {
-                Err(_) if Instant::now() < deadline => sleep(BETWEEN_ATTEMPTS).await,
-                outcome => return outcome.context("the ledger cannot be reached"),
-            }
-        }
+        let reading = patiently(deadline, async || self.try_to_read(&links).await);
+        reading.await.context("the ledger cannot be reached")
     }
 
     /// This reads the folder afresh, since an anchor that is just starting has yet to list itself there.
@@ -132,6 +128,19 @@ impl Keys {
         let reading = reading.context("the directory has the keys")?;
         ensure!(reading.export.ledger.is_some_and(|it| it.cluster == directory.cluster), is_new);
         Ok(reading)
+    }
+}
+
+/// Repeats `attempt` until it succeeds, or fails after the `deadline`.
+pub(crate) async fn patiently<T>(
+    deadline: Instant,
+    mut attempt: impl AsyncFnMut() -> Result<T>,
+) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(BETWEEN_ATTEMPTS).await,
+            outcome => return outcome,
+        }
     }
 }
 

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use protocol::Address;
-use secrets::{Export, Folder};
+use protocol::usage::{Sheet, latest_copies};
+use secrets::{Export, Folder, SavedUsage};
 
 use super::backup_file::{Backup, Certificates, SavedFile};
-use super::environment;
 use super::installation::{self, CONFIG, JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
+use super::{environment, saved_usage};
 use crate::secrets::keys::Keys;
 
 /// The flags of `draftmesh backup`.
@@ -34,12 +35,15 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     let folder = Folder::at(&secrets);
     let certificates = certificates(&folder).context("cannot use --secrets")?;
     let is_piped = file == Path::new("-");
-    let (export, doubt) = Keys::at(&secrets, anchors)?.latest().await?;
-    if !is_piped {
-        check_replaceable(&file, &folder, &export)?;
-    }
+    let (export, doubt) = Keys::at(&secrets, anchors.clone())?.latest().await?;
+    let earlier_totals =
+        if is_piped { Vec::new() } else { check_replaceable(&file, &folder, &export)? };
     if let Some(reason) = &doubt {
         eprintln!("Warning: saving this server's copy of the keys, which may be old: {reason:#}");
+    }
+    let (totals, failures) = saved_usage::read(&secrets, &anchors).await?;
+    for reason in failures {
+        eprintln!("Warning: the backup may lack some of the daily totals: {reason:#}");
     }
     let (anchors, layout) = (folder.anchors(), folder.layout().unwrap_or_default());
     let everyone = layout.parts().flat_map(|(_, addresses)| addresses);
@@ -47,6 +51,7 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
         export,
+        daily_totals: SavedUsage(latest_copies(totals.into_iter().chain(earlier_totals))),
         rest_of_service: everyone.filter(|it| !anchors.contains(it)).cloned().collect(),
         anchors,
         certificates,
@@ -61,8 +66,9 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     }
     let (all, in_force) = (backup.export.keys.iter().count(), backup.export.keys.in_force().len());
     eprintln!(
-        "Saved the certificates, the settings, and the keys and tokens: {in_force} in force and {} \
-         revoked.\nKeep the backup off the servers, and as secret as they are. It has no models.",
+        "Saved the certificates, the settings, the daily totals, and the keys and tokens: {in_force} \
+         in force and {} revoked.\nKeep the backup off the servers, and as secret as they are. It has \
+         no models.",
         all - in_force
     );
     if backup.authority_key.is_some() {
@@ -80,10 +86,12 @@ fn certificates(folder: &Folder) -> Result<Certificates> {
 
 /// A mistyped name must not destroy another file. Nor may a server that was set up anew, or restored from
 /// an old image, destroy the only backup of what it has lost.
-fn check_replaceable(file: &Path, folder: &Folder, export: &Export) -> Result<()> {
+///
+/// Returns the daily totals in the file. The new backup keeps those, since their cell may be down or lost.
+fn check_replaceable(file: &Path, folder: &Folder, export: &Export) -> Result<Vec<Sheet>> {
     let is_empty = |it: fs::Metadata| it.is_file() && it.len() == 0;
     if file.symlink_metadata().is_err() || file.metadata().is_ok_and(is_empty) {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let advice = format!("{} was not replaced, so choose another name", file.display());
     ensure!(file.is_file(), "{advice}: it is not a file");
@@ -99,7 +107,7 @@ fn check_replaceable(file: &Path, folder: &Folder, export: &Export) -> Result<()
         earlier.authority_key.is_none() || folder.authority_path().exists(),
         "{advice}: it has the authority's key, which this server lacks"
     );
-    Ok(())
+    Ok(earlier.daily_totals.0)
 }
 
 /// The files that `init` or `join` wrote beside the `secrets` folder, and those there that the settings

@@ -16,7 +16,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use link::Identity;
 use protocol::Address;
-use secrets::Export;
+use secrets::{Export, SavedUsage};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -33,6 +33,8 @@ pub(super) struct Backup {
     /// Whether `export` came from the ledger, and not from a secrets folder during an outage.
     pub is_current: bool,
     pub export: Export,
+    #[serde(default)]
+    pub daily_totals: SavedUsage,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
     /// Where the members of any other cells and of the directory were.
@@ -127,6 +129,7 @@ impl Backup {
 #[cfg(test)]
 mod tests {
     use protocol::page::Page;
+    use protocol::usage::{Day, Sheet, SheetId, Subject, Tally};
     use secrets::{Grant, KeyLimits, Kind};
 
     use super::*;
@@ -142,6 +145,7 @@ mod tests {
             made_at_s: 1_800_000_000,
             is_current: true,
             export: Export { page, ..Export::of([key]) },
+            daily_totals: SavedUsage::default(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
             certificates: Certificates { authority, anchor, gateway },
@@ -177,6 +181,21 @@ mod tests {
         let file = |version| format!("{MAGIC}{version} {}\n{body}", blake3::hash(body.as_bytes()));
         assert_eq!(Backup::decode(file(VERSION).as_bytes()).unwrap(), backup);
         assert!(refusal(file(VERSION + 1)).contains("install a later release"));
+    }
+
+    #[test]
+    fn a_backup_with_no_daily_totals_is_read_and_so_are_those_of_this_release() {
+        let mut fields = serde_json::to_value(backup()).unwrap();
+        let read =
+            |fields: &_| Backup::deserialize::<&serde_json::Value>(fields).unwrap().daily_totals.0;
+        fields.as_object_mut().unwrap().remove("daily_totals").unwrap();
+        assert_eq!(read(&fields), []);
+
+        fields["daily_totals"] = "AZyY1QkHAw8BAW0BAAEACQAAAAIAAAA=".into();
+        let tally = Tally { chats: 1, reply_tokens: 9, refusals: 2, ..Tally::default() };
+        let lines = [("m", Subject::Patrons, tally)].into_iter().collect();
+        let id = SheetId { day: Day(20_270_108), ledger: 7 };
+        assert_eq!(read(&fields), [Sheet::new(id, 3, &lines)]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use toml::Table;
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
 use super::installation::{self, CONFIG, Installation, LINK_PORT, SETTINGS, addresses};
+use super::saved_usage;
 use crate::confirmation::confirm;
 use crate::maintenance::Session;
 use crate::secrets::keys::{self, describe};
@@ -48,6 +49,11 @@ pub(crate) struct Restore {
     #[arg(long, value_name = "DIR")]
     #[arg(conflicts_with_all = ["servers", "no_standby", "model", "stand_in", "draft_model"])]
     secrets: Option<PathBuf>,
+    // It brings back the totals of a cell that was lost. It is off because a restore is usually of a whole
+    // cluster. There is no gain to measure. See journal/usage-totals.md.
+    /// Only add the backup's daily totals to the running service that uses --secrets. None counts twice
+    #[arg(long, requires = "secrets", conflicts_with = "revoke")]
+    only_usage: bool,
     #[command(flatten)]
     cluster: FirstServer,
 }
@@ -57,9 +63,22 @@ pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
     let backup = Backup::load(&flags.file);
     let backup = backup.with_context(|| format!("cannot restore {}", flags.file.display()))?;
     match &flags.secrets {
+        Some(path) if flags.only_usage => restore_usage(&backup, path).await,
         Some(path) => flags.restore_folder(&backup, path).await,
         None => flags.restore_cluster(&backup).await,
     }
+}
+
+async fn restore_usage(backup: &Backup, secrets: &Path) -> Result<()> {
+    let authority = Folder::at(secrets).authority().context("cannot use --secrets")?;
+    let is_ours = backup.identity()?.has_authority(&authority);
+    ensure!(is_ours, "it is a backup of another service, so nothing was changed");
+    let adding = saved_usage::add(secrets, &backup.daily_totals.0);
+    adding
+        .await
+        .context("the totals were not all added; run this again when the cluster serves")?;
+    println!("The service has all the backup's daily totals.");
+    Ok(())
 }
 
 impl Restore {
@@ -231,6 +250,7 @@ async fn check_cluster_is_lost(backup: &Backup) -> Result<()> {
 fn write_secrets(backup: &Backup, folder: &Folder, export: Export) -> Result<()> {
     let Certificates { authority, anchor, gateway } = &backup.certificates;
     folder.restore(authority, anchor, gateway, export)?;
+    folder.set_restored_usage(backup.daily_totals.clone())?;
     match &backup.authority_key {
         Some(key) if !folder.authority_path().exists() => {
             Ok(write_private(&folder.authority_path(), key)?)

@@ -6,7 +6,7 @@ pub(super) type Row = Vec<String>;
 
 /// Lays out a table. The headings in `columns` are separated by `|`, and a column whose heading
 /// starts with `>` is aligned to the right.
-pub(super) fn table(columns: &str, rows: impl IntoIterator<Item = Row>) -> String {
+pub(crate) fn table(columns: &str, rows: impl IntoIterator<Item = Row>) -> String {
     let to_right: Vec<bool> = columns.split('|').map(|name| name.starts_with('>')).collect();
     let headings = columns.split('|').map(|name| name.trim_start_matches('>').into()).collect();
     let rows: Vec<Row> = [headings].into_iter().chain(rows).collect();

@@ -115,6 +115,7 @@ impl Ledger {
             FromGateway::ChangeKeys { .. }
             | FromGateway::ChangePage { .. }
             | FromGateway::GetReport { .. }
+            | FromGateway::Usage { .. }
             | FromGateway::Publish(_) => {
                 panic!("no operator is here")
             }

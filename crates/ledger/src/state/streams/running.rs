@@ -7,6 +7,7 @@ use imbl::Vector;
 use model::{Fingerprint, Finish, Logprobs, Token};
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::{Opened, Origin};
+use protocol::usage::{Subject, Tally};
 use protocol::{AnchorId, Append, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ pub(crate) struct Running {
     /// When it last had a token, by the expiry clock. Its admission and the loss of an owner count too, since
     /// its wait for service begins then.
     pub last_token: Duration,
+    /// When its first tokens were committed, by the same clock, and how many it then had.
+    pub first_tokens: Option<(Duration, u64)>,
     pub crashes: Crashes,
 }
 
@@ -105,6 +108,7 @@ impl Running {
             origins: Vec::new(),
             wait: Some(Wait { since: clocks.now(), prefill_tokens: to.prefill_tokens, revision }),
             last_token: clocks.expiry(),
+            first_tokens: None,
             crashes: Crashes::default(),
         }
     }
@@ -208,6 +212,7 @@ impl Running {
         if !fresh.is_empty() {
             self.crashes.note_token(clocks.now());
             self.last_token = clocks.expiry();
+            self.first_tokens.get_or_insert((self.last_token, self.reply.len() as u64));
         }
         Ok(())
     }
@@ -247,6 +252,22 @@ impl Running {
         if ends_rightly { Ok(fresh) } else { Err(Alarm::WrongEnd) }
     }
 
+    /// What its end adds to the daily totals. The choices of a completion share one prompt, so only the
+    /// last of them to end counts that and the chat.
+    pub(in crate::state) fn usage(&self, is_last_choice: bool) -> (&str, Subject, Tally) {
+        let (chats, reply_tokens) = (u64::from(is_last_choice), self.reply.len() as u64);
+        let (began, untimed) = self.first_tokens.unwrap_or((self.last_token, reply_tokens));
+        let tally = Tally {
+            chats,
+            prompt_tokens: chats * self.request.prompt_tokens(),
+            reply_tokens,
+            timed_tokens: reply_tokens.saturating_sub(untimed),
+            timed_ms: self.last_token.saturating_sub(began).as_millis() as u64,
+            ..Tally::default()
+        };
+        (self.request.model_name.as_deref().unwrap_or_default(), self.request.account.into(), tally)
+    }
+
     /// What is kept of it once it has ended.
     pub(in crate::state) fn into_reply(self) -> (Opened, Plain) {
         let (opened, body, checksums) = (self.opened(), self.request.body, self.checksums.shrunk());
@@ -273,6 +294,7 @@ impl Checksummed for Running {
             reply,
             wait,
             last_token,
+            first_tokens,
             crashes,
             logprobs: _,
             origins: _,
@@ -280,7 +302,7 @@ impl Checksummed for Running {
         } = self;
         let asked = (request.account, request.seal, request.generation.max_tokens, vocabulary);
         let place = (placement, cached_at, mirrored, earlier_copies, orphaned, epoch);
-        checksum(&(asked, place, reply.len(), wait, last_token, crashes))
+        checksum(&(asked, place, reply.len(), wait, last_token, first_tokens, crashes))
     }
 }
 

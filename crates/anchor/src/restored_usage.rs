@@ -1,0 +1,27 @@
+//! Commits the daily totals that `draftmesh restore` has left in the secrets folder.
+
+use std::time::Duration;
+
+use ledger::Ledger;
+use protocol::usage::{Request, in_parts};
+use secrets::Folder;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
+
+pub(crate) async fn commit(folder: Folder, ledger: Ledger) {
+    let reader = folder.clone();
+    let sheets = match spawn_blocking(move || reader.restored_usage()).await {
+        Ok(Ok(sheets)) => sheets,
+        Ok(Err(error)) => return tracing::warn!(%error, "cannot restore the daily totals"),
+        Err(_) => return,
+    };
+    ledger.joined().await;
+    for part in in_parts(sheets) {
+        while ledger.usage(Request::Keep(part.clone())).await.is_err() {
+            sleep(BETWEEN_ATTEMPTS).await;
+        }
+    }
+    spawn_blocking(move || folder.forget_restored_usage()).await.ok();
+}

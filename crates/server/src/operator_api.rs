@@ -1,0 +1,112 @@
+//! How a command reads the operator's API from a gateway.
+
+use std::fs;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use hyper::{Request, StatusCode, Uri, header};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::https;
+
+const USUAL_URL: &str = "http://127.0.0.1:8080";
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The flags that say which gateway to ask, and with which key.
+#[derive(clap::Args)]
+pub(crate) struct OperatorApi {
+    /// Any gateway [default: the one in --data, or http://127.0.0.1:8080]
+    #[arg(long)]
+    url: Option<String>,
+    /// The operator's key [default: the one in --data]
+    #[arg(long, env = "DRAFTMESH_OPERATOR_KEY", hide_env_values = true, value_name = "KEY")]
+    operator_key: Option<String>,
+    /// A file that holds the operator's key
+    #[arg(long, value_name = "FILE")]
+    operator_key_file: Option<PathBuf>,
+    /// The folder of a cluster that `up` started. Read only if no key is given
+    #[arg(long, value_name = "DIR", default_value = "draftmesh-data")]
+    data: PathBuf,
+    /// Also trust this certificate authority, such as the secrets folder's authority.pem
+    #[arg(long, value_name = "FILE")]
+    authority: Option<PathBuf>,
+}
+
+impl OperatorApi {
+    /// The answer to `GET /operator/PATH`. Each field of the `query` must have the name of its flag.
+    pub(crate) async fn get<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, Option<String>)],
+    ) -> Result<T> {
+        let (url, key) = self.url_and_key()?;
+        let request = Request::get(address(&url, path, query)?)
+            .header(header::AUTHORIZATION, format!("Bearer {key}"))
+            .body(String::new())
+            .context("the operator's key must be one line of text")?;
+        let answer =
+            https::exchange(request, https::trust(self.authority.as_deref())?, None, TIMEOUT).await;
+        let (status, body) = answer.with_context(|| {
+            format!(
+                "no answer from {url}; give --url a running gateway, and --authority the cluster's \
+                 authority.pem if that signed its certificate"
+            )
+        })?;
+        if status == StatusCode::OK {
+            return serde_json::from_slice(&body).context("--url: that is not a gateway");
+        }
+        let error = &serde_json::from_slice::<Value>(&body).unwrap_or_default()["error"];
+        match (status, error["param"].as_str(), error["message"].as_str()) {
+            (StatusCode::UNAUTHORIZED, ..) => {
+                bail!("{url} refused the key; it takes only the operator's")
+            }
+            (StatusCode::BAD_REQUEST, Some(field), Some(rule)) => bail!("--{field}: {rule}"),
+            (StatusCode::SERVICE_UNAVAILABLE, _, Some(reason)) => {
+                bail!("{url} answered {status}: {reason}")
+            }
+            _ => bail!("--url: {url} answered {status}"),
+        }
+    }
+
+    fn url_and_key(&self) -> Result<(String, String)> {
+        let (url, key) = if let Some(file) = &self.operator_key_file {
+            let unreadable = || format!("--operator-key-file: cannot read {}", file.display());
+            (USUAL_URL.into(), text_file::read(file).with_context(unreadable)?)
+        } else if let Some(key) = &self.operator_key {
+            (USUAL_URL.into(), key.clone())
+        } else {
+            let file = self.data.join("cluster.json");
+            let manifest = fs::read(&file).with_context(|| {
+                format!(
+                    "no operator's key, and no {}: set DRAFTMESH_OPERATOR_KEY, or give \
+                     --operator-key-file, or give --data the folder that `up` uses",
+                    file.display()
+                )
+            })?;
+            let manifest: Value = serde_json::from_slice(&manifest).context("--data")?;
+            let field = |name| manifest[name].as_str().context("--data: start `up` again");
+            (field("url")?.to_owned(), field("operator_key")?.to_owned())
+        };
+        Ok((self.url.clone().unwrap_or(url), key.trim().into()))
+    }
+}
+
+fn address(url: &str, path: &str, query: &[(&str, Option<String>)]) -> Result<Uri> {
+    let fields = query.iter().filter_map(|(field, value)| {
+        let value: String = value.as_ref()?.bytes().map(|byte| format!("%{byte:02x}")).collect();
+        Some(format!("{field}={value}"))
+    });
+    let query = Vec::from_iter(fields).join("&");
+    let address = format!("{}/operator/{path}?{query}", url.trim_end_matches('/'));
+    let address: Uri = address.parse().context("--url must be like https://HOST:PORT")?;
+    let host = address.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_here = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    ensure!(
+        is_here || address.scheme_str() == Some("https"),
+        "--url: the key would cross the network unencrypted; use https://"
+    );
+    Ok(address)
+}

@@ -1,0 +1,100 @@
+//! Carries the daily totals from every cell into a backup, and from a backup into a running service.
+
+use std::path::Path;
+
+use anyhow::{Context, Error, Result, ensure};
+use futures::future::join_all;
+use link::Links;
+use protocol::cells::{Layout, Stage};
+use protocol::usage::{Day, Request, Sheet, SheetId, in_parts, latest_copies};
+use protocol::{Address, ClusterId};
+use secrets::Folder;
+use secrets::remote::Reading;
+use tokio::time::Instant;
+
+use crate::maintenance::{LONGEST_SILENCE, known_anchors, links};
+use crate::secrets::keys::patiently;
+use crate::service::layout_held_by;
+
+/// A cell, or a cluster on its own.
+struct Cluster {
+    name: String,
+    /// `None` for a cluster on its own.
+    id: Option<ClusterId>,
+    anchors: Vec<Address>,
+    is_serving: bool,
+}
+
+/// All the totals that can be had, and an error for each cluster that did not answer.
+pub(super) async fn read(secrets: &Path, anchors: &[Address]) -> Result<(Vec<Sheet>, Vec<Error>)> {
+    let folder = crate::secrets::keys::open(secrets)?;
+    let (mut copies, mut failures) = (folder.restored_usage()?, Vec::new());
+    if let Ok(anchors) = known_anchors(anchors, secrets) {
+        let links = links(secrets)?;
+        let clusters = clusters(&links, &folder, anchors).await;
+        let readings = clusters.iter().map(|cluster| {
+            patiently(Instant::now() + LONGEST_SILENCE, async || cluster.read(&links).await)
+        });
+        for (cluster, outcome) in clusters.iter().zip(join_all(readings).await) {
+            match outcome {
+                Ok(sheets) => copies.extend(sheets),
+                Err(error) => {
+                    failures.push(error.context(format!("{} did not answer", cluster.name)))
+                }
+            }
+        }
+    }
+    Ok((latest_copies(copies), failures))
+}
+
+/// Has a cluster that serves keep `sheets`.
+pub(super) async fn add(secrets: &Path, sheets: &[Sheet]) -> Result<()> {
+    let (links, folder) = (links(secrets)?, Folder::at(secrets));
+    ensure!(
+        !folder.anchors().is_empty(),
+        "--secrets: give the folder of an anchor that is running"
+    );
+    let clusters = clusters(&links, &folder, folder.anchors()).await;
+    let mut turns = clusters.iter().filter(|cluster| cluster.is_serving).cycle();
+    patiently(Instant::now() + LONGEST_SILENCE, async || {
+        let mut reading = turns.next().context("no cell is serving")?.open(&links).await?;
+        for part in in_parts(sheets.iter().cloned()) {
+            reading.usage(Request::Keep(part)).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+async fn clusters(links: &Links, folder: &Folder, anchors: Vec<Address>) -> Vec<Cluster> {
+    let Some(Layout { cells, .. }) = layout_held_by(links, &anchors).await.or(folder.layout())
+    else {
+        return vec![Cluster { name: "the cluster".into(), id: None, anchors, is_serving: true }];
+    };
+    Vec::from_iter(cells.into_iter().map(|(id, cell)| Cluster {
+        name: id.to_string(),
+        id: Some(cell.description.cluster),
+        anchors: cell.description.anchors,
+        is_serving: cell.stage == Stage::Serving,
+    }))
+}
+
+impl Cluster {
+    async fn open(&self, links: &Links) -> Result<Reading> {
+        let reading = Reading::of_first(links, &self.anchors, None).await?;
+        let found = reading.export.ledger.map(|ledger| ledger.cluster);
+        ensure!(self.id.is_none() || self.id == found, "another cluster has its address");
+        Ok(reading)
+    }
+
+    async fn read(&self, links: &Links) -> Result<Vec<Sheet>> {
+        let mut reading = self.open(links).await?;
+        let (mut sheets, mut next) = (Vec::new(), Some(SheetId::default()));
+        while let Some(from) = next {
+            let part = reading.usage(Request::Read { from, to: Day::LAST }).await?;
+            sheets.extend(part.sheets);
+            next = part.next;
+        }
+        Ok(sheets)
+    }
+}
