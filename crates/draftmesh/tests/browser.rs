@@ -55,3 +55,8 @@ fn the_dashboard_and_status_tell_the_operator_what_is_happening() {
 fn the_dashboard_and_status_show_a_service_and_each_of_its_cells() {
     run("cells.test.js");
 }
+
+#[test]
+fn the_dashboard_shows_the_daily_totals_and_saves_them_as_csv() {
+    run("usage.test.js");
+}

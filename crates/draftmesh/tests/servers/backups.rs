@@ -59,7 +59,7 @@ impl Saved {
 }
 
 /// A new machine with the name of one that is lost.
-async fn replacement(mut lost: Server) -> Server {
+pub(crate) async fn replacement(mut lost: Server) -> Server {
     lost.stop().await;
     let mut new = Server::bare();
     new.name = lost.name;

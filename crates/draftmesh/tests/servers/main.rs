@@ -24,6 +24,7 @@ mod split_keys;
 mod stalls;
 mod stolen;
 mod upgrades;
+mod usage;
 mod witness;
 
 use std::fs;

@@ -8,6 +8,7 @@ import { TONES, count, ms, percent, times, wholeMs, words } from "./format.js";
 import { drawKeys } from "./keys.js";
 import { drawAnchors, drawGateways, drawPeers } from "./nodes.js";
 import "./page.js";
+import { refreshUsageIfDue } from "./usage.js";
 
 let latest = null;
 let answeredAt = null;
@@ -111,6 +112,7 @@ async function watch() {
     if (answer.status === 401) break;
     if (answer.ok) {
       draw(answer.body);
+      refreshUsageIfDue();
       await refreshHistory();
     } else {
       document.title = "No answer · draftmesh";

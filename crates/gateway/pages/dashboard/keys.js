@@ -14,7 +14,7 @@ const KINDS = {
  * A name that could pass for another is shown in quotes, with escapes for what cannot be seen. New
  * keys cannot have such names, but old ones may.
  */
-function shown(name) {
+export function shown(name) {
   const unseen = /[\p{C}\p{Default_Ignorable_Code_Point}]|[^\S ]|^ | $| (?= )/gu;
   const escaped = name.replace(unseen, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
   return name && escaped === name ? name : `“${escaped}”`;
