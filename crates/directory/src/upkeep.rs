@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, DirectoryView, Ledger};
-use protocol::cells::enrolment::{CellStatus, CellUpdate};
+use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellChange;
 use protocol::cells::{CellDescription, Stage};
 use protocol::{CellId, ClusterId};
@@ -120,7 +120,8 @@ async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<Ce
 async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(), Failure> {
     let mut commands =
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
-    let (records, former_layout, export) = cells.inventory(cell).await?;
+    let (mut records, former_layout, export) = cells.inventory(cell).await?;
+    records.retain(|it| !matches!(it, Records::Usage(_)));
     commands.extend(records.into_iter().map(|it| DirectoryCommand::ImportRecords(id, it)));
     commands.push(DirectoryCommand::FinishImport { cell: id, former_layout, export });
     for command in commands {

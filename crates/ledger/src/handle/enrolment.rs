@@ -7,6 +7,7 @@ use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::{CellLoad, Refusal, Traces};
+use protocol::usage::{self, SheetId};
 use protocol::{ChatTurn, Privacy, Site, StreamId};
 use tokio::sync::watch;
 
@@ -27,7 +28,11 @@ impl Inventory {
         let streams = self.0.streams().completions();
         let chats = self.0.settings().private_chats().iter();
         let chats = chats.map(|(chat, entry)| (chat, *entry.value.verified(), entry.account));
-        in_parts(streams).map(Records::Streams).chain(in_parts(chats).map(Records::PrivateChats))
+        let sheets = self.0.daily_totals().sheets_from(SheetId::default());
+        in_parts(streams)
+            .map(Records::Streams)
+            .chain(in_parts(chats).map(Records::PrivateChats))
+            .chain(usage::in_parts(sheets).map(Records::Usage))
     }
 
     /// The layout that the cell had before its latest enrolment.

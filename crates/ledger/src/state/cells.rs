@@ -68,6 +68,7 @@ impl Parts {
                 }
             }
             Records::PrivateChats(chats) => self.keep_private(chats),
+            Records::Usage(sheets) => self.daily_totals.keep(sheets),
         }
     }
 
@@ -147,6 +148,7 @@ impl Parts {
             DirectoryCommand::ImportRecords(_, Records::PrivateChats(chats)) => {
                 self.keep_private(chats);
             }
+            DirectoryCommand::ImportRecords(_, Records::Usage(_)) => {}
             DirectoryCommand::FinishImport { cell, former_layout, export } => {
                 let is_newcomer =
                     cell != CellId(0) && directory.layout().stage(cell) == Some(Stage::Joining);

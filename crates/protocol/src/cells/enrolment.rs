@@ -6,6 +6,7 @@ use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
+use crate::usage::Sheet;
 use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
 
 /// A message from the directory to any anchor of a cell.
@@ -60,7 +61,7 @@ pub enum CellUpdate {
     Copy(Layout, Box<Export>),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
-    /// Takes over tombstones or private chats from a cell that is leaving.
+    /// Takes over tombstones, private chats or daily totals from a cell that is leaving.
     TakeOver(Records),
     /// Changes how many places some keys and join tokens have in the cell.
     Leases(LeaseUpdate),
@@ -85,13 +86,15 @@ pub enum CellReply {
     Failed(String),
 }
 
-/// Some of a cell's records, each with the account that is charged for it.
+/// Some of a cell's records, each with any account that is charged for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Records {
     /// Completions that are running or stored, or have left a tombstone.
     Streams(Vec<(StreamId, AccountId)>),
     /// Chats that have been stricter than their keys.
     PrivateChats(Vec<PrivateChat>),
+    /// Daily totals. Only cells keep these.
+    Usage(Vec<Sheet>),
 }
 
 /// A chat, the strictest level that it has had, and the account that is charged for it.

@@ -88,8 +88,9 @@ impl Changes {
                 cell.0
             );
             println!(
-                "Every reply in {cell}, running or stored, would count as erased. Revocations would no \
-                 longer reach it, so make sure that these stay stopped: {}",
+                "Every reply in {cell}, running or stored, would count as erased, and only a backup \
+                 could bring its daily totals back. Revocations would no longer reach it, so make sure \
+                 that these stay stopped: {}",
                 listed.description.anchors.join(", ")
             );
             confirm("forget it", yes)?;
