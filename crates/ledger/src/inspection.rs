@@ -1,5 +1,8 @@
 //! A read-only view of the state, with which a simulation checks what clients were given.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use model::Token;
 use protocol::{AccountId, CellId, Privacy, StreamId};
 
@@ -44,6 +47,22 @@ impl Inspection {
     /// Whether a stream has left only a tombstone.
     pub fn is_erased(&self, stream: StreamId) -> bool {
         self.0.streams().tombstones().get(stream).is_some()
+    }
+
+    /// The chats in the daily totals.
+    pub fn counted_chats(&self) -> usize {
+        let sheets = self.0.daily_totals().sheets_from(Default::default());
+        sheets
+            .map(|it| it.lines().iter().map(|(.., tally)| tally.chats as usize).sum::<usize>())
+            .sum()
+    }
+
+    /// How many chats can have ended, if no tombstone has expired. An erased chat may never have run.
+    pub fn ended_chats(&self) -> RangeInclusive<usize> {
+        let streams = self.0.streams();
+        let mut stored = BTreeSet::from_iter(streams.ended().iter().map(|(id, _)| id.completion()));
+        self.running().for_each(|(id, ..)| _ = stored.remove(&id.completion()));
+        stored.len()..=stored.len() + streams.tombstones().len()
     }
 
     /// The room that running streams have reserved, in tokens.

@@ -53,6 +53,11 @@ pub(super) async fn keep_reading(
             let held = state.reply(part.stream).map(<[_]>::len);
             monitor.fail(Rule::Durable, format!("{node} caught up with {held:?} of {part:?}"));
         }
+        // A cell may also have the totals of another that has left.
+        let (counted, ended) = (state.counted_chats(), state.ended_chats());
+        if counted < *ended.start() || (counted > *ended.end() && state.cell().is_none()) {
+            monitor.fail(Rule::Durable, format!("{node} has counted {counted} chats of {ended:?}"));
+        }
         // Running streams may never reserve more than all the anchors but one can hold.
         let booking = Booking { at: now(), anchors: state.anchors(), reserved: state.reserved() };
         let most_anchors = monitor.seen().most_anchors;
