@@ -116,6 +116,8 @@ async fn a_gateway_reports_its_refusals_before_it_stops_and_bad_flags_are_named(
     let mut server = pilot().await;
     assert_eq!(server.run("usage").await, "Nothing was counted on those days.");
     let key = server.run("secrets add DIR api-key kiosk --per-minute 1").await;
+    let (status, model, _) = ask(&server, &key).await;
+    assert_eq!(status, 200);
     let mut refusals = 0;
     let mut be_refused = async |server: &Server| {
         assert_eq!(ask(server, "no key").await.0, 401);
@@ -133,7 +135,7 @@ async fn a_gateway_reports_its_refusals_before_it_stops_and_bad_flags_are_named(
     server.start();
     let row = &report(&server, "--by key").await["rows"][0];
     assert_eq!(json!([row["name"], row["refusals"]]), json!(["kiosk", so_far]));
-    assert!(server.run("usage --by model").await.contains("stand-in"));
+    assert!(server.run("usage --by model").await.contains(&model));
     assert_eq!(report(&server, "--to 2001").await["rows"], json!([]));
 
     for flags in ["--from 2027-02-30", "--to 2026 --from 2027", "--per week", "--by patron"] {
