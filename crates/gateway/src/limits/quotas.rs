@@ -128,7 +128,9 @@ impl Quotas {
             return Err(no_room(kind, Limit::GatewayRequests));
         }
         let account = table.accounts.entries.entry(owner).or_insert_with(Account::new);
-        let mut charge = |kind| account.usage(kind).charge(&allowance(limits, kind), now);
+        // A new account's limiters are younger than `now`, and at that time would allow one request too few.
+        let mut charge =
+            |kind| account.usage(kind).charge(&allowance(limits, kind), Instant::now());
         let too_many = |_| busy("this key has sent this gateway too many repeats and resumes");
         let (charged_as, over_quota) = match kind {
             RequestKind::New => charge(kind).map(|()| (kind, None))?,
