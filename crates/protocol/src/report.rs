@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counts::{Count, Counts};
 use crate::cluster::Awaited;
+use crate::drafting::DrafterId;
 use crate::site::Site;
 use crate::{Address, AnchorId, CellId, JoinTokenId, Privacy};
 
@@ -198,6 +199,8 @@ pub struct PeerStats {
     /// How many times it has been quarantined, less those that have been forgiven. Each strike
     /// makes the next quarantine longer.
     pub strikes: u32,
+    /// The drafter that it has used most, or its first if none has passed a probe.
+    pub drafter: Option<DrafterId>,
 }
 
 /// How far a peer is trusted, and why.
@@ -235,7 +238,7 @@ impl PeerState {
             Self::Probing => "New: sees no chat until it passes a probe",
             Self::Shadow => "It is on trial: no reply depends on it yet",
             Self::Drafting => "Its draft tokens are being accepted",
-            Self::Ready => "Passed its probe, and waits for a stream",
+            Self::Ready => "Ready, but not needed now",
             Self::TooSlow => "Too slow for passes this short",
         }
     }

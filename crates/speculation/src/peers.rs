@@ -366,6 +366,10 @@ impl Peers {
         &self.pool.join_tokens
     }
 
+    pub(crate) fn take_accepted_tokens(&mut self) -> BTreeMap<PeerId, u64> {
+        std::mem::take(&mut self.pool.new_accepted_tokens)
+    }
+
     pub(crate) fn take_strikes(&mut self) -> BTreeMap<PeerId, Strike> {
         std::mem::take(&mut self.pool.new_strikes)
     }

@@ -175,6 +175,7 @@ mod tests {
                     round_trip_ms,
                     clearance: Privacy::Open,
                     strikes: 0,
+                    drafter: None,
                 };
                 (name.as_str(), peer)
             })

@@ -141,6 +141,11 @@ impl Engine {
         self.peers.join_tokens()
     }
 
+    /// How many of each peer's draft tokens have been accepted since this was last asked.
+    pub fn take_accepted_tokens(&mut self) -> BTreeMap<PeerId, u64> {
+        self.peers.take_accepted_tokens()
+    }
+
     /// The peers that have been quarantined since this was last asked.
     pub fn take_strikes(&mut self) -> BTreeMap<PeerId, Strike> {
         self.peers.take_strikes()

@@ -55,6 +55,10 @@ impl Models {
         self.named = drafters;
     }
 
+    pub(super) fn first_named(&self) -> Option<DrafterId> {
+        self.named.first().copied()
+    }
+
     /// The next drafter that needs a probe, and whether it is the first that the peer named.
     pub(super) fn next_to_probe(&self) -> Option<(DrafterId, bool)> {
         let is_unknown = |id: &DrafterId| self.get(*id).is_none() && !self.failed.contains(id);

@@ -183,6 +183,7 @@ impl Peer {
             round_trip_ms: model.map(|model| 1e3 * model.speed.round_trip.0),
             clearance: self.credentials.clearance,
             strikes: self.strikes,
+            drafter: model.map(|model| model.id).or(self.models.first_named()),
         }
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Pool {
     /// The last number that was given out to order a queue.
     queued: u64,
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
+    /// How many of each peer's draft tokens have been accepted, until that is collected.
+    pub(super) new_accepted_tokens: BTreeMap<PeerId, u64>,
     /// Each peer's latest strike, until it is collected.
     pub(super) new_strikes: BTreeMap<PeerId, Strike>,
     /// The jobs that were stopped here, and that their streams have yet to drop.
@@ -244,6 +246,7 @@ impl Pool {
     pub(super) fn count_accepted(&mut self, id: PeerId) {
         if self.peers.contains_key(&id) {
             self.join_token(id).accepted_tokens += 1;
+            *self.new_accepted_tokens.entry(id).or_default() += 1;
         }
     }
 
