@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use jiff::ZonedDateTime;
+use protocol::terminals::Notice;
 use tokio::time::sleep;
 
 use crate::{Hours, user_activity};
@@ -39,26 +40,27 @@ impl Availability {
         }
     }
 
-    /// Why the peer may not work now, if it may not.
-    pub(crate) fn reason_to_pause(&self) -> Option<String> {
+    /// Why the peer may not work now, if it may not: what its anchor is told, and what its log says.
+    pub(crate) fn reason_to_pause(&self) -> Option<(Notice, String)> {
         if let Some(file) = &self.pause_file {
             match file.try_exists() {
                 Ok(false) => {}
-                Ok(true) => return Some(format!("{} exists", file.display())),
+                Ok(true) => return Some((Notice::PauseFile, format!("{} exists", file.display()))),
                 // If in doubt, assume that a patron is there.
-                Err(error) => return Some(format!("cannot look for {}: {error}", file.display())),
+                Err(error) => {
+                    let why = format!("cannot look for {}: {error}", file.display());
+                    return Some((Notice::CannotWatch, why));
+                }
             }
         }
         if let Some((folder, idle_after)) = &self.activity {
             match user_activity::was_recent(folder, *idle_after) {
                 Ok(false) => {}
-                Ok(true) => return Some("someone is using this machine".into()),
+                Ok(true) => return Some((Notice::InUse, "someone is using this machine".into())),
                 // On Linux the folder is deleted when the watcher stops.
                 Err(error) => {
-                    return Some(format!(
-                        "cannot watch for input in {}: {error}",
-                        folder.display()
-                    ));
+                    let why = format!("cannot watch for input in {}: {error}", folder.display());
+                    return Some((Notice::CannotWatch, why));
                 }
             }
         }
@@ -67,7 +69,8 @@ impl Availability {
         }
         let now = ZonedDateTime::now();
         let open = self.hours.iter().any(|hours| hours.contain(now.datetime()));
-        (!open).then(|| format!("{} is outside this peer's hours", now.strftime("%a %H:%M %Z")))
+        let why = || format!("{} is outside this peer's hours", now.strftime("%a %H:%M %Z"));
+        (!open).then(|| (Notice::OutsideHours, why()))
     }
 }
 

@@ -3,14 +3,17 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
 use link::{Io, Network};
 use protocol::Address;
 use protocol::drafting::{Draft, FromPeer, Hello, Job, Ready, Slot, Ticket, ToPeer};
+use protocol::terminals::AGENT_PREFIX;
 use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::http::header::{HeaderValue, USER_AGENT};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
@@ -86,6 +89,16 @@ impl Disconnect {
 
 pub(crate) type Socket = WebSocketStream<Box<dyn Io>>;
 
+/// The `User-Agent` of every WebSocket that this process opens. Simulated peers have none.
+static AGENT: OnceLock<HeaderValue> = OnceLock::new();
+
+/// Has anchors told which release this is, and from which `commit` it was built.
+pub(crate) fn name_release(commit: &str) {
+    if let Ok(agent) = format!("{AGENT_PREFIX}{} ({commit})", env!("CARGO_PKG_VERSION")).parse() {
+        AGENT.get_or_init(|| agent);
+    }
+}
+
 pub(crate) async fn open_socket(
     network: &dyn Network,
     anchor: &Address,
@@ -97,7 +110,9 @@ pub(crate) async fn open_socket(
         .max_frame_size(Some(MAX_MESSAGE_BYTES))
         .max_message_size(Some(MAX_MESSAGE_BYTES));
     let io = network.connect(anchor).await?;
-    Ok(client_async_with_config(format!("ws://{anchor}{path}"), io, Some(limits)).await?.0)
+    let mut request = format!("ws://{anchor}{path}").into_client_request()?;
+    request.headers_mut().extend(AGENT.get().map(|agent| (USER_AGENT, agent.clone())));
+    Ok(client_async_with_config(request, io, Some(limits)).await?.0)
 }
 
 /// A peer's connection to an anchor.

@@ -62,6 +62,8 @@ pub struct Dialer {
     failed: Option<Address>,
     /// Whether an anchor has refused this peer's vocabulary since one last welcomed it.
     is_mismatched: watch::Sender<bool>,
+    /// The anchor that last welcomed this peer or took its check-in. All of a peer's dialers share it.
+    pub(crate) last_anchor: watch::Sender<Option<Address>>,
     jitter: Duration,
     random: SmallRng,
 }
@@ -81,6 +83,7 @@ impl Dialer {
             ticket: None,
             failed: None,
             is_mismatched: watch::Sender::default(),
+            last_anchor: watch::Sender::default(),
             jitter: Duration::ZERO,
             random: SmallRng::seed_from_u64(seed),
         }
@@ -96,7 +99,7 @@ impl Dialer {
     pub(crate) fn another(&self) -> Self {
         let (network, hello) = (self.network.clone(), self.hello.clone());
         let fresh = Self::new(network, self.given.clone(), hello, rand::random());
-        Self { memory: self.memory.clone(), ..fresh }
+        Self { memory: self.memory.clone(), last_anchor: self.last_anchor.clone(), ..fresh }
     }
 
     /// The anchors that it was given, and those that it remembers.
@@ -127,6 +130,7 @@ impl Dialer {
         let open = |network, anchor| Connection::open(network, anchor, hello.clone());
         let connection = self.dial(open).await?;
         self.set_mismatched(false);
+        self.last_anchor.send_replace(Some(connection.anchor.clone()));
         self.remember(&connection.anchors);
         Ok(connection)
     }

@@ -8,6 +8,7 @@
 //! as its [`Availability`] allows. The program has several models, which `supply.rs` chooses and loads.
 
 mod availability;
+mod check_in;
 mod connection;
 mod dialer;
 mod download;

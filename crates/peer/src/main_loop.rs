@@ -71,7 +71,7 @@ pub(crate) async fn work(
     metrics: Metrics,
 ) -> Result<Infallible, Refused> {
     loop {
-        if let Some(reason) = availability.reason_to_pause() {
+        if let Some((_, reason)) = availability.reason_to_pause() {
             thread.forget();
             tracing::info!("paused: {reason}");
             metrics.paused.set(1);

@@ -2,7 +2,9 @@
 
 mod join_flags;
 
+use std::cell::Cell;
 use std::env;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use link::Network;
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Hello, Ready, VERSION};
+use protocol::terminals::Notice;
 use tokio::runtime;
 use tokio::sync::watch;
 
@@ -22,7 +25,7 @@ pub use self::join_flags::JoinFlags;
 use crate::main_loop::{Metrics, work};
 use crate::model_thread::ModelThread;
 use crate::supply::{Settings, Supply};
-use crate::{Availability, Dialer, Downloader, Hours, Proxy, user_activity};
+use crate::{Availability, Dialer, Downloader, Hours, Proxy, check_in, connection, user_activity};
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
@@ -109,6 +112,7 @@ enum Command {
 
 /// Drafts until the process is stopped, or every anchor has refused its token or its release.
 pub fn main(commit: &str) -> ExitCode {
+    connection::name_release(commit);
     cli::main(commit, cli::PEER_SERVICES, |flags: Flags| match &flags.command {
         #[cfg(unix)]
         Some(Command::WatchInput { activity, devices }) => {
@@ -118,9 +122,10 @@ pub fn main(commit: &str) -> ExitCode {
         Some(Command::WatchInput { activity }) => watch(activity, crate::windows::session_input()),
         #[cfg(windows)]
         None if flags.service => {
-            crate::windows::service::run(&flags.cache(), Box::new(move || flags.run()))
+            use crate::windows::service;
+            service::run(&flags.cache(), Box::new(move || flags.run(service::stop_signal)))
         }
-        None => flags.run(),
+        None => flags.run(cli::stop::signal),
     })
 }
 
@@ -131,7 +136,7 @@ fn watch(activity: &Path, has_new_input: impl FnMut() -> bool) -> Result<()> {
 
 impl Flags {
     /// On one thread, at the lowest priority. The draft models add their own threads.
-    fn run(&self) -> Result<()> {
+    fn run<Stop: Future>(&self, stop_signal: fn() -> io::Result<Stop>) -> Result<()> {
         crate::lower_priority().context("cannot lower this process's priority")?;
         sandbox::keep_little_freed_memory();
         let mut own_models = self.model.clone();
@@ -139,11 +144,14 @@ impl Flags {
         // Two blocking threads: one to load a model, and one to look up an anchor's name or write a
         // file meanwhile.
         let runtime =
-            runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build();
-        runtime?.block_on(self.draft(own_models))
+            runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build()?;
+        let ended = runtime.block_on(async { self.draft(own_models, stop_signal()?).await });
+        // A thread may be stuck in looking up a name.
+        runtime.shutdown_background();
+        ended
     }
 
-    async fn draft(&self, own_models: Vec<PathBuf>) -> Result<()> {
+    async fn draft(&self, own_models: Vec<PathBuf>, stop: impl Future) -> Result<()> {
         anyhow::ensure!((0.0..=1.0).contains(&self.agreement), "--agreement must be from 0 to 1");
         let network = self.joining.secure(self.network().context("cannot use --proxy")?)?;
         let join_token = self.joining.token()?;
@@ -159,7 +167,8 @@ impl Flags {
 
         let (settings, thread) = (self.settings(), ModelThread::start());
         let (announced, loaded) = watch::channel(None);
-        let supply = Supply::new(&settings, thread.clone(), announced);
+        let (obstacle, models) = (Cell::new(Notice::Loading), loaded.clone());
+        let supply = Supply::new(&settings, thread.clone(), announced, &obstacle);
         let downloader = Downloader::new(dialer.another(), self.cache());
         let is_mismatched = dialer.is_mismatched();
         let stand_in =
@@ -171,11 +180,20 @@ impl Flags {
                 supply.keep_own(own_models).await
             }
         };
+        let messenger = dialer.another();
+        let informing = check_in::keep_informed(&messenger, || {
+            let pause = settings.availability.reason_to_pause().map(|(notice, _)| notice);
+            pause.or(models.borrow().is_none().then(|| obstacle.get()))
+        });
         let drafting = work(dialer, thread, loaded, &settings.availability, metrics);
         tokio::select! {
-            Err(error) = supplying => Err(error),
-            Err(refused) = drafting => Err(refused.into()),
+            Err(error) = supplying => return Err(error),
+            Err(refused) = drafting => return Err(refused.into()),
+            never = informing => match never {},
+            _ = stop => {}
         }
+        check_in::say_stopped(&messenger).await;
+        Ok(())
     }
 
     fn settings(&self) -> Settings {

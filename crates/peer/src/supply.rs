@@ -1,6 +1,7 @@
 //! Keeps the right draft models loaded: those on offer that fit this machine, smallest first, and none
 //! while someone is using it.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -12,6 +13,7 @@ use cli::models::DraftHardware;
 use model::{DraftModel, Fingerprint};
 use protocol::download::{Catalog, ModelFile};
 use protocol::drafting::{DrafterId, MAX_DRAFTERS, MAX_JOBS, Ready};
+use protocol::terminals::Notice;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -20,7 +22,7 @@ use crate::dialer::MAX_JITTER;
 use crate::download::describe;
 use crate::main_loop::Loaded;
 use crate::model_thread::ModelThread;
-use crate::{Availability, Downloader, Refused};
+use crate::{Availability, DownloadError, Downloader, Refused};
 
 /// How soon a peer asks again what is offered, if its vocabulary has been refused or the anchor was
 /// preparing a file. A refused peer tries the other anchors meanwhile.
@@ -52,6 +54,8 @@ pub(crate) struct Supply<'a> {
     /// Each model that is loaded, smallest first, and its vocabulary.
     loaded: Vec<(ModelFile, Fingerprint)>,
     failed_at: HashMap<ModelFile, Instant>,
+    /// Why no model is loaded, whenever none is.
+    obstacle: &'a Cell<Notice>,
 }
 
 impl<'a> Supply<'a> {
@@ -59,8 +63,16 @@ impl<'a> Supply<'a> {
         settings: &'a Settings,
         thread: ModelThread,
         announced: watch::Sender<Option<Loaded>>,
+        obstacle: &'a Cell<Notice>,
     ) -> Self {
-        Self { settings, thread, announced, loaded: Vec::new(), failed_at: HashMap::new() }
+        Self {
+            settings,
+            thread,
+            announced,
+            loaded: Vec::new(),
+            failed_at: HashMap::new(),
+            obstacle,
+        }
     }
 
     /// Drafts with the files at `paths`, and not with what the anchors offer. The operator chose
@@ -182,6 +194,9 @@ impl<'a> Supply<'a> {
         downloader.cache.delete_others(storable, if is_settled { 0 } else { spare_bytes });
         let chosen = &storable[..self.count_in_memory(storable.iter())];
         self.limit_caches(chosen.iter());
+        if chosen.is_empty() && !catalog.files.is_empty() {
+            self.obstacle.set(if storable.is_empty() { Notice::NoDisk } else { Notice::NoMemory });
+        }
         chosen
     }
 
@@ -212,18 +227,26 @@ impl<'a> Supply<'a> {
         let is_missing = |file: &&ModelFile| !self.has(file) && !self.failed_at.contains_key(file);
         let Some(&file) = chosen.iter().find(is_missing) else { return false };
         if !downloader.cache.path(file).exists() {
+            self.obstacle.set(Notice::Downloading);
             self.announce();
         }
+        let mut has_room = true;
         let loading = async {
             let path = downloader.fetch(file).await?;
+            self.obstacle.set(Notice::Loading);
             self.unload_all_but(chosen);
-            let has_room = memory_needed(file.bytes) <= Memory::measure().available;
+            has_room = memory_needed(file.bytes) <= Memory::measure().available;
             ensure!(has_room, "other programs are using the memory that it needs");
             self.load(file, path, Some(vocabulary)).await
         };
         if let Err(error) = loading.await {
             tracing::warn!("cannot use the draft model of {} MB: {error:#}", megabytes(file));
             self.failed_at.insert(file, Instant::now());
+            self.obstacle.set(match error.downcast_ref() {
+                Some(DownloadError::Disk(_)) => Notice::NoDisk,
+                _ if has_room => Notice::BadModel,
+                _ => Notice::NoMemory,
+            });
         }
         true
     }

@@ -20,6 +20,7 @@ mod privacy;
 pub mod report;
 pub mod serving;
 mod site;
+pub mod terminals;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{

@@ -2,12 +2,14 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tokio::sync::Notify;
 use windows_service::service::{
     ServiceControl, ServiceControlAccept, ServiceExitCode, ServiceState, ServiceStatus, ServiceType,
 };
@@ -18,11 +20,14 @@ const NAME: &str = "draftmesh-peer";
 /// How long the service waits before it runs the peer again. It is long, since a peer ends only for
 /// a reason that a person must fix.
 const RESTART_AFTER: Duration = Duration::from_secs(300);
+/// How long the peer has to tell its anchor that it is stopping.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Peer = Box<dyn Fn() -> Result<()> + Send + Sync>;
 
 /// The peer to run. It is a static because Windows gives no way to pass an argument to [`start`].
 static PEER: OnceLock<Peer> = OnceLock::new();
+static STOP: Notify = Notify::const_new();
 
 define_windows_service!(entry_point, start);
 
@@ -34,6 +39,11 @@ pub(crate) fn run(folder: &Path, peer: Peer) -> Result<()> {
     }
     PEER.get_or_init(|| peer);
     service_dispatcher::start(NAME, entry_point).context("--service is only for Windows to pass")
+}
+
+/// Resolves when Windows stops the service.
+pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    Ok(STOP.notified())
 }
 
 fn start(_: Vec<OsString>) {
@@ -64,12 +74,16 @@ fn serve() -> windows_service::Result<()> {
         })
     };
     report(ServiceState::Running)?;
-    thread::spawn(|| {
+    let (end, ended) = mpsc::channel();
+    thread::spawn(move || {
         while let Some(Err(error)) = PEER.get().map(|peer| peer()) {
             tracing::error!("{error:#}; trying again in five minutes");
             thread::sleep(RESTART_AFTER);
         }
+        end.send(()).ok();
     });
     stopped.recv().ok();
+    STOP.notify_one();
+    ended.recv_timeout(STOP_TIMEOUT).ok();
     report(ServiceState::Stopped)
 }
