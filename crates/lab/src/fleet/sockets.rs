@@ -92,6 +92,8 @@ struct Place {
     class: Class,
     cohort: Cohort,
     random: SmallRng,
+    /// All of its peers have the first one's name, as if one terminal kept restarting.
+    name: Option<u32>,
     has_joined: bool,
     ghosts: JoinSet<()>,
 }
@@ -131,7 +133,9 @@ pub fn run(
                 continue;
             }
             let (shared, class, ghosts) = (shared.clone(), class.clone(), JoinSet::new());
-            places.spawn(Place { shared, class, cohort, random, has_joined: false, ghosts }.fill());
+            let place =
+                Place { shared, class, cohort, random, name: None, has_joined: false, ghosts };
+            places.spawn(place.fill());
         }
         match places.join_next().await {
             Some(ended) => ended.expect("a simulated peer does not panic"),
@@ -189,7 +193,7 @@ impl Place {
             version: VERSION,
             join_token: settings.join_token.clone(),
             vocabulary: settings.weights.tokenizer().fingerprint(),
-            name: format!("terminal-{:08x}", self.random.random::<u32>()),
+            name: format!("terminal-{:08x}", self.name.get_or_insert(self.random.random())),
             ticket: None,
             ready,
         };
