@@ -21,6 +21,7 @@ pub mod report;
 pub mod serving;
 mod site;
 pub mod terminals;
+pub mod usage;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
