@@ -33,7 +33,7 @@ It shares no code with the Rust peer, but was not written blind to it. The proto
 - Whether `steps` counts from the job's start or from the last message.
 
 Its model is a count of token triples in 2,000 replies from `generate`, with the anchor's noise added. That passes
-the audition and gets guesses accepted, which `crates/draftmesh/tests/terminals.rs` requires.
+the audition and gets guesses accepted, which `crates/draftmesh/tests/terminals/main.rs` requires.
 
 ## What running it found
 With TLS, a peer that was pointed at the wrong port said only "received corrupt message of type

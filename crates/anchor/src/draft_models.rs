@@ -1,5 +1,6 @@
 //! The draft models that an anchor offers to peers. Any file may appear, be replaced or go at any time.
 
+use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io;
 use std::num::NonZeroU32;
@@ -10,7 +11,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use model::Fingerprint;
 use protocol::download::{Catalog, ModelFile, Offer};
-use tokio::sync::{Mutex, Semaphore};
+use protocol::drafting::DrafterId;
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 
@@ -37,6 +39,8 @@ pub struct DraftModels {
 struct WatchedPath {
     path: PathBuf,
     hashed: Mutex<Option<Arc<OpenFile>>>,
+    /// What `hashed` holds, for readers that cannot wait while a file is being hashed.
+    latest: watch::Sender<Option<ModelFile>>,
 }
 
 /// A file as it was when it was hashed.
@@ -114,6 +118,18 @@ impl DraftModels {
         all
     }
 
+    /// The name and size of each file, as it was when it was last hashed. This does not touch the disk.
+    pub(crate) fn names(&self) -> BTreeMap<DrafterId, String> {
+        let watched = self.given.iter().chain(self.shared.get().into_iter().flatten());
+        let describe = |watched: &WatchedPath| {
+            let ModelFile { digest, bytes } = (*watched.latest.borrow())?;
+            let (name, megabytes) =
+                (watched.path.file_name()?.display(), bytes.div_ceil(1_000_000));
+            Some((DrafterId::of(digest), format!("{name} ({megabytes} MB)")))
+        };
+        watched.filter_map(describe).collect()
+    }
+
     /// Waits until the rate allows one more chunk to be sent.
     pub(crate) async fn pace(&self) {
         self.pace.lock().await.tick().await;
@@ -148,7 +164,7 @@ impl Listing {
 
 impl WatchedPath {
     fn new(path: PathBuf) -> Self {
-        Self { path, hashed: Mutex::default() }
+        Self { path, hashed: Mutex::default(), latest: watch::Sender::default() }
     }
 
     /// The file as it is now, which is hashed again only if it has changed.
@@ -176,6 +192,7 @@ impl WatchedPath {
             io::Result::Ok(Some(Arc::new(OpenFile { path, offer, file, turns })))
         })
         .await??;
+        self.latest.send_replace(hashed.as_ref().map(|open| open.offer.file));
         Ok(hashed.clone())
     }
 }

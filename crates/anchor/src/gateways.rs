@@ -23,6 +23,7 @@ use self::announcements::Announcements;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
 use crate::main_loop::StatusClient;
+use crate::terminals::Terminals;
 
 /// A gateway that reads nothing for this long is disconnected, and can follow its streams afresh.
 pub(crate) const SEND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +59,8 @@ pub struct GatewayService {
     pub tokenizer: Arc<RequestTokenizer>,
     /// Asks the pass loop what it is doing.
     pub status_client: StatusClient,
+    /// The terminals that it has heard from.
+    pub terminals: Arc<Terminals>,
 }
 
 /// Why a gateway's link ended.
@@ -178,6 +181,7 @@ impl Connection {
             | FromGateway::ChangePage { request_id, .. }
             | FromGateway::CatchUp { request_id }
             | FromGateway::Search { request_id, .. }
+            | FromGateway::Terminals { request_id, .. }
             | FromGateway::Usage { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
@@ -259,6 +263,13 @@ impl Connection {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
                     ToGateway::Usage { request_id, outcome: ledger.usage(request).await }
+                });
+            }
+            FromGateway::Terminals { request_id, source, request } => {
+                let service = self.service.clone();
+                self.answers.spawn(async move {
+                    let outcome = service.terminals.answer(&service.ledger, source, request).await;
+                    ToGateway::Terminals { request_id, outcome }
                 });
             }
             // This anchor has taken over the address of a directory's node.

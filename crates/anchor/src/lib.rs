@@ -21,6 +21,7 @@ pub mod peers;
 mod pins;
 mod restored_usage;
 mod supply;
+mod terminals;
 mod voter;
 
 use std::path::{Path, PathBuf};
@@ -54,6 +55,7 @@ pub use self::model_folder::{DRAFT_MODELS, ModelFolder, ModelSettings};
 pub use self::models::Models;
 use self::peers::{JoinRules, OtherCells, TerminalLimits};
 use self::supply::SupplyReporter;
+pub use self::terminals::Terminals;
 pub use self::voter::{Voter, VoterSettings};
 
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
@@ -192,7 +194,16 @@ impl Anchor {
             Arc::new(RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing));
         let model_folder = settings.model_changes.as_ref().map(|it| it.folder.clone());
         let (status_client, status) = StatusClient::new(policy.privacy);
-        let supply = SupplyReporter::new(ledger.clone(), status_client.clone(), model_name.clone());
+        let terminals = Arc::new(Terminals::new(matches!(model_thread, ModelThread::Simulated(_))));
+        let pool = status_client.clone();
+        let following_pool =
+            terminals.clone().follow_pool(move || pool.clone().sample_pool(), draft_models.clone());
+        let supply = SupplyReporter::new(
+            ledger.clone(),
+            status_client.clone(),
+            terminals.clone(),
+            model_name.clone(),
+        );
         let maintenance = Arc::new(Maintenance {
             id,
             ledger: ledger.clone(),
@@ -216,6 +227,7 @@ impl Anchor {
             ledger: ledger.clone(),
             tokenizer,
             status_client,
+            terminals: terminals.clone(),
         };
         let terminal_limits = Arc::new(TerminalLimits::new(borrower));
         let other_cells = Arc::<OtherCells>::default();
@@ -223,6 +235,7 @@ impl Anchor {
             tls,
             keyring: keyring.clone(),
             terminal_limits: terminal_limits.clone(),
+            terminals,
             other_cells: other_cells.clone(),
             vocabulary: model.tokenizer().fingerprint(),
             max_peers,
@@ -242,6 +255,7 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance, other_cells));
         parts.spawn(async { match borrowing.await {} });
         parts.spawn(supply.clone().run().map(|never| match never {}));
+        parts.spawn(following_pool.map(|never| match never {}));
         parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             let keeping = member::keep_folder(folder, configured, ledger.clone(), network);
@@ -281,7 +295,7 @@ impl Anchor {
             _ = stop => {}
         }
         self.ledger.leave().await;
-        let last_report = timeout(LAST_REPORT_TIMEOUT, self.supply.report().boxed());
+        let last_report = timeout(LAST_REPORT_TIMEOUT, self.supply.report(true).boxed());
         _ = tokio::join!(sleep(SHUTDOWN_DELAY), last_report);
         Ok(())
     }

@@ -358,7 +358,7 @@ impl MainLoop {
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
         self.status.log_strikes(self.engine.take_strikes());
-        self.status.close_round(&self.engine, now());
+        self.status.close_round(&mut self.engine, now());
         self.report_load();
         self.speed.slowness = self.ledger.slowness();
         self.metrics.slowness.set(self.speed.slowness);

@@ -6,6 +6,7 @@
 mod connection;
 mod download;
 mod handshake;
+mod introduction;
 mod other_cells;
 mod terminal_limits;
 mod throttle;
@@ -22,6 +23,7 @@ use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Draft, Ready, Ticket, ToPeer};
+use protocol::terminals::Absence;
 use protocol::{JoinTokenId, Privacy};
 use rustix::process::Resource;
 use secrets::Keyring;
@@ -38,6 +40,7 @@ use self::terminal_limits::NoPlace;
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
 use crate::draft_models::DraftModels;
+use crate::terminals::Terminals;
 
 /// The most connections that may be waiting to finish their handshake. At the rate that
 /// [`ACCEPT_PRICE`] allows, a flood needs at least three quarters of a second to push out an honest
@@ -64,6 +67,8 @@ pub struct JoinRules {
     pub keyring: Keyring,
     /// How many peers use each join token that is limited to a number of terminals.
     pub terminal_limits: Arc<TerminalLimits>,
+    /// Where each peer's coming and going is noted, for the operator.
+    pub terminals: Arc<Terminals>,
     /// Where else peers can be sent, if the cluster is a cell.
     pub other_cells: Arc<OtherCells>,
     /// The fingerprint of the anchor's tokenizer.
@@ -160,6 +165,19 @@ impl CloseReason {
             Self::Unresponsive => "unresponsive",
             Self::Closed => "closed",
             Self::Dismissed => "dismissed",
+        }
+    }
+
+    /// What the operator is told of a peer whose connection has ended for this reason.
+    fn absence(self) -> Absence {
+        match self {
+            Self::OverLimit => Absence::OverLimit,
+            Self::Malformed => Absence::Malformed,
+            Self::Unresponsive => Absence::LostConnection,
+            Self::Closed => Absence::HungUp,
+            Self::Dismissed | Self::Referred => Absence::Connecting,
+            // A gateway knows for itself which tokens are revoked.
+            Self::Revoked | Self::Refused | Self::SlowHandshake => Absence::Unknown,
         }
     }
 }
@@ -281,6 +299,7 @@ impl PeerServer {
                     self.count(peer, reason);
                 }
             }
+            Ok(Accepted::CheckIn) => {}
             Err(reason) => self.count(peer, reason),
         }
         self.report_sockets();
@@ -292,10 +311,13 @@ impl PeerServer {
     }
 
     async fn host(&self, peer: PeerId, admitted: Admitted) {
-        let Admitted { mut socket, unparsed, name, ticket, ready, grant, slot } = admitted;
+        let Admitted { mut socket, unparsed, terminal, ticket, ready, grant, slot } = admitted;
         let mut place = match self.rules.terminal_limits.place_for(&grant).await {
             Ok(place) => place,
             Err(no_place) => {
+                let is_at_limit = matches!(no_place, NoPlace::AtLimit(_));
+                let absence = if is_at_limit { Absence::OverLimit } else { Absence::Connecting };
+                self.rules.terminals.hear(terminal, absence);
                 let refusal = self.refusal(no_place);
                 timeout(HANDSHAKE_TIMEOUT, handshake::refuse(&mut socket, &refusal)).await.ok();
                 return self.count(peer, CloseReason::OverLimit);
@@ -303,11 +325,12 @@ impl PeerServer {
         };
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
-        let token = grant.token_id();
+        let (token, name) = (grant.token_id(), terminal.name.clone());
         let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, ready, outbox };
         if self.events.send(joined).await.is_err() {
             return;
         }
+        self.rules.terminals.join(peer, terminal);
         let reason = tokio::select! {
             biased;
             () = self.rules.keyring.until_revoked(&grant) => CloseReason::Revoked,
@@ -315,6 +338,7 @@ impl PeerServer {
             reason = connection::hold(socket, unparsed, peer, outgoing, self) => reason,
         };
         self.count(peer, reason);
+        self.rules.terminals.leave(peer, reason.absence());
         // Keep the peer's slot until the pass loop has been told that it left. That bounds the
         // number of tasks that can wait here.
         if let Ok(room) = self.events.reserve().await {

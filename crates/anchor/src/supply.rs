@@ -12,10 +12,12 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::main_loop::StatusClient;
+use crate::terminals::Terminals;
 
 pub(crate) struct SupplyReporter {
     ledger: Ledger,
     status_client: StatusClient,
+    terminals: Arc<Terminals>,
     model: String,
     /// It is locked until a batch is committed, so that batches reach the ledger in order.
     reported: Mutex<Reported>,
@@ -29,19 +31,24 @@ struct Reported {
 }
 
 impl SupplyReporter {
-    pub(crate) fn new(ledger: Ledger, status_client: StatusClient, model: String) -> Arc<Self> {
-        Arc::new(Self { ledger, status_client, model, reported: Mutex::default() })
+    pub(crate) fn new(
+        ledger: Ledger,
+        status_client: StatusClient,
+        terminals: Arc<Terminals>,
+        model: String,
+    ) -> Arc<Self> {
+        Arc::new(Self { ledger, status_client, terminals, model, reported: Mutex::default() })
     }
 
     pub(crate) async fn run(self: Arc<Self>) -> Infallible {
         loop {
             sleep(REPORT_EVERY).await;
-            self.report().await;
+            self.report(false).await;
         }
     }
 
-    /// Commits whatever is new.
-    pub(crate) async fn report(&self) {
+    /// Commits whatever is new. Most news of terminals is saved up, unless the anchor `is_stopping`.
+    pub(crate) async fn report(&self, is_stopping: bool) {
         let mut reported = self.reported.lock().await;
         let Some(report) = self.status_client.report(None).await else { return };
         let mut branches = BTreeMap::new();
@@ -54,9 +61,10 @@ impl SupplyReporter {
             };
             branches.extend((growth != Tally::default()).then_some((token, growth)));
         }
-        if !branches.is_empty() {
+        let terminals = self.terminals.take_changes(&self.ledger, is_stopping);
+        if !branches.is_empty() || !terminals.is_empty() {
             reported.batches += 1;
-            let supply = Supply { model: self.model.clone(), branches };
+            let supply = Supply { model: self.model.clone(), branches, terminals };
             self.ledger.report_supply(reported.batches, supply).await;
         }
     }

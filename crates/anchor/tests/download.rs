@@ -55,6 +55,7 @@ async fn anchor_with(models: Arc<DraftModels>) -> Address {
         vocabulary: Fingerprint([0; 16]),
         max_peers: 100,
         terminal_limits: Default::default(),
+        terminals: Default::default(),
         other_cells: Default::default(),
         draft_models: Some(models),
     };

@@ -91,6 +91,7 @@ fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEv
         vocabulary: hello().vocabulary,
         max_peers,
         terminal_limits: Default::default(),
+        terminals: Default::default(),
         other_cells: Default::default(),
         draft_models: None,
     };

@@ -21,7 +21,7 @@ const INSTALLED: &str = "/etc/draftmesh/draftmesh.toml";
 /// The commands that an operator types on a server, each with a second table of the settings file.
 /// They read [`INSTALLED`] if no other file is named, and take from the second table any setting
 /// that their own leaves out.
-const OPERATORS_COMMANDS: [(&str, &str); 9] = [
+const OPERATORS_COMMANDS: [(&str, &str); 10] = [
     ("anchors", "anchors"),
     ("backup", "anchors"),
     ("cells", "anchors"),
@@ -30,6 +30,7 @@ const OPERATORS_COMMANDS: [(&str, &str); 9] = [
     ("model", "anchors"),
     ("secrets", "anchors"),
     ("status", "status"),
+    ("terminals", "status"),
     ("usage", "status"),
 ];
 

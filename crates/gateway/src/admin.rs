@@ -9,6 +9,7 @@ pub(crate) mod monitor;
 pub mod overview;
 pub(crate) mod page;
 mod survey;
+pub(crate) mod terminals;
 pub(crate) mod usage;
 mod use_by_key;
 

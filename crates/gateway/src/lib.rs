@@ -18,7 +18,7 @@
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `service` | sends each request to its cell, or to the one cluster; knows nothing of HTTP |
 //! | `upstream` | opens and follows one cluster's streams across failovers; knows nothing of HTTP |
-//! | `admin` | the operator's API: the overview, a day of history, the daily totals, keys, the chat page's settings |
+//! | `admin` | the operator's API: the overview, a day of history, the daily totals, terminals, keys, the chat page's settings |
 //! | `spreadsheet` | writes CSV |
 //! | `pages` | the dashboard and the chat page |
 
@@ -61,6 +61,7 @@ use tokio::time::timeout;
 
 pub use admin::daily_totals::report as usage;
 pub use admin::overview;
+pub use admin::terminals::list as terminal_list;
 pub use auth::Operator;
 pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
 pub use limits::proxies::TrustedProxy;

@@ -62,6 +62,11 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
         )
         .route("/operator/keys/{name}", delete(admin::keys::revoke))
         .route("/operator/usage", get(admin::daily_totals::read))
+        .route(
+            "/operator/terminals",
+            get(admin::terminals::as_json).delete(admin::terminals::forget),
+        )
+        .route("/operator/terminals.csv", get(admin::terminals::as_csv))
         .route("/operator/page", get(admin::page::read).put(admin::page::replace))
         .merge(pages::router())
         // Without this route, `compact` would be taken for a response's id, and clients that test

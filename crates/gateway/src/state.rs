@@ -5,8 +5,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use protocol::CallerId;
 use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
+use tokio::time::Instant;
 
 use crate::admin::monitor::Monitor;
+use crate::admin::terminals::merge::WholeList;
 use crate::embedding_queue::EmbeddingQueue;
 use crate::service::Service;
 use crate::shutdown::Shutdown;
@@ -28,6 +30,8 @@ pub(crate) struct Gateway {
     pub(crate) embeddings: Option<Arc<EmbeddingQueue>>,
     pub(crate) shutdown: Shutdown,
     monitor: Mutex<Monitor>,
+    /// The latest list of terminals, and until when it may be shown.
+    pub(crate) terminals: tokio::sync::Mutex<Option<(Instant, Arc<WholeList>)>>,
 }
 
 impl Gateway {
@@ -42,6 +46,7 @@ impl Gateway {
             embeddings: settings.embeddings.clone(),
             shutdown: Shutdown::new(settings.shutdown_delay),
             monitor: Mutex::default(),
+            terminals: Default::default(),
         })
     }
 

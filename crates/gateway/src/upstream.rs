@@ -17,6 +17,7 @@ mod reports;
 mod retry;
 mod router;
 mod shared;
+mod terminals;
 mod timeouts;
 mod transcript;
 mod unread;
@@ -42,6 +43,7 @@ pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use shared::Shared;
+pub(crate) use terminals::Unread;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
 use self::reply::HangUp;

@@ -44,6 +44,7 @@ impl Mesh {
                 vocabulary,
                 max_peers: 1000,
                 terminal_limits: Default::default(),
+                terminals: Default::default(),
                 other_cells: Default::default(),
                 draft_models: None,
             };

@@ -18,10 +18,11 @@ use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::terminals::Retirement;
 use protocol::usage::{BatchId, Lines, Sheet, Supply, Today};
 use protocol::{
-    AccountId, Address, AnchorId, Append, CellId, JoinTokenId, LoadReport, PeerSupply, Site,
-    StreamId,
+    AccountId, Address, AnchorId, Append, CallerId, CellId, JoinTokenId, LoadReport, PeerSupply,
+    Site, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +75,8 @@ pub(crate) enum Command {
     NoteSupply(BatchId, Supply),
     /// Takes in copies of daily totals.
     KeepUsage(Vec<Sheet>),
+    /// Takes terminals off the list, if the operator's key is still in force.
+    ForgetTerminals(CallerId, Vec<Retirement>),
 }
 
 /// A change to a directory's ledger.

@@ -7,6 +7,7 @@ mod keys;
 mod leases;
 mod roster;
 mod streams;
+mod terminal_list;
 mod usage;
 
 use std::collections::BTreeMap;

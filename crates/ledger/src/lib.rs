@@ -47,7 +47,7 @@ pub use placement::Policy;
 pub use placement::expiry::TOMBSTONE_LIFE;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
-pub use state::{Lease, LeaseTable, Member, NO_LEASE, inherited};
+pub use state::{Lease, LeaseTable, Member, NO_LEASE, TerminalList, inherited};
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 

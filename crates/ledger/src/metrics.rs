@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     ended_streams: Gauge,
     stored_bytes: Gauge,
     usage_bytes: Gauge,
+    terminals: Gauge,
     reserved_tokens: Gauge,
     mirrored_streams: Gauge,
     live_anchors: Gauge,
@@ -45,6 +46,7 @@ impl Metrics {
             ended_streams: add(registry, "ended_streams", "Ended streams kept for a resume"),
             stored_bytes: add(registry, "stored_bytes", "Memory reserved or used for streams"),
             usage_bytes: add(registry, "usage_bytes", "Memory used for the daily totals"),
+            terminals: add(registry, "terminals", "Terminals listed, missing ones included"),
             reserved_tokens: add(registry, "reserved_tokens", "Cache reserved by running streams"),
             mirrored_streams: add(registry, "mirrored_streams", "Streams with a copy on a standby"),
             live_anchors: add(registry, "live_anchors", "Anchors that may be given streams"),
@@ -75,6 +77,7 @@ impl Metrics {
                 as i64,
         );
         self.usage_bytes.set(state.daily_totals().bytes() as i64);
+        self.terminals.set(state.terminal_list().len() as i64);
         self.reserved_tokens.set(usage.reserved_tokens as i64);
         self.mirrored_streams.set(state.streams().totals().mirrored_streams as i64);
         self.live_anchors

@@ -1,7 +1,7 @@
 //! The replicated state, and what each command does to it.
 //!
-//! The state has four parts, [`Streams`], [`Anchors`], [`Settings`] and [`DailyTotals`], which know nothing of
-//! one another.
+//! The state has five parts, [`Streams`], [`Anchors`], [`Settings`], [`DailyTotals`] and [`TerminalList`], which
+//! know nothing of one another.
 //! In a larger service, a cell's state also has an [`Enrolment`], and the directory's a [`Directory`].
 //! This file has what several of them must agree on, and `commands` applies each command to them.
 //!
@@ -28,6 +28,7 @@ mod leases;
 mod model_change;
 mod settings;
 mod streams;
+mod terminal_list;
 
 use std::ops::Deref;
 use std::time::Duration;
@@ -53,6 +54,7 @@ use self::settings::Settings;
 pub(crate) use self::streams::{
     Alarm, BYTES_PER_TOMBSTONE, Cause, Loss, Owned, Running, Stream, Streams, Sum,
 };
+pub use self::terminal_list::TerminalList;
 use crate::Lookup;
 use crate::decision::{Decision, Records};
 
@@ -70,6 +72,7 @@ pub(crate) struct Parts {
     streams: Streams,
     settings: Settings,
     daily_totals: DailyTotals,
+    terminal_list: TerminalList,
     enrolment: Option<Enrolment>,
     directory: Option<Directory>,
 }
@@ -149,6 +152,10 @@ impl Parts {
 
     pub(crate) fn daily_totals(&self) -> &DailyTotals {
         &self.daily_totals
+    }
+
+    pub(crate) fn terminal_list(&self) -> &TerminalList {
+        &self.terminal_list
     }
 
     pub(crate) fn enrolment(&self) -> Option<&Enrolment> {
@@ -247,7 +254,16 @@ impl Parts {
 
 impl Checksummed for Parts {
     fn checksum(&self) -> u64 {
-        let Self { clocks, anchors, streams, settings, daily_totals, enrolment, directory } = self;
+        let Self {
+            clocks,
+            anchors,
+            streams,
+            settings,
+            daily_totals,
+            enrolment,
+            directory,
+            terminal_list: _,
+        } = self;
         let service = (
             enrolment.as_ref().map(Enrolment::checksum),
             directory.as_ref().map(Directory::checksum),

@@ -29,6 +29,7 @@ mod sealing;
 mod sites;
 mod slow_anchors;
 mod storage;
+mod terminal_list;
 mod tombstones;
 mod vocabularies;
 

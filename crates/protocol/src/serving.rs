@@ -25,6 +25,7 @@ use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
+use crate::terminals::{ListRequest, ListRow, ListSource};
 use crate::{
     AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, Site,
     StreamId, digest, usage,
@@ -156,6 +157,15 @@ pub enum FromGateway {
         request_id: u64,
         /// What to do.
         request: usage::Request,
+    },
+    /// Reads the list of terminals, or takes some off it. Answered by [`ToGateway::Terminals`].
+    Terminals {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// Which of the anchor's two lists is meant.
+        source: ListSource,
+        /// What to do.
+        request: ListRequest,
     },
 }
 
@@ -387,6 +397,13 @@ pub enum ToGateway {
         request_id: u64,
         /// What the ledger said, if it could be reached.
         outcome: Result<usage::Sheets, Refusal>,
+    },
+    /// The answer to a `Terminals`.
+    Terminals {
+        /// As in the request.
+        request_id: u64,
+        /// The rows that were asked for.
+        outcome: Result<Vec<ListRow>, Refusal>,
     },
 }
 

@@ -165,6 +165,13 @@ pub struct ListChanges {
     pub expired: Vec<Retirement>,
 }
 
+impl ListChanges {
+    /// Whether it would change nothing.
+    pub fn is_empty(&self) -> bool {
+        self.sightings.is_empty() && self.expired.is_empty()
+    }
+}
+
 /// The two places that have rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ListSource {

@@ -16,6 +16,7 @@ pub use self::day::{Day, Today};
 pub use self::lines::{Lines, Subject, Tally};
 pub use self::sheet::{Sheet, SheetId, Sheets, in_parts, latest_copies};
 use crate::JoinTokenId;
+use crate::terminals::ListChanges;
 
 /// How often a gateway or an anchor tells the ledger what only it has counted.
 pub const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -56,4 +57,6 @@ pub struct Supply {
     pub model: String,
     /// The chats read and the tokens supplied, by each join token's terminals.
     pub branches: BTreeMap<JoinTokenId, Tally>,
+    /// What has changed in the list of terminals.
+    pub terminals: ListChanges,
 }

@@ -19,6 +19,7 @@ mod self_draft;
 mod service;
 mod setup;
 mod status;
+mod terminals;
 mod upgrade;
 mod usage;
 
@@ -55,6 +56,8 @@ enum Command {
     EmbeddingWorker(embeddings::worker::Arguments),
     /// Show how a cluster is doing: anchors, streams, peers, and the speed-up
     Status(status::Flags),
+    /// List the terminals, missing ones included, and say why any is not being used
+    Terminals(terminals::Flags),
     /// Report chats, tokens, refusals and speed by day, month or year, and by key, branch or model
     Usage(usage::Flags),
     /// Found or recover a cluster, and list, drain or remove its anchors
@@ -111,6 +114,7 @@ pub fn main(commit: &str) -> ExitCode {
         Command::EmbeddingWorker(arguments) => embeddings::worker::main(arguments),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
         Command::Usage(flags) => Runtime::new()?.block_on(usage::run(flags)),
+        Command::Terminals(flags) => Runtime::new()?.block_on(terminals::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
         Command::Cells(flags) => Runtime::new()?.block_on(cells::run(flags)),
         Command::Secrets(flags) => Runtime::new()?.block_on(secrets::run(flags)),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hyper::{Request, StatusCode, Uri, header};
+use hyper::{Method, Request, StatusCode, Uri, header};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -42,8 +42,20 @@ impl OperatorApi {
         path: &str,
         query: &[(&str, Option<String>)],
     ) -> Result<T> {
+        self.ask(Method::GET, path, query).await
+    }
+
+    /// The same, with any method.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        query: &[(&str, Option<String>)],
+    ) -> Result<T> {
         let (url, key) = self.url_and_key()?;
-        let request = Request::get(address(&url, path, query)?)
+        let request = Request::builder()
+            .method(method)
+            .uri(address(&url, path, query)?)
             .header(header::AUTHORIZATION, format!("Bearer {key}"))
             .body(String::new())
             .context("the operator's key must be one line of text")?;

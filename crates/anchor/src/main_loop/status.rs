@@ -11,6 +11,8 @@ use protocol::report::{
 use speculation::{Engine, PeerId, Strike};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::terminals::PoolSample;
+
 /// How many rounds of maintenance a report looks back over.
 const ROUNDS: usize = 50;
 /// The most reports made in one round, so that no number of dashboards can slow the passes.
@@ -22,9 +24,12 @@ const MAX_QUESTIONS: usize = 12 * ANSWERS_A_ROUND;
 /// A gateway's report is passed on for this long.
 const GATEWAY_REPORT_LIFE: Duration = Duration::from_secs(60);
 
-/// A request for a report: the text that listed peers' names must contain, if any are listed, and where to send the
-/// answer.
-type Question = (Option<String>, oneshot::Sender<WorkReport>);
+/// What the pass loop is asked, and where it is to send the answer.
+enum Question {
+    /// A report. If it is to list peers, their names must contain this text.
+    Report(Option<String>, oneshot::Sender<WorkReport>),
+    Pool(oneshot::Sender<PoolSample>),
+}
 
 /// Asks the pass loop what it is doing, and holds what else goes in a report.
 #[derive(Clone)]
@@ -50,7 +55,7 @@ impl StatusClient {
     /// contain `named`. `None` if too many requests are waiting.
     pub(crate) async fn report(&self, named: Option<String>) -> Option<Report> {
         let (answer, work) = oneshot::channel();
-        self.questions.try_send((named, answer)).ok()?;
+        self.questions.try_send(Question::Report(named, answer)).ok()?;
         let work = work.await.ok()?;
         let mut gateways = self.gateways.lock().expect("no holder panics");
         gateways.retain(|(came, _)| came.elapsed() < GATEWAY_REPORT_LIFE);
@@ -63,6 +68,13 @@ impl StatusClient {
             gateways,
             ..Report::default()
         })
+    }
+
+    /// The figures of every peer. `None` if too many requests are waiting.
+    pub(crate) async fn sample_pool(self) -> Option<PoolSample> {
+        let (answer, sample) = oneshot::channel();
+        self.questions.try_send(Question::Pool(answer)).ok()?;
+        sample.await.ok()
     }
 
     /// Keeps a gateway's report for the other gateways.
@@ -107,10 +119,19 @@ impl StatusRecorder {
     }
 
     /// Answers a few waiting requests for reports, and begins a new round.
-    pub(super) fn close_round(&mut self, engine: &Engine, now: Instant) {
+    pub(super) fn close_round(&mut self, engine: &mut Engine, now: Instant) {
         for _ in 0..ANSWERS_A_ROUND {
-            let Ok((named, answer)) = self.questions.try_recv() else { break };
-            answer.send(self.report(engine, named.as_deref(), now)).ok();
+            match self.questions.try_recv() {
+                Ok(Question::Report(named, answer)) => {
+                    answer.send(self.report(engine, named.as_deref(), now)).ok();
+                }
+                Ok(Question::Pool(answer)) => {
+                    let peers = engine.peer_stats().collect();
+                    let accepted_tokens = engine.take_accepted_tokens();
+                    answer.send(PoolSample { peers, accepted_tokens }).ok();
+                }
+                Err(_) => break,
+            }
         }
         if self.rounds.len() == ROUNDS {
             self.rounds.pop_front();

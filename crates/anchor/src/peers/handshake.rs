@@ -9,6 +9,7 @@ use model::Fingerprint;
 use protocol::drafting::{
     FromPeer, Hello, MAX_MESSAGE_BYTES, OLDEST_VERSION, Ready, Ticket, ToPeer, VERSION,
 };
+use protocol::terminals::{Absence, CHECK_IN_PATH};
 use secrets::{Grant, Kind};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_tungstenite::accept_hdr_async_with_config;
@@ -17,8 +18,10 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 
 use super::download::Download;
+use super::introduction::{self, Release};
 use super::throttle::{Throttled, UnparsedBytes};
 use super::{CloseReason, JoinRules, Socket, WRONG_TOKEN};
+use crate::terminals::Introduction;
 
 /// The size of a WebSocket's buffers. The library's default is 128 KiB, which would add up over
 /// thousands of peers.
@@ -26,7 +29,6 @@ const BUFFER_BYTES: usize = 2 * 1024;
 /// The most bytes that may wait to be written to a peer. It has room for the longest text that a
 /// job can start with.
 const MAX_UNSENT_BYTES: usize = 1024 * 1024;
-const MAX_NAME_CHARACTERS: usize = 64;
 /// The largest ticket that a peer may present. It is several times the size of a real one.
 const MAX_TICKET_BYTES: usize = 512;
 
@@ -35,12 +37,14 @@ pub(super) enum Accepted {
     Peer(Admitted),
     /// It asks for the draft models, with this first message.
     Download(Download, Bytes),
+    /// It has said why its peer is not joining, and is over.
+    CheckIn,
 }
 
 pub(super) struct Admitted {
     pub(super) socket: Socket,
     pub(super) unparsed: UnparsedBytes,
-    pub(super) name: String,
+    pub(super) terminal: Introduction,
     pub(super) ticket: Option<Ticket>,
     pub(super) ready: Ready,
     pub(super) grant: Arc<Grant>,
@@ -60,23 +64,27 @@ pub(super) async fn admit(
         .max_message_size(Some(MAX_MESSAGE_BYTES));
     let unparsed = io.unparsed.clone();
     let io = rules.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
-    let mut is_download = false;
-    let read_path = |request: &Request, response| {
-        is_download = request.uri().path() == protocol::download::PATH;
+    let (mut path, mut release) = (String::new(), Release::default());
+    let read_request = |request: &Request, response| {
+        (path, release) = (request.uri().path().into(), Release::of(request));
         Ok(response)
     };
-    let mut socket = accept_hdr_async_with_config(io, read_path, Some(limits)).await?;
+    let mut socket = accept_hdr_async_with_config(io, read_request, Some(limits)).await?;
     let Message::Binary(first) = socket.next().await.ok_or(CloseReason::Closed)?? else {
         return Err(CloseReason::Malformed);
     };
-    if is_download {
+    if path == protocol::download::PATH {
         return Ok(Accepted::Download(Download { socket, unparsed }, first));
     }
-    let answer = match judge(&first, rules)? {
-        Ok((Hello { name, ticket, ready, vocabulary, .. }, grant)) => {
-            match find_slot(vocabulary, ticket.is_some(), rules, slots) {
+    if path == CHECK_IN_PATH {
+        return introduction::check_in(&first, release, rules).map(|()| Accepted::CheckIn);
+    }
+    let answer = match judge(&first, release, rules)? {
+        Ok((Hello { ticket, ready, vocabulary, .. }, terminal, grant)) => {
+            match find_slot(&terminal, vocabulary, ticket.is_some(), rules, slots) {
                 Ok(slot) => {
-                    let admitted = Admitted { socket, unparsed, name, ticket, ready, grant, slot };
+                    let admitted =
+                        Admitted { socket, unparsed, terminal, ticket, ready, grant, slot };
                     return Ok(Accepted::Peer(admitted));
                 }
                 Err(answer) => *answer,
@@ -91,6 +99,7 @@ pub(super) async fn admit(
 
 /// Fails with the last message for a peer that cannot stay: the anchors that it should try, or a refusal.
 fn find_slot(
+    terminal: &Introduction,
     vocabulary: Fingerprint,
     was_sent: bool,
     rules: &JoinRules,
@@ -113,6 +122,8 @@ fn find_slot(
             u128::from_be_bytes(rules.vocabulary.0)
         ),
     };
+    let absence = if fits { Absence::AnchorFull } else { Absence::WrongModel };
+    rules.terminals.hear(terminal.clone(), absence);
     // It may be this anchor that has the wrong model, so the peer should keep asking.
     Err(ToPeer::Refused { reason, lasting: false }.into())
 }
@@ -122,18 +133,19 @@ pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite
     socket.close(None).await
 }
 
-/// Checks a peer's first message. Returns its `Hello`, with the name made safe to display, and its
-/// token's grant, or else the refusal to send.
-fn judge(
-    first: &[u8],
-    rules: &JoinRules,
-) -> Result<Result<(Hello, Arc<Grant>), ToPeer>, CloseReason> {
+/// A peer's `Hello`, who it says that it is, and its token's grant, or else the refusal to send.
+type Judgement = Result<(Hello, Introduction, Arc<Grant>), ToPeer>;
+
+/// Checks a peer's first message.
+fn judge(first: &[u8], release: Release, rules: &JoinRules) -> Result<Judgement, CloseReason> {
     // Decode only the tag and the version first. They are the only parts of a Hello that are sure
     // to be the same in every release.
     let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
         return Err(CloseReason::Malformed);
     };
+    let release = release.or_protocol(version);
     if !(OLDEST_VERSION..=VERSION).contains(&version) {
+        introduction::note_wrong_version(first, release, rules);
         let reason = format!(
             "this anchor speaks protocol version {VERSION} and the peer speaks {version}; \
              install the same release on both"
@@ -147,10 +159,12 @@ fn judge(
         Ok(FromPeer::Hello(hello)) if hello.ready.is_valid() => hello,
         _ => return Err(CloseReason::Malformed),
     };
-    let name = hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect();
     let ticket = hello.ticket.filter(|ticket| ticket.body.len() <= MAX_TICKET_BYTES);
     Ok(match rules.keyring.find(Kind::JoinToken, &hello.join_token) {
         None => Err(ToPeer::Refused { reason: WRONG_TOKEN.into(), lasting: true }),
-        Some(grant) => Ok((Hello { name, ticket, ..hello }, grant)),
+        Some(grant) => {
+            let terminal = release.introduce(&hello.name, &grant);
+            Ok((Hello { ticket, ..hello }, terminal, grant))
+        }
     })
 }

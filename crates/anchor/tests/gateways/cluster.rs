@@ -379,6 +379,7 @@ impl Gateway {
             | ToGateway::Layout(_)
             | ToGateway::Routed { .. }
             | ToGateway::Searched { .. }
+            | ToGateway::Terminals { .. }
             | ToGateway::Usage { .. }
             | ToGateway::Load(_)
             | ToGateway::PageChanged { .. }

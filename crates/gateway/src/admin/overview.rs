@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 pub use self::anchors::{Activity, Anchor, Role, Speed, Time};
 pub use self::cells::{Cell, Service, Site};
 pub use self::cluster::{Cluster, Health, Ledger};
-pub(super) use self::peers::printable;
 pub use self::peers::{Peer, State};
+pub(super) use self::peers::{explain_peer, printable};
 pub use super::use_by_key::{Key, Traffic};
 
 /// The whole service, at one moment. Rates cover the last five seconds or so.

@@ -5,6 +5,7 @@ use protocol::changes::ChangeCount;
 use protocol::keys::KeyRefusal;
 use protocol::page::PageRefusal;
 use protocol::serving::{Opened, Refusal, Tokenized, Traces};
+use protocol::terminals::ListRow;
 use protocol::usage::Sheets;
 
 /// What became of one attempt.
@@ -27,6 +28,7 @@ pub(crate) enum Outcome {
     Routed(Routing),
     Searched(Traces),
     Usage(Sheets),
+    Terminals(Vec<ListRow>),
 }
 
 /// The answer that one kind of request expects.
@@ -88,6 +90,14 @@ impl Expected for Sheets {
 
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::Usage(sheets) = outcome { Some(sheets) } else { None }
+    }
+}
+
+impl Expected for Vec<ListRow> {
+    const IS_RISKY: bool = false;
+
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Terminals(rows) = outcome { Some(rows) } else { None }
     }
 }
 

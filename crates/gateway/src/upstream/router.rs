@@ -229,6 +229,9 @@ impl AnchorRouter {
             ToGateway::Usage { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Usage))
             }
+            ToGateway::Terminals { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Terminals))
+            }
             ToGateway::Layout(layout) => {
                 self.connections[connection.0].layout = Some(Arc::new(layout));
                 self.share_copies();
@@ -297,11 +300,20 @@ impl AnchorRouter {
             .filter(|it| !has_choice || is_elsewhere(&self.connections[it.0]))
             .find(|it| !asked.contains(it))?;
         silent.extend(self.connections[connection.0].site().map(|it| (connection, it.clone())));
+        self.ask_on(connection, request, answers);
+        Some(connection)
+    }
+
+    pub(super) fn ask_on(
+        &mut self,
+        connection: ConnectionId,
+        request: impl Fn(u64) -> FromGateway,
+        answers: &Asker,
+    ) {
         let request_id = self.next_request_id;
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
         self.connections[connection.0].send(request(request_id));
-        Some(connection)
     }
 
     /// Asks each of its anchors that it is linked to. The channel closes when no more reports can come.

@@ -155,8 +155,15 @@ async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
     let overview = overview(|mut report| {
         let (accuracy, steps_per_second, round_trip_ms) = (None, None, None);
         let (status, clearance) = (PeerState::Inaccurate, Privacy::Open);
-        let peer =
-            PeerStats { status, accuracy, steps_per_second, round_trip_ms, clearance, strikes: 1, drafter: None };
+        let peer = PeerStats {
+            status,
+            accuracy,
+            steps_per_second,
+            round_trip_ms,
+            clearance,
+            strikes: 1,
+            drafter: None,
+        };
         report.work.peers = vec![("é\x1b[2J\u{9b}\u{202e}\u{2028}x".into(), peer)];
         Some(report)
     });

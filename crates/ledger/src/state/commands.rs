@@ -87,6 +87,15 @@ impl Parts {
                 }
                 Outcome::Recorded
             }
+            Command::ForgetTerminals(operator, _)
+                if !self.settings.grants().is_operator(operator) =>
+            {
+                Outcome::Answer(Err(Refusal::Revoked))
+            }
+            Command::ForgetTerminals(_, retirements) => {
+                self.terminal_list.forget(&retirements);
+                Outcome::Recorded
+            }
             Command::KeepUsage(sheets) => {
                 self.daily_totals.keep(sheets);
                 Outcome::Recorded
@@ -94,9 +103,12 @@ impl Parts {
         }
     }
 
-    fn note_supply(&mut self, Supply { model, branches }: Supply) {
+    fn note_supply(&mut self, Supply { model, branches, terminals }: Supply) {
+        self.terminal_list.apply(terminals, self.clocks.expiry());
         let line = |(token, tally)| (model.as_str(), Subject::Branch(token), tally);
-        self.daily_totals.add(branches.into_iter().map(line));
+        if !branches.is_empty() {
+            self.daily_totals.add(branches.into_iter().map(line));
+        }
     }
 
     fn change_anchor(&mut self, anchor: AnchorId, change: AnchorChange) -> Result<(), AdminError> {

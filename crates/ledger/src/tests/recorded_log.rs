@@ -166,6 +166,7 @@ fn history() -> Vec<Command> {
     }
 
     cluster.log_some_usage();
+    cluster.list_some_terminals();
 
     cluster.send(1, |heartbeat| heartbeat.is_stalled = true);
     cluster.join(1);

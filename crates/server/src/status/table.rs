@@ -2,7 +2,7 @@
 
 use gateway::overview::Speed;
 
-pub(super) type Row = Vec<String>;
+pub(crate) type Row = Vec<String>;
 
 /// Lays out a table. The headings in `columns` are separated by `|`, and a column whose heading
 /// starts with `>` is aligned to the right.
@@ -39,6 +39,6 @@ pub(super) fn percent(share: f64) -> String {
     format!("{:.0}%", 100.0 * share)
 }
 
-pub(super) fn or_dash(figure: Option<String>) -> String {
+pub(crate) fn or_dash(figure: Option<String>) -> String {
     figure.unwrap_or_else(|| "-".into())
 }

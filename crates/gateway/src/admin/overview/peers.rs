@@ -53,11 +53,15 @@ pub(super) fn peer_counts<'a>(
 
 pub(super) fn peers(cell: Option<CellId>, report: &Report) -> impl Iterator<Item = Peer> {
     report.work.peers.iter().map(move |&(ref name, stats)| {
-        let (state, reason) = (state_of(stats.status), stats.status.describe());
-        let token = if stats.clearance > Privacy::Open { " (trusted join token)" } else { "" };
-        let reason = format!("{reason}{token}");
+        let (state, reason) = explain_peer(stats);
         Peer { name: printable(name), cell, anchor: report.anchor, state, reason, stats }
     })
+}
+
+/// A peer's state, and the reason for it in words.
+pub(crate) fn explain_peer(stats: PeerStats) -> (State, String) {
+    let token = if stats.clearance > Privacy::Open { " (trusted join token)" } else { "" };
+    (state_of(stats.status), format!("{}{token}", stats.status.describe()))
 }
 
 pub(crate) fn printable(name: &str) -> String {

@@ -9,6 +9,15 @@ use protocol::{Address, AnchorId};
 use super::{AnchorRouter, ConnectionId};
 
 impl AnchorRouter {
+    /// The cluster's anchors, each with a connection to it if there is one.
+    pub(in crate::upstream) fn anchors(&self) -> BTreeMap<AnchorId, Option<ConnectionId>> {
+        let mut anchors = BTreeMap::from_iter(self.listed.keys().map(|&anchor| (anchor, None)));
+        for (index, it) in self.connections.iter().enumerate().filter(|(_, it)| it.is_ours()) {
+            anchors.extend(it.status.as_ref().map(|it| (it.anchor, Some(ConnectionId(index)))));
+        }
+        anchors
+    }
+
     pub(super) fn handle_status(&mut self, connection: ConnectionId, status: Status) {
         let next = status.ledger.filter(|_| self.should_move_to(&status, connection));
         if let Some(next) = next {

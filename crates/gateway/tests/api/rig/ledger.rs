@@ -83,6 +83,7 @@ impl Ledger {
 
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
+            FromGateway::Terminals { .. } => panic!("there are no terminals"),
             FromGateway::Route { .. } | FromGateway::Search { .. } => panic!("there are no cells"),
             FromGateway::CatchUp { .. } => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}

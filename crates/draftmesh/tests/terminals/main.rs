@@ -1,5 +1,7 @@
 //! Real peers, and the one in `examples/`, as processes that join a real cluster.
 
+mod list;
+
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
@@ -37,10 +39,16 @@ struct Library {
 
 impl Library {
     async fn open(anchors: usize) -> Self {
+        Self::open_with(|usual| Settings { anchors, ..usual }).await
+    }
+
+    async fn open_with(change: impl FnOnce(Settings) -> Settings) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let settings = Settings { anchors, fleet: None, ..Settings::new(PROGRAM, folder.path()) };
+        let settings = change(Settings { fleet: None, ..Settings::new(PROGRAM, folder.path()) });
         let cluster = Cluster::start(&settings).await.unwrap();
-        let anchor = cluster.manifest().nodes[0].flag("--peer-listen").unwrap().into();
+        let nodes = cluster.manifest().nodes;
+        let anchor = nodes.iter().find(|node| node.role == Role::Anchor).unwrap();
+        let anchor = anchor.flag("--peer-listen").unwrap().into();
         Self { cluster, folder, anchor, home: tempfile::tempdir().unwrap() }
     }
 
@@ -253,4 +261,6 @@ async fn the_python_peer_passes_its_probe_and_has_its_drafts_accepted() {
     let load = library.load();
     library.until("its drafts accepted", |seen| seen.sum(ACCEPTED) >= 50.0).await;
     assert_exact(load).await;
+    let listed = library.until_row("python", |it| it.tokens_supplied > 0).await;
+    assert_eq!(listed.version, "protocol 2");
 }

@@ -1,0 +1,63 @@
+//! Reads who a peer says that it is, for the list of terminals. Only a valid join token gets it listed.
+
+use model::Fingerprint;
+use protocol::terminals::{AGENT_PREFIX, Absence, CheckIn, TerminalId, max_names};
+use secrets::{Grant, Kind};
+use tokio_tungstenite::tungstenite::handshake::server::Request;
+use tokio_tungstenite::tungstenite::http::header::USER_AGENT;
+
+use super::{CloseReason, JoinRules};
+use crate::terminals::Introduction;
+
+const MAX_NAME_CHARACTERS: usize = 64;
+const MAX_RELEASE_CHARACTERS: usize = 40;
+
+/// The release that a peer's request for a WebSocket names, if it does.
+#[derive(Default)]
+pub(super) struct Release(Option<String>);
+
+impl Release {
+    pub(super) fn of(request: &Request) -> Self {
+        let agent = request.headers().get(USER_AGENT).and_then(|agent| agent.to_str().ok());
+        let release = agent.and_then(|agent| agent.strip_prefix(AGENT_PREFIX));
+        Self(release.map(|release| shortened(release, MAX_RELEASE_CHARACTERS)))
+    }
+
+    /// Falls back on the peer's version of the protocol.
+    pub(super) fn or_protocol(self, version: u32) -> Self {
+        Self(self.0.or_else(|| Some(format!("protocol {version}"))))
+    }
+
+    pub(super) fn introduce(self, name: &str, grant: &Grant) -> Introduction {
+        let (name, version) = (shortened(name, MAX_NAME_CHARACTERS), self.0.unwrap_or_default());
+        let id = TerminalId::new(grant.token_id(), &name);
+        Introduction { id, max_names: max_names(grant.limits), name, version }
+    }
+}
+
+/// Takes the one message of a connection on which a peer checks in.
+pub(super) fn check_in(
+    message: &[u8],
+    release: Release,
+    rules: &JoinRules,
+) -> Result<(), CloseReason> {
+    let CheckIn { join_token, name, notice } =
+        protocol::decode(message).or(Err(CloseReason::Malformed))?;
+    let grant = rules.keyring.find(Kind::JoinToken, &join_token).ok_or(CloseReason::Refused)?;
+    rules.terminals.hear(release.introduce(&name, &grant), Absence::Said(notice));
+    Ok(())
+}
+
+/// Lists a peer whose version is refused, if its `Hello` begins as those of this version do.
+pub(super) fn note_wrong_version(hello: &[u8], release: Release, rules: &JoinRules) {
+    if let Ok((_, _, join_token, _, name)) =
+        protocol::decode::<(u32, u32, String, Fingerprint, String)>(hello)
+        && let Some(grant) = rules.keyring.find(Kind::JoinToken, &join_token)
+    {
+        rules.terminals.hear(release.introduce(&name, &grant), Absence::WrongVersion);
+    }
+}
+
+fn shortened(text: &str, characters: usize) -> String {
+    text.chars().filter(|c| !c.is_control()).take(characters).collect()
+}

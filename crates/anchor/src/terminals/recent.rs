@@ -1,0 +1,207 @@
+//! The terminals that this anchor has heard from lately, and which of them the ledger should be told of.
+//! Nothing here waits or reads a clock. Times are in milliseconds since 1970.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use ledger::TerminalList;
+use protocol::JoinTokenId;
+use protocol::drafting::DrafterId;
+use protocol::report::PeerStats;
+use protocol::terminals::{
+    Absence, ListRow, PAGE_ROWS, Presence, Retirement, Sighting, Terminal, TerminalId,
+};
+use speculation::PeerId;
+
+use super::entry::Entry;
+
+/// Peers leave an anchor that has been silent for this long.
+const STALL_MS: u64 = 3_000;
+/// A terminal that has not been seen for this long is taken to have been retired.
+pub(super) const RETIRE_AFTER: Duration = Duration::from_secs(90 * 24 * 3_600);
+/// How many of the ledger's rows are looked at for each batch.
+const SWEEP_ROWS: usize = 128;
+
+/// Who a peer says that it is.
+#[derive(Clone)]
+pub(crate) struct Introduction {
+    pub(crate) id: TerminalId,
+    /// How many names are remembered for its join token.
+    pub(crate) max_names: u32,
+    pub(crate) name: String,
+    pub(crate) version: String,
+}
+
+/// What the pass loop has measured of its peers.
+#[derive(Default)]
+pub(crate) struct PoolSample {
+    pub(crate) peers: Vec<(PeerId, PeerStats)>,
+    /// Each peer's draft tokens that have been accepted since the last sample.
+    pub(crate) accepted_tokens: BTreeMap<PeerId, u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Recent {
+    /// The ledger's list, as it was a moment ago.
+    pub(super) saved: TerminalList,
+    entries: BTreeMap<TerminalId, Entry>,
+    /// How many entries each join token has.
+    names: BTreeMap<JoinTokenId, u32>,
+    /// Each connection's terminal. It is kept until the pool has reported the connection's last tokens.
+    terminal_of: BTreeMap<PeerId, TerminalId>,
+    sampled_ms: Option<u64>,
+    /// When a sample last came after a gap, which shows that this anchor had stalled.
+    stall_ended_ms: Option<u64>,
+    /// The last of the ledger's rows whose age has been looked at.
+    swept_to: Option<TerminalId>,
+}
+
+impl Recent {
+    /// Notes why a peer is not joining.
+    pub(super) fn hear(&mut self, peer: Introduction, absence: Absence, now_ms: u64) {
+        if self.entries.contains_key(&peer.id) || self.has_room(peer.id, peer.max_names, 1) {
+            self.enter(peer, now_ms).terminal.absence = absence;
+        }
+    }
+
+    /// A peer that has joined is listed even if its join token has no room, since `--max-peers` bounds those.
+    pub(super) fn join(&mut self, connection: PeerId, peer: Introduction, now_ms: u64) {
+        self.terminal_of.insert(connection, peer.id);
+        let entry = self.enter(peer, now_ms);
+        entry.terminal.absence = Absence::Connecting;
+        entry.connections.push((connection, None));
+    }
+
+    pub(super) fn leave(&mut self, connection: PeerId, absence: Absence, now_ms: u64) {
+        let (id, has_stalled) = (self.terminal_of[&connection], self.has_just_stalled(now_ms));
+        let entry = self.entries.get_mut(&id).expect("an entry outlives its connections");
+        entry.connections.retain(|&(other, _)| other != connection);
+        if has_stalled {
+            entry.terminal.absence = Absence::Unknown;
+        } else if !entry.has_just_given_notice(now_ms) {
+            (entry.terminal.absence, entry.terminal.last_seen_ms) = (absence, now_ms);
+        }
+        let max_names = entry.max_names;
+        if entry.connections.is_empty() && !self.has_room(id, max_names, 0) {
+            self.remove(id);
+        }
+    }
+
+    /// After a stall, connections that seem open may have ended long ago, through no fault of the peers'.
+    fn has_just_stalled(&self, now_ms: u64) -> bool {
+        let is_overdue = self.sampled_ms.is_some_and(|ms| now_ms.abs_diff(ms) > STALL_MS);
+        is_overdue || self.stall_ended_ms.is_some_and(|ms| now_ms.abs_diff(ms) < 2 * STALL_MS)
+    }
+
+    /// Takes in what the pool has measured. This is to be called about once a second.
+    pub(super) fn take_sample(
+        &mut self,
+        sample: PoolSample,
+        name_of: impl Fn(DrafterId) -> String,
+        now_ms: u64,
+    ) {
+        if self.sampled_ms.replace(now_ms).is_some_and(|ms| now_ms.abs_diff(ms) > STALL_MS) {
+            self.stall_ended_ms = Some(now_ms);
+        }
+        let has_stalled = self.has_just_stalled(now_ms);
+        let pool = BTreeMap::from_iter(sample.peers);
+        self.terminal_of.retain(|connection, id| {
+            let Some(entry) = self.entries.get_mut(id) else { return false };
+            entry.terminal.tokens += sample.accepted_tokens.get(connection).unwrap_or(&0);
+            let stats = pool.get(connection).copied();
+            let Some(open) = entry.connections.iter_mut().find(|it| it.0 == *connection) else {
+                return stats.is_some();
+            };
+            open.1 = stats;
+            if let Some(drafter) = stats.and_then(|it| it.drafter) {
+                entry.terminal.drafter = name_of(drafter);
+            }
+            if !has_stalled {
+                entry.terminal.last_seen_ms = now_ms;
+            }
+            true
+        });
+    }
+
+    /// Up to `limit` rows that the ledger should have. Join tokens take turns, so that none can delay
+    /// another's. An anchor that `is_stopping` holds back nothing.
+    pub(super) fn take_sightings(
+        &mut self,
+        limit: usize,
+        is_stopping: bool,
+        now_ms: u64,
+    ) -> Vec<Sighting> {
+        let (mut due, mut finished) = (Vec::new(), Vec::new());
+        for (&id, entry) in &self.entries {
+            let saved = self.saved.get(id);
+            if saved.is_none() && self.saved.names(id.token) >= entry.max_names {
+                finished.extend(entry.connections.is_empty().then_some(id));
+            } else if entry.is_due(saved, is_stopping, now_ms) {
+                due.push((id.token, entry.written_ms, id));
+            } else if entry.is_finished(now_ms) {
+                finished.push(id);
+            }
+        }
+        finished.into_iter().for_each(|id| self.remove(id));
+        due.sort();
+        let queues = due.chunk_by(|one, other| one.0 == other.0);
+        let mut turns = Vec::from_iter(queues.flat_map(|queue| queue.iter().enumerate()));
+        turns.sort_by_key(|&(turn, _)| turn);
+        let take = |(_, &(.., id)): (_, &(_, _, _))| {
+            let entry = self.entries.get_mut(&id).expect("it is due");
+            Sighting { id, max_names: entry.max_names, terminal: entry.take_row(now_ms) }
+        };
+        turns.into_iter().take(limit).map(take).collect()
+    }
+
+    /// Looks through the next few of the ledger's rows. `now` is the time by the ledger's clock.
+    pub(super) fn find_expired(&mut self, now: Duration) -> Vec<Retirement> {
+        let mut expired = Vec::new();
+        for (id, terminal, written) in self.saved.after(self.swept_to.take()).take(SWEEP_ROWS) {
+            if now.saturating_sub(written) >= RETIRE_AFTER {
+                expired.push(Retirement { id, last_seen_ms: terminal.last_seen_ms });
+            }
+            self.swept_to = Some(id);
+        }
+        expired
+    }
+
+    pub(super) fn page(&self, after: Option<TerminalId>, now_ms: u64) -> Vec<ListRow> {
+        let entries = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded));
+        entries.take(PAGE_ROWS).map(|(&id, entry)| entry.to_row(id, now_ms)).collect()
+    }
+
+    pub(super) fn forget(&mut self, retirements: &[Retirement], now_ms: u64) {
+        for &Retirement { id, last_seen_ms } in retirements {
+            let is_retired = |entry: &Entry| {
+                entry.presence(now_ms) == Presence::Gone
+                    && entry.terminal.last_seen_ms <= last_seen_ms
+            };
+            if self.entries.get(&id).is_some_and(is_retired) {
+                self.remove(id);
+            }
+        }
+    }
+
+    /// Whether a terminal may have an entry with no connection, if that would add `added` entries.
+    fn has_room(&self, id: TerminalId, max_names: u32, added: u32) -> bool {
+        let here = self.names.get(&id.token).unwrap_or(&0) + added;
+        self.saved.get(id).is_some() || here <= max_names && self.saved.names(id.token) < max_names
+    }
+
+    fn enter(&mut self, peer: Introduction, now_ms: u64) -> &mut Entry {
+        let Introduction { id, max_names, name, version } = peer;
+        let entry = self.entries.entry(id).or_insert_with(|| {
+            *self.names.entry(id.token).or_default() += 1;
+            Entry::new(Terminal { name, ..Terminal::default() }, max_names, now_ms)
+        });
+        (entry.terminal.version, entry.terminal.last_seen_ms) = (version, now_ms);
+        entry
+    }
+
+    fn remove(&mut self, id: TerminalId) {
+        self.entries.remove(&id);
+        self.names.entry(id.token).and_modify(|count| *count -= 1);
+    }
+}

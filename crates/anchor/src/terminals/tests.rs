@@ -1,0 +1,206 @@
+use ledger::TerminalList;
+use protocol::report::{PeerState, PeerStats};
+use protocol::terminals::{Notice, Presence, Sighting, Terminal, TerminalId};
+use protocol::{JoinTokenId, Privacy};
+
+use super::entry::{MAX_PROMPT_WRITES, REFRESH_MS};
+use super::recent::RETIRE_AFTER;
+use super::*;
+
+const MAX_NAMES: u32 = 20;
+const REFRESH_S: u64 = REFRESH_MS / 1_000;
+const IN_USE: Absence = Absence::Said(Notice::InUse);
+const STOPPED: Absence = Absence::Said(Notice::Stopped);
+const READY: PeerStats = PeerStats {
+    status: PeerState::Ready,
+    accuracy: None,
+    steps_per_second: None,
+    round_trip_ms: None,
+    clearance: Privacy::Open,
+    strikes: 0,
+    drafter: Some(DrafterId(1)),
+};
+
+fn peer(token: u64, name: &str) -> Introduction {
+    let id = TerminalId::new(JoinTokenId(token), name);
+    Introduction { id, max_names: MAX_NAMES, name: name.into(), version: "1.0".into() }
+}
+
+/// Two anchors and their ledger.
+#[derive(Default)]
+struct Cluster {
+    anchors: [Recent; 2],
+    list: TerminalList,
+    log: Vec<Sighting>,
+    now_ms: u64,
+}
+
+impl Cluster {
+    fn run(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now_ms += 1_000;
+            (0..2).for_each(|anchor| self.tick(anchor));
+        }
+    }
+
+    fn tick(&mut self, anchor: usize) {
+        self.accept(anchor, 0);
+        let (recent, now_ms) = (&mut self.anchors[anchor], self.now_ms);
+        if now_ms.is_multiple_of(5_000) {
+            recent.saved = self.list.clone();
+            let sightings = recent.take_sightings(BATCH_ROWS, false, now_ms);
+            self.log.extend(sightings.clone());
+            let changes = ListChanges { now_ms, sightings, expired: Vec::new() };
+            self.list.apply(changes, Duration::from_millis(now_ms));
+        }
+    }
+
+    /// Has an anchor accept `tokens` from its first connection.
+    fn accept(&mut self, anchor: usize, tokens: u64) {
+        let (peers, accepted_tokens) = (vec![(PeerId(0), READY)], [(PeerId(0), tokens)].into());
+        let sample = PoolSample { peers, accepted_tokens };
+        self.anchors[anchor].take_sample(sample, |_| "small".into(), self.now_ms);
+    }
+
+    fn saved(&self, token: u64, name: &str) -> &Terminal {
+        self.list.get(peer(token, name).id).expect(name)
+    }
+}
+
+#[test]
+fn a_working_terminal_is_written_every_ten_minutes_and_keeps_its_tokens_when_it_moves() {
+    let cluster = &mut Cluster::default();
+    cluster.anchors[0].join(PeerId(0), peer(1, "desk"), 0);
+    for _ in 0..6 * REFRESH_S {
+        cluster.accept(0, 3);
+        cluster.run(1);
+    }
+    assert_eq!(cluster.log.len(), 6);
+
+    cluster.anchors[0].leave(PeerId(0), Absence::Connecting, cluster.now_ms);
+    cluster.anchors[1].join(PeerId(0), peer(1, "desk"), cluster.now_ms);
+    cluster.accept(0, 1);
+    cluster.accept(1, 10);
+    cluster.run(2);
+    let stopped_ms = cluster.now_ms;
+    cluster.anchors[1].hear(peer(1, "desk"), STOPPED, stopped_ms);
+    cluster.anchors[1].leave(PeerId(0), Absence::HungUp, stopped_ms + 1);
+    cluster.run(2 * REFRESH_S);
+    let Terminal { tokens, last_seen_ms, absence, drafter, .. } = cluster.saved(1, "desk").clone();
+    assert_eq!((tokens, last_seen_ms, absence, &*drafter), (10_811, stopped_ms, STOPPED, "small"));
+    assert!(cluster.anchors.iter().all(|anchor| anchor.page(None, cluster.now_ms).is_empty()));
+}
+
+#[test]
+fn the_log_shows_neither_that_a_patron_sat_down_nor_when() {
+    let cluster = &mut Cluster::default();
+    cluster.anchors[0].join(PeerId(0), peer(1, "desk"), 0);
+    cluster.accept(0, 5);
+    cluster.run(99);
+    cluster.accept(0, 5);
+    cluster.anchors[0].leave(PeerId(0), Absence::HungUp, cluster.now_ms);
+    cluster.run(1);
+    for minute in 0..30 {
+        cluster.anchors[0].hear(peer(1, "desk"), IN_USE, cluster.now_ms);
+        cluster.run(60);
+        assert!(minute > 7 || cluster.log.len() == 1);
+    }
+    let shown = |it: &Cluster| it.anchors[0].page(None, it.now_ms).remove(0);
+    assert_eq!(
+        (shown(cluster).presence, shown(cluster).terminal.absence),
+        (Presence::Waiting, IN_USE)
+    );
+    assert!(cluster.now_ms - cluster.saved(1, "desk").last_seen_ms <= REFRESH_MS);
+
+    cluster.run(120);
+    let ListRow { presence, terminal, .. } = shown(cluster);
+    assert_eq!((presence, terminal.absence), (Presence::Gone, Absence::Unknown));
+    assert!(cluster.log.iter().all(|it| it.terminal.absence == Absence::Unknown));
+}
+
+#[test]
+fn a_peer_that_invents_names_pushes_no_terminal_off_the_list_and_adds_little_to_the_log() {
+    let cluster = &mut Cluster::default();
+    for token in [1, 2] {
+        cluster.anchors[0].hear(peer(token, "desk"), STOPPED, 0);
+    }
+    cluster.run(2 * REFRESH_S);
+    for number in 1..100 * REFRESH_S {
+        let invented = if number % 2 == 0 { number } else { number % 50 };
+        let version = number.to_string();
+        let liar = Introduction { version, ..peer(1, &invented.to_string()) };
+        cluster.anchors[0].hear(liar.clone(), IN_USE, cluster.now_ms);
+        cluster.anchors[0].join(PeerId(number), liar, cluster.now_ms);
+        cluster.anchors[0].leave(PeerId(number), Absence::Malformed, cluster.now_ms);
+        cluster.run((number % 100 == 0).into());
+        assert!(cluster.anchors[0].page(None, 0).len() <= MAX_NAMES as usize);
+    }
+    assert_eq!(cluster.list.names(JoinTokenId(1)), MAX_NAMES);
+    assert!(cluster.log.len() <= MAX_NAMES as usize * usize::from(MAX_PROMPT_WRITES));
+
+    cluster.anchors[0].hear(peer(1, "desk"), Absence::WrongModel, cluster.now_ms);
+    cluster.anchors[0].hear(peer(2, "new"), STOPPED, cluster.now_ms);
+    cluster.run(5);
+    let reasons =
+        [(1, "desk"), (2, "desk"), (2, "new")].map(|it| cluster.saved(it.0, it.1).absence);
+    assert_eq!(reasons, [Absence::WrongModel, STOPPED, STOPPED]);
+}
+
+#[test]
+fn a_join_token_with_many_rows_to_write_delays_no_other() {
+    let cluster = &mut Cluster::default();
+    for number in 0..3 * BATCH_ROWS {
+        let one_of_many = Introduction { max_names: u32::MAX, ..peer(1, &number.to_string()) };
+        cluster.anchors[0].hear(one_of_many, STOPPED, 0);
+    }
+    cluster.anchors[0].hear(peer(2, "desk"), STOPPED, 1);
+    cluster.run(5);
+    assert_eq!((cluster.log.len(), cluster.saved(2, "desk").absence), (BATCH_ROWS, STOPPED));
+    cluster.run(30);
+    assert_eq!(cluster.log.len(), 3 * BATCH_ROWS + 1);
+}
+
+#[test]
+fn an_anchor_that_was_paused_does_not_claim_to_have_seen_a_terminal_that_left_meanwhile() {
+    for samples_first in [false, true] {
+        let cluster = &mut Cluster::default();
+        cluster.anchors[0].join(PeerId(0), peer(1, "desk"), 0);
+        cluster.run(10);
+        cluster.anchors[1].hear(peer(1, "desk"), STOPPED, 20_000);
+        cluster.now_ms = 3_600_000;
+        cluster.tick(1);
+        cluster.run(samples_first.into());
+        cluster.anchors[0].leave(PeerId(0), Absence::HungUp, cluster.now_ms);
+        cluster.run(2 * REFRESH_S);
+        let saved = cluster.saved(1, "desk");
+        assert_eq!((saved.absence, saved.last_seen_ms), (STOPPED, 20_000));
+    }
+}
+
+#[test]
+fn a_time_from_a_clock_that_was_far_ahead_is_corrected_at_the_next_sighting() {
+    let cluster = &mut Cluster { now_ms: 5_000 << 30, ..Cluster::default() };
+    cluster.anchors[0].hear(peer(1, "desk"), Absence::WrongModel, cluster.now_ms);
+    cluster.tick(0);
+    cluster.now_ms = 0;
+    cluster.anchors[1].hear(peer(1, "desk"), STOPPED, 7);
+    cluster.run(10);
+    assert_eq!(cluster.saved(1, "desk").last_seen_ms, 7);
+}
+
+#[test]
+fn a_terminal_is_retired_by_age_unless_it_comes_back_first() {
+    let cluster = &mut Cluster::default();
+    for token in 0..300 {
+        cluster.anchors[0].hear(peer(token, "desk"), STOPPED, 0);
+    }
+    cluster.run(10);
+    let mut sweep = |now| Vec::from_iter((0..4).flat_map(|_| cluster.anchors[0].find_expired(now)));
+    assert_eq!(sweep(RETIRE_AFTER), []);
+    let expired = sweep(RETIRE_AFTER + Duration::from_secs(5));
+    cluster.anchors[1].hear(peer(7, "desk"), IN_USE, cluster.now_ms);
+    cluster.run(5);
+    cluster.list.apply(ListChanges { expired, ..ListChanges::default() }, RETIRE_AFTER);
+    assert_eq!(Vec::from_iter(cluster.list.after(None).map(|it| it.0)), [peer(7, "desk").id]);
+    assert_eq!(cluster.list.names(JoinTokenId(8)), 0);
+}

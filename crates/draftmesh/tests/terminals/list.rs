@@ -1,0 +1,257 @@
+//! What `draftmesh terminals` says of real peers, while they and the servers come and go.
+
+use std::process::Output;
+
+use gateway::terminal_list::{List, State, Terminal};
+use lab::cluster::{Signal, Topology};
+use nix::unistd::Pid;
+use protocol::CellId;
+use protocol::cells::operating::{CellChange, CellsRequest};
+
+use super::*;
+
+impl Library {
+    async fn terminals(&self, flags: &[&str]) -> Output {
+        let mut command = self.command(PROGRAM);
+        command.args(["terminals", "--data"]).arg(self.folder.path()).args(flags);
+        command.output().await.unwrap()
+    }
+
+    async fn list(&self, flags: &[&str]) -> List {
+        let output = self.terminals(&[flags, &["--json"]].concat()).await;
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"))
+    }
+
+    async fn until_list(&self, holds: impl Fn(&List) -> bool) -> List {
+        let began = Instant::now();
+        loop {
+            let list = self.list(&[]).await;
+            if holds(&list) {
+                return list;
+            }
+            assert!(began.elapsed() < TIMEOUT, "{list:#?}");
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    pub(super) async fn until_row(
+        &self,
+        name: &str,
+        holds: impl Fn(&Terminal) -> bool,
+    ) -> Terminal {
+        let is_it = |it: &Terminal| it.name == name && holds(it);
+        let list =
+            self.until_list(|list| list.is_complete && list.terminals.iter().any(is_it)).await;
+        list.terminals.into_iter().find(is_it).unwrap()
+    }
+
+    async fn until_shown(&self, name: &str, state: State, reason: &str) -> Terminal {
+        self.until_row(name, |it| it.state == state && it.reason.contains(reason)).await
+    }
+
+    fn named(&self, name: &str) -> Command {
+        let mut peer = self.peer();
+        peer.arg(format!("--name={name}"));
+        peer
+    }
+
+    /// A peer that only checks in.
+    fn paused(&self, name: &str) -> Command {
+        let mut peer = self.named(name);
+        peer.arg("--pause-file").arg(self.folder.path());
+        peer
+    }
+
+    /// Waits until the ledger has all that the anchors had heard, by having each hear of one more terminal.
+    async fn until_saved(&self) {
+        const ROWS: &str = "draftmesh_ledger_terminals";
+        let anchors =
+            self.cluster.manifest().nodes.into_iter().filter(|it| it.role == Role::Anchor);
+        for anchor in anchors {
+            let (name, address) = (anchor.name.clone(), anchor.flag("--peer-listen").unwrap());
+            let _marker = self.paused(&name).env("DRAFTMESH_PEER_JOIN", address).spawn().unwrap();
+            self.until_shown(&name, State::Paused, "").await;
+        }
+        let listed = self.list(&[]).await.matching as f64;
+        self.until("every row saved", |seen| seen.sum(ROWS) == 3.0 * listed).await;
+    }
+
+    async fn kill_and_restart_every_server(&self) {
+        let nodes = self.cluster.manifest().nodes;
+        for node in &nodes {
+            self.cluster.kill(&node.name).await.unwrap();
+        }
+        nodes.iter().for_each(|node| self.cluster.restart(&node.name).unwrap());
+        self.cluster.until_serving().await;
+    }
+
+    /// Runs `draftmesh secrets`, and returns what it prints.
+    async fn secrets(&self, verb: &str, arguments: &[&str]) -> String {
+        let folder = self.cluster.manifest().nodes[0].flag("--secrets").unwrap().to_owned();
+        let mut command = self.command(PROGRAM);
+        let output =
+            command.args(["secrets", verb, &folder]).args(arguments).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+}
+
+fn signal(peer: &Child, signal: Signal) {
+    nix::sys::signal::kill(Pid::from_raw(peer.id().unwrap() as i32), signal).unwrap();
+}
+
+fn names(list: &List) -> Vec<&str> {
+    list.terminals.iter().map(|terminal| terminal.name.as_str()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_terminals_stay_listed_with_their_reasons_through_a_crash_of_every_server() {
+    let library = Library::open(3).await;
+    let fates = [
+        ("frozen", Signal::SIGSTOP, "Lost its connection"),
+        ("killed", Signal::SIGKILL, "gave no reason"),
+        ("stopped", Signal::SIGTERM, "was stopped"),
+    ];
+    let mut peers = fates.map(|(name, ..)| library.named(name).spawn().unwrap());
+    let mut missing = Vec::new();
+    for ((name, fate, reason), peer) in fates.into_iter().zip(&peers) {
+        library.until_shown(name, State::Idle, "not needed now").await;
+        signal(peer, fate);
+        missing.push(library.until_shown(name, State::Missing, reason).await);
+    }
+    assert!(peers[2].wait().await.unwrap().success());
+    assert!(missing[0].version.starts_with(env!("CARGO_PKG_VERSION")), "{missing:?}");
+    let (_working, load) = (library.named("working").spawn().unwrap(), library.load());
+    library.until_row("working", |it| it.tokens_supplied >= 50).await;
+    assert_exact(load).await;
+    let idle =
+        library.until("no stream", |seen| seen.sum("draftmesh_ledger_running_streams") == 0.0);
+    let accepted = idle.await.sum(ACCEPTED) as u64;
+    library.until_row("working", |it| it.tokens_supplied >= accepted).await;
+    library.until_saved().await;
+    let supplied = library.until_row("working", |_| true).await.tokens_supplied;
+    assert!(supplied <= library.cluster.scrape_all(Role::Anchor).await.sum(ACCEPTED) as u64);
+
+    library.kill_and_restart_every_server().await;
+    assert!(library.until_shown("working", State::Idle, "").await.tokens_supplied > 0);
+    for before in &missing {
+        assert_eq!(&library.until_row(&before.name, |_| true).await, before);
+    }
+    assert_eq!(
+        names(&library.list(&["--unseen-since=0s", "--name=ED"]).await),
+        ["killed", "stopped"]
+    );
+    assert_eq!(library.list(&["--unseen-since=1d"]).await.matching, 0);
+    for format in [&["--name=stop"][..], &["--name=stop", "--csv"]] {
+        let page = String::from_utf8(library.terminals(format).await.stdout).unwrap();
+        let row = page.lines().nth(1).unwrap();
+        assert!(row.starts_with("stopped") && row.contains("The peer was stopped"), "{page}");
+    }
+
+    for refused in
+        [&["--forget"][..], &["--forget", "--name=working"], &["--forget", "--name=kill"]]
+    {
+        assert!(!library.terminals(refused).await.status.success(), "{refused:?}");
+    }
+    assert!(library.terminals(&["--forget", "--state=missing"]).await.status.success());
+    library.kill_and_restart_every_server().await;
+    assert_eq!(names(&library.until_list(|list| list.is_complete).await), ["working"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_terminal_that_is_running_but_does_not_join_is_listed_with_the_reason() {
+    let library = Library::open(1).await;
+    let (activity, corpus) = (tempfile::tempdir().unwrap(), env!("CARGO_MANIFEST_PATH"));
+    let _desk = library.named("desk").arg("--activity").arg(activity.path()).spawn().unwrap();
+    let _other = library.named("other").env("DRAFTMESH_PEER_CORPUS", corpus).spawn().unwrap();
+    library.until_shown("other", State::Blocked, "wrong vocabulary").await;
+    library.until_shown("desk", State::Idle, "").await;
+    fs::write(activity.path().join("input"), "").unwrap();
+    library.until_shown("desk", State::Paused, "Someone is using it").await;
+    drop(activity);
+    library.until_shown("desk", State::Blocked, "cannot tell whether").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_terminal_says_why_it_has_no_draft_model_or_else_which_it_has() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
+    let model = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
+    let library = Library::open_with(|usual| Settings {
+        anchors: 1,
+        model: Some(model.trim().into()),
+        draft_models: vec![model.trim().into()],
+        anchor_flags: ["--download-rate=1", "--cache-mib=256"].map(Into::into).into(),
+        ..usual
+    })
+    .await;
+    for (name, flag, state, reason) in [
+        ("slow", "--threads=1", State::Starting, "Still downloading"),
+        ("small", "--memory-mib=1", State::Blocked, "Too little memory"),
+        ("full", "--disk-mib=1", State::Blocked, "cannot store"),
+    ] {
+        let _peer = library.named(name).arg(flag).spawn().unwrap();
+        assert_eq!(library.until_shown(name, state, reason).await.drafter, None);
+    }
+    let _peer =
+        library.named("own").args(["--threads=1", "--model", model.trim()]).spawn().unwrap();
+    let drafter = library.until_row("own", |it| it.drafter.is_some()).await.drafter.unwrap();
+    assert!(
+        model.contains(drafter.split(' ').next().unwrap()) && drafter.ends_with(" MB)"),
+        "{drafter}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invented_names_fill_only_their_own_branchs_list_and_displace_no_terminal() {
+    let library = Library::open(1).await;
+    let east = library.secrets("add", &["join-token", "east", "--terminals=1"]).await;
+    let in_east = |mut peer: Command| peer.env("DRAFTMESH_JOIN_TOKEN", &east).spawn().unwrap();
+    let real = in_east(library.named("real"));
+    library.until_shown("real", State::Idle, "").await;
+    signal(&real, Signal::SIGTERM);
+    library.until_shown("real", State::Missing, "was stopped").await;
+
+    for number in 0..20 {
+        let name = format!("invented-{number}");
+        let _liar = in_east(library.named(&name));
+        library.until_row(&name, |it| it.state != State::Blocked).await;
+    }
+    let _elsewhere = library.paused("elsewhere").spawn().unwrap();
+    library.until("the rows", |seen| seen.sum("draftmesh_ledger_terminals") == 13.0).await;
+    library.kill_and_restart_every_server().await;
+    library.until_shown("real", State::Missing, "was stopped").await;
+    let list = library.list(&["--branch=east"]).await;
+    assert!(list.matching == 12 && list.warnings[0].contains("east has been used with 12 names"));
+
+    library.secrets("revoke", &["east"]).await;
+    library.until_shown("real", State::Missing, "revoked").await;
+    assert!(library.terminals(&["--forget", "--branch=east"]).await.status.success());
+    assert_eq!(names(&library.list(&[]).await), ["elsewhere"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_terminal_that_changes_cells_is_one_row_and_a_list_that_lacks_a_cell_says_so() {
+    let topology = Topology { cells: 2.try_into().ok(), ..Topology::default() };
+    let library = Library::open_with(|usual| Settings { topology, ..usual }).await;
+    let (desk, load) = (library.named("desk").spawn().unwrap(), library.load());
+    let before = library.until_row("desk", |it| it.tokens_supplied > 0 && it.cell.is_some()).await;
+    let (first, second) = (before.cell.unwrap(), CellId(1 - before.cell.unwrap().0));
+    library.cluster.operate_cells(CellsRequest::Change(first, CellChange::Drain)).await.unwrap();
+    let moved =
+        library.until_row("desk", |it| it.cell == Some(second) && it.measured.is_some()).await;
+    library.until_row("desk", |it| it.tokens_supplied > moved.tokens_supplied + 20).await;
+    assert_exact(load).await;
+    signal(&desk, Signal::SIGTERM);
+    library.until_shown("desk", State::Missing, "was stopped").await;
+    library.until("a row in each cell", |seen| seen.sum("draftmesh_ledger_terminals") == 6.0).await;
+    assert_eq!(names(&library.list(&[]).await), ["desk"]);
+
+    for node in library.cluster.manifest().nodes {
+        if node.role == Role::Anchor && node.cell == Some(1) {
+            library.cluster.kill(&node.name).await.unwrap();
+        }
+    }
+    assert_eq!(names(&library.until_list(|list| !list.is_complete).await), ["desk"]);
+    let Output { status, stderr, .. } = library.terminals(&[]).await;
+    assert!(!status.success() && String::from_utf8(stderr).unwrap().contains("ledger of cell-1"));
+}

@@ -1,0 +1,210 @@
+//! Makes one row for each terminal out of what every ledger and every anchor has, and searches those rows.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use protocol::keys::{Grant, Grants};
+use protocol::terminals::{self, ListRow, Presence, Retirement, TerminalId, max_names};
+use protocol::{AnchorId, CellId, JoinTokenId};
+
+use super::list::{Filter, List, State, Terminal};
+use super::reasons::explain;
+use crate::admin::monitor::unix_seconds;
+use crate::admin::overview::printable;
+use crate::upstream::Unread;
+
+/// Collects rows as they arrive, in any order.
+#[derive(Default)]
+pub(super) struct Merger {
+    news: BTreeMap<TerminalId, News>,
+    has_unread_ledger: bool,
+    warnings: Vec<String>,
+}
+
+/// The latest that is known of one terminal.
+struct News {
+    row: ListRow,
+    cell: Option<CellId>,
+    /// `None` if it came from a ledger.
+    anchor: Option<AnchorId>,
+    /// The terminal's ids under earlier join tokens that had the same name.
+    other_ids: Vec<TerminalId>,
+}
+
+/// Every terminal of the service, each with what would take it off the ledgers' lists.
+pub(crate) struct WholeList {
+    rows: Vec<(Terminal, Vec<Retirement>)>,
+    /// Has what does not depend on a filter.
+    summary: List,
+}
+
+impl Merger {
+    pub(super) fn add(
+        &mut self,
+        cell: Option<CellId>,
+        anchor: Option<AnchorId>,
+        rows: Vec<ListRow>,
+    ) {
+        let now_ms = 1_000 * unix_seconds();
+        for row in rows {
+            let (id, news) = (row.id, News { row, cell, anchor, other_ids: Vec::new() });
+            news.merge_into(self.news.entry(id), now_ms);
+        }
+    }
+
+    pub(super) fn note_unread(&mut self, cell: Option<CellId>, unread: Unread) {
+        let of_cell = cell.map(|cell| format!(" of {cell}")).unwrap_or_default();
+        self.has_unread_ledger |= unread.ledger;
+        if unread.ledger {
+            let risk = "some terminals may be left out, or have been seen later than is shown";
+            return self.warnings.push(format!("The ledger{of_cell} does not answer, so {risk}."));
+        }
+        for anchor in unread.anchors {
+            let risk = "any terminals that it still has are shown as missing";
+            self.warnings.push(format!("No answer from {anchor}{of_cell}, so {risk}."));
+        }
+    }
+
+    pub(super) fn finish(mut self, grants: &Grants) -> WholeList {
+        let grants = BTreeMap::from_iter(grants.iter().map(|grant| (grant.token_id(), grant)));
+        self.warn_of_full_branches(&grants);
+        let names = BTreeMap::from_iter(grants.iter().map(|(id, it)| (id, printable(&it.name))));
+        // A branch stays the same when its join token is replaced by one of the same name.
+        let (mut by_branch, now_ms) = (BTreeMap::new(), 1_000 * unix_seconds());
+        for (id, news) in self.news {
+            let branch = names.get(&id.token).map_or("(unknown)", String::as_str);
+            news.merge_into(by_branch.entry((branch, id.name)), now_ms);
+        }
+        let mut branches = Vec::from_iter(by_branch.keys().map(|&(branch, _)| branch));
+        branches.dedup();
+        let mut rows = Vec::from_iter(by_branch.into_iter().map(|((branch, _), news)| {
+            let is_revoked = grants.get(&news.row.id.token).is_some_and(|it| !it.is_in_force());
+            news.into_row(branch, is_revoked)
+        }));
+        rows.sort_by(|(one, _), (other, _)| sort_key(one).cmp(&sort_key(other)));
+        self.warnings.sort();
+        let summary = List {
+            is_complete: !self.has_unread_ledger,
+            warnings: self.warnings,
+            branches: branches.into_iter().map(Into::into).collect(),
+            ..List::default()
+        };
+        WholeList { rows, summary }
+    }
+
+    fn warn_of_full_branches(&mut self, grants: &BTreeMap<JoinTokenId, &Grant>) {
+        for (&token, grant) in grants.iter().filter(|(_, grant)| grant.is_in_force()) {
+            let rows = self.news.range(TerminalId { token, name: [0; 8] }..);
+            let (branch, limit) = (printable(&grant.name), max_names(grant.limits) as usize);
+            if rows.take_while(|(id, _)| id.token == token).count() >= limit {
+                self.warnings.push(format!(
+                    "The join token {branch} has been used with {limit} names, and no more are \
+                     remembered. Forget its retired terminals, or revoke it if the names are not yours."
+                ));
+            }
+        }
+    }
+}
+
+/// Puts `desk-9` before `desk-10`.
+fn sort_key(Terminal { branch, name, .. }: &Terminal) -> (&str, &str, usize, &str) {
+    (branch, name.trim_end_matches(|c: char| c.is_ascii_digit()), name.len(), name)
+}
+
+impl News {
+    fn merge_into<Key: Ord>(mut self, entry: Entry<Key, Self>, now_ms: u64) {
+        let kept = match entry {
+            Entry::Vacant(entry) => {
+                entry.insert(self);
+                return;
+            }
+            Entry::Occupied(entry) => entry.into_mut(),
+        };
+        if self.outranks(kept, now_ms) {
+            std::mem::swap(kept, &mut self);
+        }
+        if let (Presence::Joined(peers, _), Presence::Joined(more, _)) =
+            (&mut kept.row.presence, self.row.presence)
+        {
+            *peers += more;
+        }
+        kept.row.terminal = std::mem::take(&mut kept.row.terminal).following(&self.row.terminal);
+        kept.other_ids.extend(self.other_ids);
+        kept.other_ids.extend(Some(self.row.id).filter(|&id| id != kept.row.id));
+    }
+
+    /// An open connection outranks any other news, whatever the anchors' clocks say. Of two peers with one
+    /// name the less trusted is shown, so that it cannot hide behind the other.
+    fn outranks(&self, other: &Self, now_ms: u64) -> bool {
+        let (own, others) = (&self.row.terminal, &other.row.terminal);
+        match (self.row.presence, other.row.presence) {
+            (Presence::Joined(_, own), Presence::Joined(_, others)) => own.status < others.status,
+            (Presence::Joined(..), _) => true,
+            (_, Presence::Joined(..)) => false,
+            _ if own.last_seen_ms == others.last_seen_ms => self.anchor.is_some(),
+            _ => own.supersedes(others, now_ms),
+        }
+    }
+
+    fn into_row(self, branch: &str, is_revoked: bool) -> (Terminal, Vec<Retirement>) {
+        let ListRow { id, terminal, presence } = self.row;
+        let terminals::Terminal { name, version, drafter, tokens, last_seen_ms, absence } =
+            terminal;
+        let (state, reason) = explain(presence, absence, is_revoked);
+        let terminal = Terminal {
+            name: printable(&name),
+            branch: branch.into(),
+            state,
+            reason,
+            last_seen: last_seen_ms / 1_000,
+            version: printable(&version),
+            drafter: Some(printable(&drafter)).filter(|drafter| !drafter.is_empty()),
+            tokens_supplied: tokens,
+            cell: self.cell.filter(|_| state != State::Missing),
+            anchor: self.anchor.filter(|_| state != State::Missing),
+            measured: if let Presence::Joined(_, stats) = presence { Some(stats) } else { None },
+        };
+        let ids = self.other_ids.into_iter().chain([id]);
+        (terminal, ids.map(|id| Retirement { id, last_seen_ms }).collect())
+    }
+}
+
+impl WholeList {
+    pub(super) fn select(&self, filter: &Filter) -> List {
+        let (mut list, part) =
+            (self.summary.clone(), filter.name.as_deref().map(str::to_lowercase));
+        for (terminal, _) in self.of_branch_and_time(filter) {
+            if part.as_ref().is_some_and(|part| !terminal.name.to_lowercase().contains(part)) {
+                continue;
+            }
+            *list.counts.entry(terminal.state).or_default() += 1;
+            if filter.state.is_none_or(|state| state == terminal.state) {
+                list.matching += 1;
+                if filter.limit.is_none_or(|limit| list.matching <= limit) {
+                    list.terminals.push(terminal.clone());
+                }
+            }
+        }
+        list
+    }
+
+    /// For each missing terminal that matches, what would forget it. `None` if the list is not complete.
+    pub(super) fn retirements(&self, filter: &Filter) -> Option<Vec<&[Retirement]>> {
+        let retired = self.of_branch_and_time(filter).filter(|(terminal, _)| {
+            terminal.state == State::Missing
+                && filter.state.is_none_or(|state| state == State::Missing)
+                && filter.name.as_ref().is_none_or(|name| *name == terminal.name)
+        });
+        self.summary.is_complete.then(|| retired.map(|(_, retirements)| &**retirements).collect())
+    }
+
+    fn of_branch_and_time<'a>(
+        &'a self,
+        filter: &Filter,
+    ) -> impl Iterator<Item = &'a (Terminal, Vec<Retirement>)> {
+        self.rows.iter().filter(|(Terminal { branch, state, last_seen, .. }, _)| {
+            filter.branch.as_ref().is_none_or(|chosen| chosen == branch)
+                && filter.unseen_since.is_none_or(|it| *state == State::Missing && *last_seen < it)
+        })
+    }
+}
