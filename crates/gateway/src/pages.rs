@@ -80,7 +80,8 @@ const ASSETS: &[(&str, &str)] = &ours![
     "dashboard/format.js",
     "dashboard/keys.js",
     "dashboard/nodes.js",
-    "dashboard/page.js"
+    "dashboard/page.js",
+    "dashboard/terminals.js"
 ];
 const LIBRARIES: &[(&str, &str)] = &built!["marked.js", "dompurify.js", "uplot.js", "uplot.css"];
 const LANGUAGES: &str = include_str!(concat!(env!("OUT_DIR"), "/languages.json"));

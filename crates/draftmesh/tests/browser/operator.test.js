@@ -57,20 +57,24 @@ test("nothing is shown without the operator's key, or after signing out", async 
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
 });
 
-test("a bad peer is shown quarantined with the reason, and its name is only text", async (t) => {
+function startPeer(...own) {
   const [program, , ...flags] = cluster.node("fleet-0").command;
   const borrowed = ["--join", "--join-token-file"].flatMap((flag) => [
     flag,
     flags[flags.indexOf(flag) + 1],
   ]);
-  cluster.spawn([program, "peer", ...borrowed, "--name", HOSTILE_NAME, "--agreement=0.1"]);
+  return cluster.spawn([program, "peer", ...borrowed, ...own]);
+}
+
+test("a bad peer is shown quarantined with the reason, and its name is only text", async (t) => {
+  startPeer("--name", HOSTILE_NAME, "--agreement=0.1");
   const page = await signIn(t, cluster.operator_key, { viewport: { width: 360, height: 700 } });
   await page
     .getByRole("row", { name: /Drafting Its draft tokens.* \d+% / })
     .first()
     .waitFor();
-  await page.getByLabel("Find a peer by name").fill("onerror");
-  const rows = page.locator("#peers tr");
+  await page.getByLabel("Find a terminal by name").fill("onerror");
+  const rows = page.locator("#terminals tr");
   await until("only that peer is listed", async () => (await rows.count()) === 1);
   await rows.filter({ hasText: HOSTILE_NAME }).getByText("too many wrong draft tokens").waitFor();
   assert.equal(await page.locator("main img").count(), 0);
@@ -80,11 +84,38 @@ test("a bad peer is shown quarantined with the reason, and its name is only text
   await until("its anchor has logged why", () => strike.test(logs()));
 
   await page.getByRole("radio", { name: /All/ }).press("ArrowRight");
+  await page.getByText("No terminal matches.").waitFor();
   assert.equal(await rows.count(), 0);
   await page.getByRole("radio", { name: /Drafting/ }).press("ArrowLeft");
-  assert.doesNotMatch(await page.locator("#peers").textContent(), /Trusted/);
+  await rows.waitFor();
+  assert.doesNotMatch(await page.locator("#terminals").textContent(), /Trusted/);
   await page.getByRole("button", { name: "Pause" }).click();
   await assertAccessible(page);
+});
+
+test("a stopped terminal is found by state, branch and date, exported, and forgotten", async (t) => {
+  const peer = startPeer("--name==1+1");
+  const page = await signIn(t, cluster.operator_key);
+  const rows = page.locator("#terminals tr");
+  await page.getByLabel("Find a terminal by name").fill("1+1");
+  await rows.filter({ hasText: "=1+1" }).getByText("Now", { exact: true }).waitFor();
+  peer.kill("SIGTERM");
+  await page.getByRole("radio", { name: /Missing/ }).check();
+  await page.getByLabel("Show one branch").selectOption({ index: 1 });
+  await page.getByLabel("Not seen since").fill("2020-01-03");
+  await page.getByText("No terminal matches.").waitFor();
+  await page.getByLabel("Not seen since").fill("2999-01-01");
+  await rows.getByText("The peer was stopped").waitFor();
+  assert.notEqual(await page.getByLabel("Show one branch").inputValue(), "");
+
+  const download = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download CSV of terminals" }).click();
+  const csv = readFileSync(await (await download).path(), "utf8");
+  assert.match(csv, /tokens_supplied\r?\n'=1\+1,[^,]+,missing,[^\n]+\n$/);
+  await page.getByRole("button", { name: "Pause" }).click();
+  await assertAccessible(page);
+  await page.getByRole("button", { name: "Forget =1+1" }).click();
+  await page.getByText("No terminal matches.").waitFor();
 });
 
 test("every gateway gives the same view, which holds no text and no stream", async () => {

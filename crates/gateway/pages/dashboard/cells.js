@@ -3,15 +3,12 @@
 import { button, byId, element, patch, setText } from "../dom.js";
 import { badge, count, ms, percent, row, times } from "./format.js";
 
-/** The number of the cell whose anchors and peers are shown, or "directory". */
+/** The number of the cell whose anchors are shown, or "directory". */
 let chosen = null;
 
 export function choose(part) {
   chosen = part;
 }
-
-/** What to add to a request for the status, so that it lists the chosen cell's peers. */
-export const chosenCell = () => (chosen === null || chosen === "directory" ? {} : { cell: chosen });
 
 /** Draws the two tables, and returns the cluster whose anchors are to be shown. */
 export function drawService(overview) {

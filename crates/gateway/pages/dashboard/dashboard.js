@@ -2,12 +2,13 @@
 
 import { byId, ignoreSecondClicks, onSubmit, setText, sleep } from "../dom.js";
 import { call, isSignedIn, signIn, signOut } from "./api.js";
-import { choose, chosenCell, drawService } from "./cells.js";
+import { choose, drawService } from "./cells.js";
 import { drawHistory } from "./charts.js";
 import { TONES, count, ms, percent, times, wholeMs, words } from "./format.js";
 import { drawKeys } from "./keys.js";
-import { drawAnchors, drawGateways, drawPeers } from "./nodes.js";
+import { drawAnchors, drawGateways } from "./nodes.js";
 import "./page.js";
+import { refreshTerminals } from "./terminals.js";
 
 let latest = null;
 let answeredAt = null;
@@ -61,12 +62,7 @@ function drawTiles({ speed, traffic, ledger, peer_counts }) {
   );
 }
 
-/** A search for a peer covers every cell. */
-function drawNodes(overview) {
-  const cluster = drawService(overview);
-  drawAnchors(cluster);
-  drawPeers({ ...(byId("named").value.trim() ? overview : cluster), peers: overview.peers });
-}
+const drawNodes = (overview) => drawAnchors(drawService(overview));
 
 function draw(overview) {
   [latest, answeredAt] = [overview, new Date()];
@@ -104,13 +100,13 @@ async function refreshHistory() {
 async function watch() {
   showSignIn(false);
   for (; ; await sleep(1000)) {
-    const peer = byId("named").value.trim();
-    const search = new URLSearchParams(peer ? { peer } : chosenCell());
-    const answer = paused ? null : await call("GET", `status?${search}`);
+    const answer = paused ? null : await call("GET", "status");
     if (paused) continue;
     if (answer.status === 401) break;
     if (answer.ok) {
       draw(answer.body);
+      // A long list must not hold up the other figures.
+      refreshTerminals();
       await refreshHistory();
     } else {
       document.title = "No answer · draftmesh";
@@ -139,11 +135,10 @@ byId("pause").addEventListener("click", () => {
   setText(byId("pause"), paused ? "Resume" : "Pause");
   if (paused) drawStale("plain", "Paused.");
 });
-byId("states").addEventListener("change", () => drawNodes(latest));
 byId("cells").addEventListener("click", ({ target }) => {
   if (!target.dataset.part) return;
   choose(target.dataset.part);
-  drawNodes({ ...latest, peers: [] });
+  drawNodes(latest);
   byId("cells").querySelector('[aria-pressed="true"]').focus();
 });
 byId("periods").addEventListener("change", refreshHistory);

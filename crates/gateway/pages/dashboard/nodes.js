@@ -1,4 +1,4 @@
-// The anchors, the gateways and the peers.
+// The anchors and the gateways.
 
 import { byId, element, patch, setText } from "../dom.js";
 import { badge, count, duration, ms, percent, row, times, words } from "./format.js";
@@ -75,32 +75,4 @@ export function drawGateways({ gateways }) {
       return row(name, [badge(answering ? "serving" : "silent")], figures);
     }),
   );
-}
-
-export function drawPeers({ peer_counts, peers }) {
-  const total = (state) =>
-    peer_counts[state] ?? Object.values(peer_counts).reduce((sum, each) => sum + each);
-  for (const choice of byId("states").elements)
-    setText(choice.nextElementSibling, count(total(choice.value)));
-  const state = byId("states").querySelector(":checked").value;
-  const shown = peers.filter((peer) => !state || peer.state === state);
-  // Sort by name, so that a row stays where it is when its peer takes or leaves a job.
-  shown.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
-  patch(
-    byId("peers"),
-    shown.map((peer) => {
-      const figures = [
-        percent(peer.accuracy),
-        count(peer.steps_per_second),
-        ms(peer.round_trip_ms),
-        peer.strikes,
-        peer.cell == null ? peer.anchor : `${peer.anchor} of cell-${peer.cell}`,
-      ];
-      return row(peer.name || "(no name)", [badge(peer.state), peer.reason], figures);
-    }),
-  );
-  const named = byId("named").value.trim();
-  const hint = shown.length < total(state) && !named ? " Any peer can be found by its name." : "";
-  const listed = `${count(shown.length)} of ${count(total(state))} listed.${hint}`;
-  setText(byId("listed"), named && !peers.length ? `No peer’s name contains “${named}”.` : listed);
 }
