@@ -9,6 +9,7 @@ import { drawKeys } from "./keys.js";
 import { drawAnchors, drawGateways } from "./nodes.js";
 import "./page.js";
 import { refreshTerminals } from "./terminals.js";
+import { refreshUsageIfDue } from "./usage.js";
 
 let latest = null;
 let answeredAt = null;
@@ -107,6 +108,7 @@ async function watch() {
       draw(answer.body);
       // A long list must not hold up the other figures.
       refreshTerminals();
+      refreshUsageIfDue();
       await refreshHistory();
     } else {
       document.title = "No answer · draftmesh";
