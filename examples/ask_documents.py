@@ -57,8 +57,10 @@ def passages_in(folder: Path) -> Iterator[tuple[Path, str]]:
 
 
 def embed(client: openai.OpenAI, texts: list[str]) -> Iterator[list[float]]:
+    # The gateway lists its embedding model last. A program that stores vectors should name it.
+    model = client.models.list().data[-1].id
     for start in range(0, len(texts), BATCH_SIZE):
-        batch = client.embeddings.create(model="default", input=texts[start : start + BATCH_SIZE])
+        batch = client.embeddings.create(model=model, input=texts[start : start + BATCH_SIZE])
         yield from (item.embedding for item in batch.data)
 
 

@@ -1,21 +1,32 @@
 //! Real embedding models from the hub, behind real gateways.
 
+use std::fmt::Display;
+use std::fs;
 use std::num::NonZero;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
-use lab::cluster::{Cluster, Settings};
+use lab::cluster::{Cluster, Manifest, Settings};
+use serde_json::{Value, json};
 use tokio::process::Command;
+use tokio::time::sleep;
 
+const MINILM: &str = "sentence-transformers/all-MiniLM-L6-v2";
 const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/python");
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/embeddings.py");
 
-async fn check(model: &str, cells: Option<NonZero<usize>>) {
-    let folder = tempfile::tempdir().unwrap();
-    let mut settings = Settings {
+fn settings(model: impl Display, data: &Path) -> Settings {
+    Settings {
         fleet: None,
         cost: "fast".into(),
         gateway_flags: vec![format!("--embedding-model={model}")],
-        ..Settings::new(env!("CARGO_BIN_EXE_draftmesh"), folder.path())
-    };
+        ..Settings::new(env!("CARGO_BIN_EXE_draftmesh"), data)
+    }
+}
+
+async fn check(model: &str, cells: Option<NonZero<usize>>) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut settings = settings(model, folder.path());
     settings.topology.cells = cells;
     let cluster = Cluster::start(&settings).await.unwrap();
     let mut script = Command::new(PYTHON);
@@ -26,7 +37,7 @@ async fn check(model: &str, cells: Option<NonZero<usize>>) {
 
 #[tokio::test]
 async fn minilm_gives_the_vectors_of_sentence_transformers() {
-    check("sentence-transformers/all-MiniLM-L6-v2", None).await;
+    check(MINILM, None).await;
 }
 
 #[tokio::test]
@@ -38,4 +49,67 @@ async fn so_does_e5_in_front_of_two_cells() {
 #[ignore = "it downloads 0.4 GB; run it after a change to embedding/src/mpnet.rs"]
 async fn so_does_mpnet() {
     check("sentence-transformers/all-mpnet-base-v2", None).await;
+}
+
+/// The body of a gateway's answer, which is empty while the gateway is down.
+async fn post(cluster: &Cluster, gateway: usize, path: &str, body: Value) -> String {
+    let Manifest { urls, api_key, .. } = cluster.manifest();
+    let mut curl = Command::new("curl");
+    curl.args(["--oauth2-bearer", &api_key, "--json", &body.to_string()]);
+    let output = curl.arg(format!("{}{path}", urls[gateway])).output().await.unwrap();
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Asks for a vector until the answer contains `expected`, and returns all the earlier answers.
+async fn until_embedding_has(expected: &str, cluster: &Cluster, gateway: usize) -> String {
+    let (began, mut earlier) = (Instant::now(), String::new());
+    loop {
+        let request = json!({"model": "mini", "input": "Hello"});
+        let answer = post(cluster, gateway, "/v1/embeddings", request).await;
+        if answer.contains(expected) {
+            return earlier;
+        }
+        assert!(began.elapsed() < Duration::from_secs(300), "{answer}");
+        earlier += &answer;
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[tokio::test]
+async fn gateways_whose_models_are_missing_or_differ_serve_chats_but_no_vectors() {
+    const VECTOR: &str = r#""embedding":["#;
+    let folder = tempfile::tempdir().unwrap();
+    let [data, copy, model] = ["data", "copy", "mini"].map(|name| folder.path().join(name));
+    let settings = Settings { gateways: 2, ..settings(model.display(), &data) };
+    let cluster = Cluster::start(&settings).await.unwrap();
+    let chats = async || {
+        let chat = json!({"model": "default", "messages": [{"role": "user", "content": "Hello"}]});
+        post(&cluster, 0, "/v1/chat/completions", chat).await.contains("finish_reason")
+    };
+    let restart = async |name| {
+        cluster.kill(name).await.unwrap();
+        cluster.restart(name).unwrap();
+    };
+    until_embedding_has("cannot be loaded", &cluster, 0).await;
+    assert!(chats().await);
+
+    let files = hub::folder(MINILM.as_ref(), embedding::is_needed, &hub::Settings::from_env());
+    let mut cp = Command::new("cp");
+    assert!(cp.arg("-RL").args([&files.unwrap(), &copy]).status().await.unwrap().success());
+    fs::rename(copy, &model).unwrap();
+    for gateway in [0, 1] {
+        until_embedding_has(VECTOR, &cluster, gateway).await;
+    }
+
+    fs::write(model.join("1_Pooling/config.json"), r#"{"pooling_mode": "cls"}"#).unwrap();
+    restart("gateway-1").await;
+    let meanwhile = until_embedding_has("has other files", &cluster, 1).await;
+    assert!(!meanwhile.contains(VECTOR));
+    until_embedding_has("has other files", &cluster, 0).await;
+    assert!(chats().await);
+
+    restart("gateway-0").await;
+    for gateway in [0, 1] {
+        until_embedding_has(VECTOR, &cluster, gateway).await;
+    }
 }

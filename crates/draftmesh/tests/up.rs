@@ -235,8 +235,13 @@ fn an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat() {
 fn a_bad_setting_is_named() {
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let taken = taken.local_addr().unwrap().to_string();
-    for flags in [["--listen", &taken], ["--model", "a.gguf"], ["--cost", "dear"], ["--fleet", "?"]]
-    {
+    for flags in [
+        ["--listen", &taken],
+        ["--model", "a.gguf"],
+        ["--cost", "dear"],
+        ["--fleet", "?"],
+        ["--embedding-model", "absent"],
+    ] {
         let complaint = complaint(&flags);
         assert!(complaint.contains(flags[0]), "{complaint}");
     }

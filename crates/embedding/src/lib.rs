@@ -14,6 +14,7 @@ use anyhow::{Error, Result, ensure};
 use model::Embedding;
 use tokenizers::{Tokenizer, TruncationParams};
 
+pub use crate::files::digest;
 use crate::recipe::Recipe;
 use crate::transformer::Transformer;
 

@@ -107,9 +107,13 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
             connections: metrics.connections.get() as u32,
             streams: metrics.followed.get() as u32,
             counts: metrics.usage.counts(),
+            embedding_model: gateway.embeddings.as_ref().and_then(|it| it.model.identity()),
         };
         survey::publish(&gateway.service, &own);
         let survey = Survey::take(&gateway.service, &Search::default()).await;
+        if let Some(queue) = &gateway.embeddings {
+            queue.model.compare(&own, survey.reports());
+        }
         let (mut monitor, now) = (gateway.monitor(), unix_seconds());
         let growth = monitor.take_reports(own, &survey, now);
         if survey.has_brought_keys() {

@@ -13,12 +13,13 @@ use model::Embedding;
 use protocol::AccountId;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use crate::EmbeddingModel;
 use crate::limits::turns::{Payer, Turns};
 
 /// An embedding model, and the way to its workers.
 pub struct EmbeddingQueue {
-    pub(crate) model: String,
-    pub(crate) dimensions: usize,
+    /// Whoever starts the workers tells it how that went.
+    pub model: EmbeddingModel,
     workers: usize,
     jobs: mpsc::Sender<EmbeddingJob>,
     turns: Turns,
@@ -34,25 +35,16 @@ pub struct EmbeddingJob {
 
 impl fmt::Debug for EmbeddingQueue {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(&self.model)
+        formatter.write_str(&self.model.name)
     }
 }
 
 impl EmbeddingQueue {
     /// Also returns the end from which the `workers` take their jobs.
-    pub fn new(
-        model: String,
-        dimensions: usize,
-        workers: NonZeroUsize,
-    ) -> (Arc<Self>, mpsc::Receiver<EmbeddingJob>) {
+    pub fn new(name: String, workers: NonZeroUsize) -> (Arc<Self>, mpsc::Receiver<EmbeddingJob>) {
         let (workers, turns) = (workers.get(), Turns::default());
         let (jobs, receiver) = mpsc::channel(workers);
-        (Arc::new(Self { model, dimensions, workers, jobs, turns }), receiver)
-    }
-
-    /// Whether `name` means this model. It may have its owner in front, as on the hub.
-    pub(crate) fn is_called(&self, name: &str) -> bool {
-        name.rsplit('/').next() == Some(&self.model)
+        (Arc::new(Self { model: EmbeddingModel::new(name), workers, jobs, turns }), receiver)
     }
 
     /// The embedding of each text, in order, or `None` where a worker failed.

@@ -11,6 +11,7 @@
 //! | `openai` | OpenAI's wire formats, and what all the APIs share; knows nothing of anchors |
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
+//! | `embedding_model` | whether that model has loaded, and is the same as the other gateways' |
 //! | `embedding_queue` | shares the embedding model's workers between keys |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
@@ -25,6 +26,7 @@ mod admin;
 mod anthropic;
 mod auth;
 mod cors;
+mod embedding_model;
 mod embedding_queue;
 mod health;
 mod keep_alive;
@@ -57,6 +59,7 @@ use tokio::task::JoinSet;
 
 pub use admin::overview;
 pub use auth::Operator;
+pub use embedding_model::{EmbeddingModel, EncoderSummary};
 pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
 pub use limits::proxies::TrustedProxy;
 pub use openai::error::{ApiError, ErrorBody};

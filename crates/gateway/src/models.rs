@@ -53,7 +53,8 @@ pub(crate) async fn list(
     let for_anthropic = is_anthropics_client(&headers);
     let mut names = Vec::from_iter(gateway.service.models().await?);
     // It comes last, since many clients chat with the first model. Anthropic's API has no embeddings.
-    names.extend(gateway.embeddings.iter().filter(|_| !for_anthropic).map(|it| it.model.clone()));
+    let embeddings = gateway.embeddings.iter().filter(|_| !for_anthropic);
+    names.extend(embeddings.map(|queue| queue.model.name.clone()));
     Ok(Json(ModelList {
         object: "list",
         has_more: for_anthropic.then_some(false),
@@ -74,8 +75,8 @@ pub(crate) async fn retrieve_model(
 ) -> Result<Json<Model>, ApiError> {
     gateway.catch_up_for(caller.id).await?;
     let name = name.map(|Path(name)| name).unwrap_or_default();
-    let id = match gateway.embeddings.as_ref().filter(|queue| queue.is_called(&name)) {
-        Some(queue) => queue.model.clone(),
+    let id = match gateway.embeddings.as_ref().filter(|queue| queue.model.is_called(&name)) {
+        Some(queue) => queue.model.name.clone(),
         None => gateway.model(Some(&name)).await?,
     };
     Ok(Json(describe(id, is_anthropics_client(&headers))))

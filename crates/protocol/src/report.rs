@@ -52,6 +52,8 @@ pub struct GatewayReport {
     pub streams: u32,
     /// Its counts of requests and tokens since it started.
     pub counts: Counts,
+    /// The name of its embedding model and a digest of that model's files, once it has loaded one.
+    pub embedding_model: Option<(String, [u8; 32])>,
 }
 
 /// What one join token's terminals do at one anchor.

@@ -9,13 +9,18 @@ pub(crate) mod worker;
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use gateway::{EmbeddingJob, EmbeddingQueue};
-use tokio::sync::{Mutex, mpsc};
-use tokio::task::block_in_place;
+use gateway::{EmbeddingJob, EmbeddingModel, EmbeddingQueue};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::sleep;
 
 use self::worker::Worker;
+
+/// A model that cannot be loaded is tried again at least this often.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// The flags of `draftmesh gateway` that concern embeddings.
 #[derive(clap::Args)]
@@ -33,35 +38,71 @@ pub(crate) struct Flags {
 }
 
 impl Flags {
-    /// Downloads and tries the model, if there is one, and sets its workers to wait for texts.
-    pub(crate) async fn start(&self) -> Result<Option<Arc<EmbeddingQueue>>> {
-        let Some(given) = &self.embedding_model else { return Ok(None) };
-        let (first, dimensions) = try_model(given).await?;
-        let (queue, jobs) =
-            EmbeddingQueue::new(name(given), dimensions, self.embedding_workers.into());
-        let jobs = Arc::new(Mutex::new(jobs));
-        for _ in 1..self.embedding_workers.get() {
-            tokio::spawn(work(first.another(), jobs.clone()));
-        }
-        tokio::spawn(work(first, jobs));
-        Ok(Some(queue))
+    /// Begins to load the model, if there is one. Chats do not wait for that, or for the hub.
+    pub(crate) fn start(&self) -> Option<Arc<EmbeddingQueue>> {
+        let (given, workers) = (self.embedding_model.clone()?, self.embedding_workers);
+        let (queue, jobs) = EmbeddingQueue::new(name(&given), workers.into());
+        let (loading, jobs) = (queue.clone(), Arc::new(Mutex::new(jobs)));
+        tokio::spawn(async move {
+            let first = keep_trying(&given, &loading.model).await;
+            for _ in 1..workers.get() {
+                tokio::spawn(work(first.another(), jobs.clone()));
+            }
+            work(first, jobs).await;
+        });
+        Some(queue)
     }
 }
 
-/// A worker that has loaded the model, and the length of its vectors.
-pub(crate) async fn try_model(given: &Path) -> Result<(Worker, usize)> {
-    let trying = async {
-        let settings = hub::Settings::from_env();
-        Worker::start(block_in_place(|| hub::folder(given, embedding::is_needed, &settings))?).await
-    };
-    trying.await.with_context(|| format!("cannot use --embedding-model {}", given.display()))
+async fn keep_trying(given: &Path, model: &EmbeddingModel) -> Worker {
+    let mut pause = Duration::from_secs(1);
+    loop {
+        let tried = try_model(given).await;
+        model.set_loaded(tried.as_ref().ok().map(|worker| worker.summary));
+        match tried {
+            Ok(worker) => return worker,
+            Err(error) => tracing::error!(retry_in = ?pause, "no embeddings are served: {error:#}"),
+        }
+        sleep(pause).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+}
+
+/// A worker that has loaded the model.
+async fn try_model(given: &Path) -> Result<Worker> {
+    // A runtime that shuts down waits for its own threads, and a download may take minutes.
+    let ((send, fetched), wanted) = (oneshot::channel(), given.to_owned());
+    thread::spawn(move || send.send(fetch(&wanted)));
+    async { Worker::start(fetched.await??).await }.await.with_context(|| cannot_use(given))
+}
+
+/// Tries the model, and returns a name for it that means the same files on any server, at any later time.
+pub(crate) async fn pin(given: &Path) -> Result<String> {
+    let folder = try_model(given).await?.folder;
+    if folder == given {
+        return Ok(std::path::absolute(given)?.display().to_string());
+    }
+    // The hub's cache names each folder after its commit.
+    let (given, commit) = (given.to_string_lossy(), folder.file_name().unwrap_or_default());
+    Ok(format!("{}@{}", without_revision(&given), commit.display()))
+}
+
+fn fetch(given: &Path) -> Result<PathBuf> {
+    Ok(hub::folder(given, embedding::is_needed, &hub::Settings::from_env())?)
+}
+
+fn cannot_use(given: &Path) -> String {
+    format!("cannot use --embedding-model {}", given.display())
 }
 
 /// The name of the folder, or of the repository without its owner and revision.
 fn name(given: &Path) -> String {
     let path = std::path::absolute(given).unwrap_or_default();
-    let last = path.file_name().unwrap_or_default().to_string_lossy();
-    last.split('@').next().unwrap_or_default().into()
+    without_revision(&path.file_name().unwrap_or_default().to_string_lossy()).into()
+}
+
+fn without_revision(name: &str) -> &str {
+    name.split('@').next().unwrap_or_default()
 }
 
 async fn work(mut worker: Worker, jobs: Arc<Mutex<mpsc::Receiver<EmbeddingJob>>>) {

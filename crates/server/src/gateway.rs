@@ -130,7 +130,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
         certificate: flags.certificate(identity.acceptor())?,
         page: flags.page.read()?,
-        embeddings: flags.embeddings.start().await?,
+        embeddings: flags.embeddings.start(),
         behind_proxy: flags.behind_proxy,
         trusted_proxies: flags.trusted_proxies,
         allowed_origins: flags.allow_origins,

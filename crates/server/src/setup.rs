@@ -104,9 +104,10 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     );
     flags.host.iter().try_for_each(|name| check_host(name))?;
     cluster.check()?;
-    if let Some(model) = &flags.embedding_model {
-        crate::embeddings::try_model(model).await?;
-    }
+    let embedding_model = match &flags.embedding_model {
+        Some(model) => Some(crate::embeddings::pin(model).await?),
+        None => None,
+    };
     cluster.prepare()?;
     // A key that was never written down must be made again, which only a founding can import.
     if is_unfinished_pilot && !installation::may_hold_ledger(&here.data())? {
@@ -117,11 +118,10 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     flags.make_secrets()?;
     let mut settings =
         installation::first_settings(&cluster.servers, &flags.host, !flags.no_patrons);
-    if let Some(model) = &flags.embedding_model
+    if let Some(model) = embedding_model
         && let Some(gateway) = settings["gateway"].as_table_mut()
     {
-        let model = if model.exists() { std::path::absolute(model)? } else { model.clone() };
-        gateway.insert("embedding-model".into(), model.display().to_string().into());
+        gateway.insert("embedding-model".into(), model.into());
     }
     cluster.found(&settings, || flags.announce()).await
 }

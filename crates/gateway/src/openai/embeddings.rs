@@ -20,11 +20,10 @@ use utoipa::ToSchema;
 use super::headers::NO_STORE;
 use super::json::{self, TextOr, Whole, must_be};
 use super::unsupported::{IN_EMBEDDINGS, refuse};
-use crate::ApiError;
 use crate::auth::Caller;
-use crate::embedding_queue::EmbeddingQueue;
 use crate::limits::body;
-use crate::state::{ANY_MODEL, Gateway};
+use crate::state::Gateway;
+use crate::{ApiError, EmbeddingModel};
 
 /// As at OpenAI.
 const MAX_TEXTS: usize = 2048;
@@ -35,7 +34,7 @@ const ANSWER_BYTES_PER_NUMBER: usize = 32;
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct EmbeddingRequest {
-    /// The embedding model that is served, or `default`.
+    /// The embedding model that is served. There is no `default`, since stored vectors belong to one model.
     model: String,
     /// Up to 2,048 texts, of up to 128 KiB each.
     input: TextOr<String>,
@@ -88,9 +87,10 @@ pub(crate) async fn embed(
     let queue = gateway.embeddings.as_ref().ok_or_else(|| {
         no_such_model("this gateway has no embedding model; its operator can set --embedding-model")
     })?;
+    let dimensions = queue.model.ready().await?.dimensions;
     let body = json::parse(&body::read(body, body::TEXTS, &permit).await?)?;
-    let (texts, encoding) = read(body, queue)?;
-    permit.reserve_memory(texts.len() * queue.dimensions * ANSWER_BYTES_PER_NUMBER)?;
+    let (texts, encoding) = read(body, &queue.model, dimensions)?;
+    permit.reserve_memory(texts.len() * dimensions * ANSWER_BYTES_PER_NUMBER)?;
     gateway.catch_up_for(caller).await?;
 
     let (mut data, mut prompt_tokens) = (Vec::new(), 0);
@@ -106,11 +106,16 @@ pub(crate) async fn embed(
         data.push(EmbeddedText { object: "embedding", index, embedding, truncated });
     }
     let usage = EmbeddingUsage { prompt_tokens, total_tokens: prompt_tokens };
-    Ok((NO_STORE, Json(EmbeddingList { object: "list", model: queue.model.clone(), data, usage })))
+    let model = queue.model.name.clone();
+    Ok((NO_STORE, Json(EmbeddingList { object: "list", model, data, usage })))
 }
 
 /// This takes `body` so as to free it before the long wait for the vectors.
-fn read(body: Value, queue: &EmbeddingQueue) -> Result<(Vec<String>, VectorEncoding), ApiError> {
+fn read(
+    body: Value,
+    served: &EmbeddingModel,
+    length: usize,
+) -> Result<(Vec<String>, VectorEncoding), ApiError> {
     refuse(&body, IN_EMBEDDINGS)?;
     // LangChain sends the ids of OpenAI's tokenizer, which would mean other words to this model.
     let first = &body["input"][0];
@@ -119,11 +124,14 @@ fn read(body: Value, queue: &EmbeddingQueue) -> Result<(Vec<String>, VectorEncod
         return Err(must_be("input", rule));
     }
     let EmbeddingRequest { model, input, encoding_format, dimensions } = json::read(&body)?;
-    if model != ANY_MODEL && !queue.is_called(&model) {
-        return Err(no_such_model(format!("the only embedding model here is `{}`", queue.model)));
+    if !served.is_called(&model) {
+        return Err(no_such_model(format!(
+            "ask for `{}`, the only embedding model here",
+            served.name
+        )));
     }
-    if dimensions.is_some_and(|asked| asked.0 != queue.dimensions) {
-        return Err(must_be("dimensions", format!("{}, or left out", queue.dimensions)));
+    if dimensions.is_some_and(|asked| asked.0 != length) {
+        return Err(must_be("dimensions", format!("{length}, or left out")));
     }
     let texts = input.into_list(String::from);
     if !(1..=MAX_TEXTS).contains(&texts.len()) {

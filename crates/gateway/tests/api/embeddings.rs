@@ -1,28 +1,48 @@
 //! The Embeddings API, with a model whose workers the tests play.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
 
-use draftmesh_gateway::{EmbeddingJob, EmbeddingQueue};
+use draftmesh_gateway::{EmbeddingJob, EmbeddingQueue, EncoderSummary};
 use model::Embedding;
+use protocol::report::{GatewayReport, Report};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinHandle;
 
 use crate::rig::{Response, Rig, settle};
 
+const MINI: EncoderSummary = EncoderSummary { dimensions: 2, digest: [1; 32] };
+
+/// A gateway that has yet to load its model.
+async fn loading() -> (Rig, Arc<EmbeddingQueue>, Receiver<EmbeddingJob>) {
+    let (queue, jobs) = EmbeddingQueue::new("mini".into(), NonZeroUsize::MIN);
+    (Rig::with(|settings| settings.embeddings = Some(queue.clone())).await, queue, jobs)
+}
+
 async fn start() -> (Rig, Receiver<EmbeddingJob>) {
-    let (queue, jobs) = EmbeddingQueue::new("mini".into(), 2, NonZeroUsize::MIN);
-    (Rig::with(|settings| settings.embeddings = Some(queue)).await, jobs)
+    let (rig, queue, jobs) = loading().await;
+    queue.model.set_loaded(Some(MINI));
+    hear_from_anchor(&queue, Vec::new());
+    (rig, jobs)
+}
+
+fn hear_from_anchor(queue: &EmbeddingQueue, gateways: Vec<(Duration, GatewayReport)>) {
+    let own = GatewayReport { embedding_model: queue.model.identity(), ..GatewayReport::default() };
+    queue.model.compare(&own, [Report { serving: true, gateways, ..Report::default() }].iter());
+}
+
+async fn answer_all(mut jobs: Receiver<EmbeddingJob>) {
+    while let Some(job) = jobs.recv().await {
+        answer(job);
+    }
 }
 
 /// A gateway whose model answers at once.
 pub(crate) async fn with_a_worker() -> Rig {
-    let (rig, mut jobs) = start().await;
-    tokio::spawn(async move {
-        while let Some(job) = jobs.recv().await {
-            answer(job);
-        }
-    });
+    let (rig, jobs) = start().await;
+    tokio::spawn(answer_all(jobs));
     rig
 }
 
@@ -100,6 +120,7 @@ async fn a_bad_request_is_refused_by_its_field_before_any_text_is_embedded() {
         (json!({"input": "a", "encoding_format": "int8"}), 400, "encoding_format"),
         (json!({"input": "a", "normalize": false}), 400, "normalize"),
         (json!({"input": "a", "model": "stand-in"}), 404, "model"),
+        (json!({"input": "a", "model": "default"}), 404, "model"),
     ] {
         assert_eq!(ask(&rig, &[], body).await.unwrap().error_param().await, (status, field.into()));
     }
@@ -107,4 +128,43 @@ async fn a_bad_request_is_refused_by_its_field_before_any_text_is_embedded() {
     let without = Rig::start().await;
     let refusal = ask(&without, &[], json!({"input": "a"})).await.unwrap().json().await;
     assert!(refusal["error"]["message"].as_str().unwrap().contains("--embedding-model"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_text_is_embedded_until_the_model_has_been_compared_with_the_other_gateways() {
+    let (rig, queue, mut jobs) = loading().await;
+    hear_from_anchor(&queue, Vec::new());
+    queue.model.set_loaded(Some(MINI));
+    assert_eq!(ask(&rig, &[], json!({"input": "early"})).await.unwrap().status, 503);
+    let waiting = ask(&rig, &[], json!({"input": "in time"}));
+    settle().await;
+    hear_from_anchor(&queue, Vec::new());
+    assert_eq!(answer(jobs.recv().await.unwrap()), "in time");
+    assert_eq!(waiting.await.unwrap().status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_files_under_the_same_name_stop_embeddings_until_their_gateway_reports_a_change() {
+    let (rig, queue, jobs) = loading().await;
+    tokio::spawn(answer_all(jobs));
+    queue.model.set_loaded(Some(MINI));
+    let other = |age_s, name: &str, digest| {
+        let embedding_model = Some((name.into(), [digest; 32]));
+        let report = GatewayReport {
+            name: "mesh1:8443".into(),
+            embedding_model,
+            ..GatewayReport::default()
+        };
+        (Duration::from_secs(age_s), report)
+    };
+    for (reports, status) in [
+        (vec![other(0, "mini", 1)], 200),
+        (vec![other(0, "mini", 2), other(9, "mini", 1)], 503),
+        (vec![], 503),
+        (vec![other(0, "mini", 1), other(9, "mini", 2)], 200),
+        (vec![other(0, "maxi", 2)], 200),
+    ] {
+        hear_from_anchor(&queue, reports);
+        assert_eq!(ask(&rig, &[], json!({"input": "a"})).await.unwrap().status, status);
+    }
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 use crate::cluster::{Cluster, Manifest, Pacing, Role, SMALL_FLEET, Settings, Topology};
@@ -180,6 +181,12 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
         let mut file = Some(model.clone());
         cli::models::resolve("--cell-model", &mut file)?;
         *model = file.expect("resolving replaces it");
+    }
+    // A gateway starts without its embedding model, so a mistyped name would show only in a log.
+    if let Some(model) = &flags.embedding_model {
+        let mut check = Command::new(cli::sibling("draftmesh")?);
+        let status = check.args(["embedding-worker", "--check", "--", model]).status()?;
+        ensure!(status.success(), "the cluster was not started");
     }
     let settings = flags.settings()?;
     let mut stop = std::pin::pin!(cli::stop::signal()?);

@@ -1,6 +1,6 @@
 //! A process that embeds one text at a time, and the gateway's end of it.
 //!
-//! Each message is a line of JSON. The process first sends the embedding of a trial text, and then
+//! Each message is a line of JSON. The process first describes the model that it has loaded, and then
 //! answers each text that it is sent. It exits when its input is closed.
 
 use std::io::{self, Write};
@@ -9,28 +9,32 @@ use std::process::Stdio;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, ensure};
 use cpu_time::ThreadTime;
 use embedding::Encoder;
+use gateway::EncoderSummary;
 use model::Embedding;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
 
 /// A worker slows down by up to this factor while others want its core. See journal/embeddings.md.
 const BACKOFF: u32 = 10;
 
-/// What the process sends: an embedding, or why there is none.
-type Answer = Result<Embedding, String>;
-
 /// The arguments of `draftmesh embedding-worker`.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    folder: PathBuf,
+    model: PathBuf,
+    /// Only download the model and check that it works, as `draftmesh up` does before it starts
+    #[arg(long)]
+    check: bool,
 }
 
 /// Starts its process whenever it needs one.
 pub(crate) struct Worker {
-    folder: PathBuf,
+    pub(super) folder: PathBuf,
+    pub(super) summary: EncoderSummary,
     process: Option<Process>,
 }
 
@@ -40,18 +44,17 @@ struct Process {
 }
 
 /// What the process runs.
-pub(crate) fn main(Arguments { folder }: Arguments) -> Result<()> {
-    let send = |embedding: Result<Embedding>| {
-        let answer: Answer = embedding.map_err(|error| format!("{error:#}"));
-        anyhow::Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&answer)?)?)
+pub(crate) fn main(Arguments { model, check }: Arguments) -> Result<()> {
+    if check {
+        let loaded = super::fetch(&model).and_then(|folder| load(&folder));
+        return loaded.map(drop).with_context(|| super::cannot_use(&model));
+    }
+    let (encoder, summary) = match load(&model) {
+        Ok(loaded) => loaded,
+        Err(error) => return send::<()>(Err(error)),
     };
-    let encoder = match Encoder::load(&folder) {
-        Ok(encoder) => encoder,
-        Err(error) => return send(Err(error)),
-    };
+    send(Ok(summary))?;
     embedding::on_own_thread(|| {
-        // A gateway that is starting waits for the trial, so a busy machine must not starve that.
-        send(encoder.embed("trial"))?;
         sandbox::run_only_when_idle();
         for line in io::stdin().lines() {
             let (began, cpu) = (Instant::now(), ThreadTime::now());
@@ -64,6 +67,17 @@ pub(crate) fn main(Arguments { folder }: Arguments) -> Result<()> {
     })
 }
 
+fn load(folder: &Path) -> Result<(Encoder, EncoderSummary)> {
+    let encoder = Encoder::load(folder)?;
+    let dimensions = encoder.embed("trial")?.vector.len();
+    Ok((encoder, EncoderSummary { dimensions, digest: embedding::digest(folder)? }))
+}
+
+fn send<T: Serialize>(answer: Result<T>) -> Result<()> {
+    let answer = answer.map_err(|error| format!("{error:#}"));
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&answer)?)?)
+}
+
 /// How long to rest after a text that took `cpu` time within `wall` time.
 ///
 /// Idle priority is not enough beside an anchor, whose threads yield their cores while they wait for
@@ -74,22 +88,28 @@ fn pause_after(cpu: Duration, wall: Duration) -> Duration {
 }
 
 impl Worker {
-    /// Also returns the length of the model's vectors.
-    pub(super) async fn start(folder: PathBuf) -> Result<(Self, usize)> {
-        let (process, trial) = Process::start(&folder).await?;
-        Ok((Self { folder, process: Some(process) }, trial.vector.len()))
+    pub(super) async fn start(folder: PathBuf) -> Result<Self> {
+        let (process, summary) = Process::start(&folder).await?;
+        Ok(Self { folder, summary, process: Some(process) })
     }
 
     /// A worker for the same model, which takes no memory until its first text.
     pub(super) fn another(&self) -> Self {
-        Self { folder: self.folder.clone(), process: None }
+        Self { folder: self.folder.clone(), summary: self.summary, process: None }
     }
 
     /// After any failure, the next call starts a new process.
     pub(super) async fn embed(&mut self, text: &str) -> Result<Embedding> {
         let mut process = match self.process.take() {
             Some(process) => process,
-            None => Process::start(&self.folder).await?.0,
+            None => {
+                let (process, summary) = Process::start(&self.folder).await?;
+                ensure!(
+                    summary == self.summary,
+                    "the model's files have changed since the gateway started"
+                );
+                process
+            }
         };
         let input = process.child.stdin.as_mut().expect("it is piped");
         input.write_all((serde_json::to_string(text)? + "\n").as_bytes()).await?;
@@ -100,7 +120,7 @@ impl Worker {
 }
 
 impl Process {
-    async fn start(folder: &Path) -> Result<(Self, Embedding)> {
+    async fn start(folder: &Path) -> Result<(Self, EncoderSummary)> {
         let mut command = Command::new(sandbox::this_program()?);
         command.arg0("draftmesh").args(["embedding-worker", "--"]).arg(folder);
         // The gateway's environment may hold keys. Without this variable, candle would use every core.
@@ -115,13 +135,13 @@ impl Process {
         let mut child = command.stderr(Stdio::null()).spawn()?;
         let answers = BufReader::new(child.stdout.take().expect("it is piped")).lines();
         let mut process = Self { child, answers };
-        let trial = process.answer().await?;
-        Ok((process, trial))
+        let summary = process.answer().await?;
+        Ok((process, summary))
     }
 
-    async fn answer(&mut self) -> Result<Embedding> {
+    async fn answer<T: DeserializeOwned>(&mut self) -> Result<T> {
         let line = self.answers.next_line().await?.context("its process crashed or was killed")?;
-        serde_json::from_str::<Answer>(&line)?.map_err(Error::msg)
+        serde_json::from_str::<Result<T, String>>(&line)?.map_err(Error::msg)
     }
 }
 

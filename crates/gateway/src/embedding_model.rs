@@ -1,0 +1,135 @@
+//! Whether the embedding model may be used.
+//!
+//! Applications store vectors and compare them later, and nothing in a vector shows which model made it.
+//! So a request must name its model, and gateways that have different files under one name refuse it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use protocol::report::{GatewayReport, Report};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::ApiError;
+
+/// A request waits this long for a gateway that has just started to load and compare its model.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What a gateway knows of its embedding model. Chats are served whatever state that is in.
+pub struct EmbeddingModel {
+    pub(crate) name: String,
+    state: watch::Sender<State>,
+}
+
+/// What loading an embedding model reveals.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EncoderSummary {
+    /// The length of its vectors.
+    pub dimensions: usize,
+    /// A digest of its files.
+    pub digest: [u8; 32],
+}
+
+#[derive(Default)]
+struct State {
+    stage: Stage,
+    /// The gateways that last reported other files under this name. One that falls silent stays here,
+    /// since its clients may still reach it.
+    differing: BTreeSet<String>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Loading,
+    Failed,
+    Loaded(EncoderSummary),
+    Compared(EncoderSummary),
+}
+
+impl EmbeddingModel {
+    pub(crate) fn new(name: String) -> Self {
+        Self { name, state: watch::Sender::default() }
+    }
+
+    /// Records an attempt to load the model, with `None` if it failed.
+    pub fn set_loaded(&self, summary: Option<EncoderSummary>) {
+        self.state.send_modify(|state| state.stage = summary.map_or(Stage::Failed, Stage::Loaded));
+    }
+
+    /// Whether `name` means this model. It may have its owner in front, as on the hub.
+    pub(crate) fn is_called(&self, name: &str) -> bool {
+        name.rsplit('/').next() == Some(&self.name)
+    }
+
+    /// What this gateway's report says of the model.
+    pub fn identity(&self) -> Option<(String, [u8; 32])> {
+        match self.state.borrow().stage {
+            Stage::Loaded(it) | Stage::Compared(it) => Some((self.name.clone(), it.digest)),
+            Stage::Loading | Stage::Failed => None,
+        }
+    }
+
+    /// Compares the model in this gateway's `own` report with those in the anchors' `reports`.
+    ///
+    /// `own` must have been published before those were asked for. Of two gateways that start together,
+    /// at least one then sees the other before it serves a vector.
+    pub fn compare<'a>(&self, own: &GatewayReport, reports: impl Iterator<Item = &'a Report>) {
+        let reports = Vec::from_iter(reports.filter(|report| report.serving));
+        let Some((name, digest)) = own.embedding_model.as_ref().filter(|_| !reports.is_empty())
+        else {
+            return;
+        };
+        let relayed = reports.iter().flat_map(|report| &report.gateways);
+        let mut others = Vec::from_iter(relayed.filter(|(_, other)| other.name != own.name));
+        // Anchors may hold several reports of one gateway. The newest comes last, and so decides.
+        others.sort_by_key(|(age, _)| Reverse(*age));
+        self.state.send_modify(|state| {
+            let before = state.differing.clone();
+            for (_, other) in others {
+                match &other.embedding_model {
+                    Some((its_name, its_digest)) if its_name == name && its_digest != digest => {
+                        state.differing.insert(other.name.clone());
+                    }
+                    Some(_) => _ = state.differing.remove(&other.name),
+                    // It may be restarting with the same files.
+                    None => {}
+                }
+            }
+            for other in state.differing.difference(&before) {
+                tracing::error!("no embeddings are served: {}", self.difference_from(other));
+            }
+            if let Stage::Loaded(summary) = state.stage {
+                state.stage = Stage::Compared(summary);
+            }
+        });
+    }
+
+    /// Fails with the reason unless the model may be used.
+    pub(crate) async fn ready(&self) -> Result<EncoderSummary, ApiError> {
+        let is_decided = |state: &State| matches!(state.stage, Stage::Failed | Stage::Compared(_));
+        timeout(START_TIMEOUT, self.state.subscribe().wait_for(is_decided)).await.ok();
+        let state = self.state.borrow();
+        Err(ApiError::unreachable(match (state.differing.first(), state.stage) {
+            (Some(other), _) => self.difference_from(other),
+            (None, Stage::Compared(summary)) => return Ok(summary),
+            (None, Stage::Loading) => {
+                "the embedding model is still being downloaded or loaded".into()
+            }
+            (None, Stage::Loaded(_)) => "no anchor is answering".into(),
+            (None, Stage::Failed) => {
+                "the embedding model cannot be loaded; the gateway's log says why".into()
+            }
+        }))
+    }
+
+    fn difference_from(&self, other: &str) -> String {
+        format!(
+            "the gateway {other} has other files for `{}`, so their vectors could not be compared; \
+             give every gateway the same --embedding-model, and restart them",
+            self.name
+        )
+    }
+}
