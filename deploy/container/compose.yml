@@ -37,8 +37,11 @@ services:
     depends_on: [permissions]
     # It serves running replies to their ends, and exits by itself if they stall. This is only a last resort.
     stop_grace_period: 1h
+    # An embedding model is downloaded to here.
+    environment: { HF_HOME: /var/lib/draftmesh-gateway }
     volumes:
       - settings:/etc/draftmesh
+      - embedding-model:/var/lib/draftmesh-gateway
 
   # Opens a secrets folder of an earlier release to the gateway's group. The folder is made sticky, so
   # that the gateway can replace none of the anchor's files. That also marks this as done.
@@ -71,3 +74,4 @@ volumes:
   settings:
   models:
   ledger:
+  embedding-model:

@@ -2,6 +2,7 @@
 #![cfg(unix)]
 
 use std::io::Write;
+use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
 use serde_json::{Value, json};
@@ -46,4 +47,11 @@ fn a_mistyped_path_gets_an_error_about_that_path() {
         let expected = format!("cannot use --model {path}: the file cannot be read: No such file");
         assert!(error.contains(&expected), "{error}");
     }
+}
+
+#[test]
+fn programs_that_are_installed_elsewhere_serve_a_model_by_its_name() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-install");
+    let programs = Path::new(env!("CARGO_BIN_EXE_draftmesh")).parent().unwrap();
+    assert!(Command::new(script).arg(programs).status().unwrap().success());
 }
