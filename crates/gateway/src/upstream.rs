@@ -310,9 +310,10 @@ impl Upstream {
         retry::ask_briefly(self, request, self.next_anchor()).await
     }
 
-    /// Each request begins with the next anchor, which spreads them out.
+    /// Each request begins with the next anchor of the nearest site, which spreads them out.
     fn next_anchor(&self) -> usize {
-        self.requests_sent.fetch_add(1, Ordering::Relaxed)
+        let turn = self.requests_sent.fetch_add(1, Ordering::Relaxed);
+        self.router().nearest(turn).map_or(turn, |connection| connection.0)
     }
 
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {

@@ -93,6 +93,11 @@ impl Link {
         self.version
     }
 
+    /// Its round trips, which are measured for as long as it is read.
+    pub fn round_trips(&self) -> Arc<RoundTrips> {
+        self.round_trips.clone()
+    }
+
     /// Its two directions. Dropping the sender closes the link, after what was sent has left.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
         let Self { reader, silence_timeout, delays, round_trips, queue, unwanted, wanted, .. } =

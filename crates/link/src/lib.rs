@@ -34,6 +34,7 @@ pub use purpose::Purpose;
 pub use rate_limiter::RateLimiter;
 pub use resets::ResetSwitch;
 pub use revocation::Generation;
+pub use round_trips::RoundTrips;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
 pub use tls::{

@@ -6,16 +6,26 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 use tokio::time::Instant;
 
-/// One end's timestamps, which are microseconds since its link was made.
-pub(crate) struct RoundTrips {
+/// How many measurements are kept. The shortest of them is seldom lengthened by a stall.
+const KEPT: usize = 4;
+
+/// What one end of a link has measured.
+pub struct RoundTrips {
+    /// Timestamps are microseconds since then.
     began: Instant,
     /// The other end's latest timestamp and when it came, until it has been echoed.
     to_echo: Mutex<Option<(u64, Instant)>>,
+    latest: Mutex<[Option<Duration>; KEPT]>,
 }
 
 impl RoundTrips {
     pub(crate) fn new() -> Self {
-        Self { began: Instant::now(), to_echo: Mutex::default() }
+        Self { began: Instant::now(), to_echo: Mutex::default(), latest: Mutex::default() }
+    }
+
+    /// The shortest of the last few round trips. There is none for the first half second or so.
+    pub fn shortest(&self) -> Option<Duration> {
+        self.latest.lock().expect("no holder panics").iter().flatten().min().copied()
     }
 
     /// Writes this end's timestamp at the start of `padding`, and then the echo or zero. The echo is
@@ -31,7 +41,11 @@ impl RoundTrips {
     pub(crate) fn read(&self, mut padding: &[u8]) -> Option<Duration> {
         let (stamp, echo) = (padding.try_get_u64().ok()?, padding.try_get_u64().ok()?);
         *self.to_echo.lock().expect("no holder panics") = Some((stamp, Instant::now()));
-        (echo > 0).then(|| Duration::from_micros(micros_since(self.began).saturating_sub(echo)))
+        let micros = (echo > 0).then(|| micros_since(self.began).saturating_sub(echo))?;
+        let mut latest = self.latest.lock().expect("no holder panics");
+        latest.rotate_right(1);
+        latest[0] = Some(Duration::from_micros(micros));
+        latest[0]
     }
 }
 

@@ -6,7 +6,7 @@
 use protocol::serving::{FromGateway, SealKey};
 use protocol::{Position, StreamId};
 
-use super::connection::{AnchorConnection, ConnectionId, serving};
+use super::connection::{AnchorConnection, ConnectionId, nearest_site, on_site, serving};
 
 /// The connection that backs up one followed stream, if any does.
 #[derive(Default)]
@@ -27,10 +27,7 @@ impl Backup {
         if self.0.as_ref().is_some_and(is_fit) {
             return;
         }
-        // Starting after `via` gives each anchor the backups of one other. Links to the same site are
-        // likely to fail together, so another site comes first.
-        let shares_site = |it: &ConnectionId| connections[it.0].site() == connections[via.0].site();
-        let chosen = serving(connections, via.0 + 1).filter(is_fit).min_by_key(shares_site);
+        let chosen = choose(connections, via, is_fit);
         self.end(stream, connections);
         if let Some(connection) = chosen {
             connections[connection.0].send(FromGateway::Backup { stream, from, key });
@@ -48,4 +45,23 @@ impl Backup {
             connections[connection.0].send(FromGateway::EndBackup(stream));
         }
     }
+}
+
+/// Gives each anchor the backups of about one other, so that they share its messages.
+///
+/// Links to the same site are likely to fail together, so another site comes first. The nearest is preferred,
+/// since no other path brings a token from the leader sooner.
+fn choose(
+    connections: &[AnchorConnection],
+    via: ConnectionId,
+    is_fit: impl Fn(&ConnectionId) -> bool,
+) -> Option<ConnectionId> {
+    let (site, nearest) = (|it: ConnectionId| connections[it.0].site(), nearest_site(connections));
+    let fit = serving(connections, via.0 + 1).filter(is_fit);
+    let next = fit.min_by_key(|&it| (site(it) == site(via), site(it) != nearest))?;
+    if site(next) == site(via) {
+        return Some(next);
+    }
+    let rank = (0..via.0).filter(|&index| connections[index].site() == site(via)).count();
+    on_site(connections, site(next)?, rank)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use link::{Error, Link, Links, Purpose};
+use link::{Error, Link, Links, Purpose, RoundTrips};
 use protocol::cells::Layout;
 use protocol::keys::Grants;
 use protocol::serving::{FromGateway, Status, ToGateway};
@@ -31,6 +31,7 @@ pub(super) struct AnchorConnection {
     pub(super) status: Option<Status>,
     /// When its link was made.
     pub(super) linked: Option<Instant>,
+    pub(super) round_trips: Option<Arc<RoundTrips>>,
     /// The last status instead, if that was of a ledger which the gateway does not follow.
     pub(super) disowned: Option<Status>,
     /// The keys, as its anchor has them.
@@ -102,6 +103,24 @@ pub(super) fn serving(
     circle.filter(|&index| connections[index].serving().is_some()).map(ConnectionId)
 }
 
+/// The site of the serving anchor that has the shortest round trip.
+pub(super) fn nearest_site(connections: &[AnchorConnection]) -> Option<&Site> {
+    let measured = serving(connections, 0).filter_map(|ConnectionId(index)| {
+        Some((connections[index].round_trips.as_ref()?.shortest()?, connections[index].site()?))
+    });
+    measured.min().map(|(_, site)| site)
+}
+
+/// The serving connections to `site` take turns, and this is the one whose `turn` it is.
+pub(super) fn on_site(
+    connections: &[AnchorConnection],
+    site: &Site,
+    turn: usize,
+) -> Option<ConnectionId> {
+    let there = || serving(connections, 0).filter(|it| connections[it.0].site() == Some(site));
+    there().nth(turn.checked_rem(there().count())?)
+}
+
 /// Keeps one connection up, for ever.
 pub(super) async fn maintain(
     upstream: Arc<Upstream>,
@@ -119,7 +138,7 @@ pub(super) async fn maintain(
                     upstream.shared.delays.observe(LONGEST_STALL);
                 }
                 let (outbox, queued) = mpsc::channel(upstream.shared.outbox_capacity);
-                upstream.router().connected(connection, outbox);
+                upstream.router().connected(connection, outbox, link.round_trips());
                 let failure = pump(&upstream, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
                 given_up = matches!(failure, Error::Silent).then(Instant::now);

@@ -7,6 +7,7 @@ mod membership;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use link::RoundTrips;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, ToGateway};
@@ -16,7 +17,7 @@ use tokio::time::Instant;
 
 use super::answers::{News, Outcome};
 use super::cancellations::Cancellations;
-use super::connection::{AnchorConnection, ConnectionId, serving};
+use super::connection::{AnchorConnection, ConnectionId, nearest_site, on_site, serving};
 use super::follows::Follows;
 use super::transcript::Transcript;
 use super::{Contacts, KnownPage, Shared};
@@ -160,7 +161,9 @@ impl AnchorRouter {
         &mut self,
         connection: ConnectionId,
         outbox: mpsc::Sender<FromGateway>,
+        round_trips: Arc<RoundTrips>,
     ) {
+        self.connections[connection.0].round_trips = Some(round_trips);
         self.connections[connection.0].outbox = Some(outbox);
         self.connections[connection.0].linked = Some(Instant::now());
     }
@@ -271,6 +274,12 @@ impl AnchorRouter {
         if let Some((asked, answers)) = self.unanswered.remove(&request_id) {
             answers.send((asked, News::Answered(outcome))).ok();
         }
+    }
+
+    /// The connection to the nearest site whose `turn` it is. A request that begins there crosses between
+    /// sites at most once on its way to the leader.
+    pub(super) fn nearest(&self, turn: usize) -> Option<ConnectionId> {
+        on_site(&self.connections, nearest_site(&self.connections)?, turn)
     }
 
     /// Sends `request` on the first serving connection from `first` onward that has not been `asked`.

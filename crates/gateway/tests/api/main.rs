@@ -30,5 +30,6 @@ mod resuming;
 mod rig;
 mod sealing;
 mod shutdown;
+mod sites;
 mod threads;
 mod tools;

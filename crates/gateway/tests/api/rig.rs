@@ -231,6 +231,10 @@ impl Rig {
         self.network.set(&address(anchor), health);
     }
 
+    pub(crate) fn set_delay(&self, anchor: usize, delay: Duration) {
+        self.network.set_delay(&address(anchor), delay);
+    }
+
     pub(crate) fn say(&self, anchor: usize, message: ToGateway) {
         self.to_gateway[anchor].send(message).unwrap();
     }

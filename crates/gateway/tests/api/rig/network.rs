@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use link::{Io, Listener, Network};
 use protocol::Address;
-use tokio::io::{copy_bidirectional, duplex};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream, copy, duplex, split};
 use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
 
 const BUFFER_BYTES: usize = 4096;
 
@@ -29,6 +31,7 @@ pub(crate) struct Memory(Mutex<BTreeMap<Address, Host>>, Mutex<Option<IpAddr>>);
 struct Host {
     backlog: mpsc::Sender<Arrival>,
     health: watch::Sender<Health>,
+    delay: watch::Sender<Duration>,
 }
 
 struct MemoryListener(Address, mpsc::Receiver<Arrival>);
@@ -48,6 +51,11 @@ impl Memory {
         assert!(backlog.try_send((Box::new(io), from.parse().unwrap())).is_ok());
     }
 
+    /// Whatever the host sends from now on arrives this much later.
+    pub(crate) fn set_delay(&self, address: &Address, delay: Duration) {
+        self.0.lock().unwrap()[address].delay.send_replace(delay);
+    }
+
     pub(crate) fn set(&self, address: &Address, health: Health) {
         self.0.lock().unwrap()[address].health.send_replace(health);
     }
@@ -57,7 +65,8 @@ impl Memory {
 impl Network for Memory {
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         let (backlog, arrivals) = mpsc::channel(1024);
-        let host = Host { backlog, health: watch::Sender::new(Health::Up) };
+        let host =
+            Host { backlog, health: watch::Sender::new(Health::Up), delay: Default::default() };
         self.0.lock().unwrap().insert(address.clone(), host);
         Ok(Box::new(MemoryListener(address.clone(), arrivals)))
     }
@@ -75,12 +84,38 @@ impl Network for Memory {
             tokio::select! {
                 biased;
                 _ = health.wait_for(|health| *health != Health::Up) => {}
-                _ = copy_bidirectional(&mut left, &mut right) => return,
+                _ = carry(&mut left, &mut right, &host.delay) => return,
             }
             health.wait_for(|health| *health != Health::Paused).await.ok();
         });
         Ok(Box::new(near))
     }
+}
+
+async fn carry(
+    dialler: &mut DuplexStream,
+    host: &mut DuplexStream,
+    delay: &watch::Sender<Duration>,
+) -> io::Result<()> {
+    let ((mut from_dialler, mut to_dialler), (from_host, mut to_host)) =
+        (split(dialler), split(host));
+    let inward = async {
+        copy(&mut from_dialler, &mut to_host).await?;
+        to_host.shutdown().await
+    };
+    let outward = async {
+        let mut from_host = BufReader::new(from_host);
+        while let bytes @ [_, ..] = from_host.fill_buf().await? {
+            let (length, delay) = (bytes.len(), *delay.borrow());
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            to_dialler.write_all(bytes).await?;
+            from_host.consume(length);
+        }
+        to_dialler.shutdown().await
+    };
+    tokio::try_join!(inward, outward).map(drop)
 }
 
 #[async_trait]
