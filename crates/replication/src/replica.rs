@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Removal, Reply, Request};
-use crate::rpc::server;
+use crate::rpc::{reads, server};
 use crate::{
     Disk, Error, Listing, Lookahead, Machine, Preview, Settings, Status, Unavailable, lifecycle,
 };
@@ -80,7 +80,7 @@ impl<M: Machine> Replica<M> {
 
     /// Returns once the local machine holds everything committed before the call.
     pub async fn catch_up(&self) -> Result<(), Unavailable> {
-        through_leader(&self.node, Request::ReadIndex).await.map(drop)
+        through_leader(&self.node, reads::request(&self.node)).await.map(drop)
     }
 
     /// A reader of the commands that this replica logs, from the first that it has yet to apply.

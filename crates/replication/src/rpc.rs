@@ -10,5 +10,6 @@ mod client;
 pub(crate) mod connections;
 pub(crate) mod dispatch;
 pub(crate) mod messages;
+pub(crate) mod reads;
 pub(crate) mod server;
 mod transfer;

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
@@ -13,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
+use crate::rpc::reads;
 use crate::{Status, Unavailable, elections};
 
 /// A request made during an election waits this long for its result.
@@ -75,7 +75,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         }
         Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
         Request::NewestVersion => Reply::NewestVersion(*node.machine_versions.end()),
-        Request::Ping | Request::ReadIndex
+        Request::Ping | Request::ReadIndex | Request::SecondedRead(..)
             if node.stalled.load(Ordering::Relaxed) || node.applier.checkpoints.is_in_doubt() =>
         {
             return None;
@@ -121,9 +121,9 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }
         }
-        Request::ReadIndex => {
-            let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-            Reply::Committed { index: read.read_log_id().index(), outcome: Bytes::new() }
+        Request::ReadIndex => reads::confirm(raft).await?,
+        Request::SecondedRead(by, ballot) => {
+            reads::confirm_seconded(node, raft, by, ballot).boxed().await?
         }
     };
     if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_)))) {

@@ -86,6 +86,8 @@ pub(crate) enum Request {
     Describe(AnchorId, Description),
     /// Asks the leader to commit an entry that changes nothing.
     ProposeBlank,
+    /// As `ReadIndex`, from a replica that had this ballot after its read began.
+    SecondedRead(AnchorId, Ballot),
 }
 
 #[derive(Serialize, Deserialize)]

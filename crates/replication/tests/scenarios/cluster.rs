@@ -53,6 +53,7 @@ struct World {
     agreed: Agreed,
     acknowledged: Vec<Acknowledged>,
     notes_proposed: u64,
+    read_times: BTreeMap<usize, Duration>,
     restarts: Vec<(usize, Error)>,
     idle: bool,
     records_memberships: bool,
@@ -287,6 +288,21 @@ impl Cluster {
         assert!(replica.damage_command(text.as_bytes()), "no such command is logged");
     }
 
+    /// From now on every message takes this long.
+    pub(crate) fn set_latency(&self, latency: Duration) {
+        for anchor in self.anchors() {
+            (0..anchor)
+                .for_each(|other| self.sim.set_link_latency(name(anchor), name(other), latency));
+        }
+    }
+
+    /// How long the next read that an anchor finishes has taken.
+    pub(crate) fn time_read(&mut self, anchor: usize) -> Duration {
+        self.world.borrow_mut().read_times.clear();
+        self.until(|it| it.world.borrow().read_times.contains_key(&anchor));
+        self.world.borrow().read_times[&anchor]
+    }
+
     /// Loses whatever `from` sends to `to`.
     pub(crate) fn cut(&self, from: usize, to: usize) {
         self.sim.partition_oneway(name(from), name(to));
@@ -515,7 +531,7 @@ async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<Re
         if !world.borrow().idle {
             spawn_local(write(anchor, replica.clone(), world.clone()));
             if turn % 5 == 0 {
-                spawn_local(read(replica.clone(), notes.clone(), world.clone()));
+                spawn_local(read(anchor, replica.clone(), notes.clone(), world.clone()));
             }
         }
     }
@@ -535,9 +551,11 @@ async fn write(by: usize, replica: Replica<Notes>, world: Rc<RefCell<World>>) {
     }
 }
 
-async fn read(replica: Replica<Notes>, notes: Notes, world: Rc<RefCell<World>>) {
+async fn read(by: usize, replica: Replica<Notes>, notes: Notes, world: Rc<RefCell<World>>) {
     let newest = world.borrow().acknowledged.last().map(|ack| ack.place);
+    let asked = now();
     if replica.catch_up().await.is_ok() && !notes.agreed.may_split.load(Relaxed) {
         assert!(Some(notes.state.lock().unwrap().notes.len()) > newest, "a stale read");
+        world.borrow_mut().read_times.insert(by, now() - asked);
     }
 }

@@ -19,6 +19,7 @@ mod partial_failures;
 mod quarantine;
 mod random_faults;
 mod random_recoveries;
+mod reads;
 mod recovery;
 mod removals;
 mod replays;
