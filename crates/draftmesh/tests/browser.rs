@@ -55,3 +55,8 @@ fn the_dashboard_and_status_tell_the_operator_what_is_happening() {
 fn the_dashboard_and_status_show_a_service_and_each_of_its_cells() {
     run("cells.test.js");
 }
+
+#[test]
+fn the_chat_page_goes_on_while_the_directory_is_down() {
+    run("directory.test.js");
+}
