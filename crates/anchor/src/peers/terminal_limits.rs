@@ -64,7 +64,7 @@ impl TerminalLimits {
                 return outcome;
             };
             match borrower.for_terminal(grant.caller().into(), deadline).await {
-                LeaseAnswer::TryAgain => {}
+                LeaseAnswer::TryAgain | LeaseAnswer::Contested => {}
                 LeaseAnswer::AtLimit => return outcome,
                 LeaseAnswer::Unavailable => {
                     // The peer is about to be sent on. If no cell has a place, this keeps it from spinning.

@@ -89,6 +89,34 @@ fn of_many_requests_at_once_exactly_as_many_as_the_limit_start() {
     });
 }
 
+/// The refusals that so many clients of the key with six places get, as they ask for one short reply after
+/// another. Every message takes 10 ms, as between sites.
+fn refusals_of(clients: u128) -> Vec<Refusal> {
+    let mut service = Service::joined();
+    for (one, other) in (0..9).flat_map(|one| (0..one).map(move |other| (one, other))) {
+        service.sim.set_link_latency(host(one), host(other), Duration::from_millis(10));
+    }
+    let keep_asking = async |client: u128| {
+        let mut refusals = Vec::new();
+        for stream in (101 * client..).take(4) {
+            let mut opening =
+                OpenStream { routing: Some(Routing::default()), ..endless(6, stream) };
+            opening.chat.max_tokens = Some(5 + stream as u32 % 23);
+            refusals.extend(open(stream as u16 % 2, opening).await.err());
+        }
+        refusals
+    };
+    service.run(async move { join_all((0..clients).map(keep_asking)).await.concat() })
+}
+
+#[test]
+fn a_busy_key_is_refused_only_beyond_its_limit_and_is_not_sent_on_to_other_cells() {
+    assert_eq!(refusals_of(6), []);
+    let refusals = refusals_of(60);
+    assert!(!refusals.is_empty());
+    refusals.into_iter().for_each(|refusal| assert_eq!(Err(refusal), over(6)));
+}
+
 #[test]
 fn streams_from_before_a_cluster_became_a_cell_count_against_the_limit() {
     let mut service = Service::apart();

@@ -5,6 +5,7 @@ mod leases;
 mod peers;
 mod routing;
 mod service;
+mod sites;
 
 use protocol::cells::Routing;
 use protocol::cells::operating::{CellChange, CellsRequest};

@@ -19,7 +19,7 @@ use protocol::cells::{Claim, ClaimRequest, RouteRequest, Routing, Stage};
 use protocol::export::Export;
 use protocol::keys::{Grant, KeyAction, KeyLimits, KeyRefusal, Kind};
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, ToGateway};
-use protocol::{Address, AnchorId, CellId, StreamId};
+use protocol::{Address, AnchorId, CellId, Site, StreamId};
 use replication::operator::{plan_recovery, recover};
 use replication::{DiskCopy, MemoryDisk};
 use secrets::remote::Reading;
@@ -38,11 +38,14 @@ type Adjust = fn(u16, &mut Settings);
 pub(crate) struct Setup {
     /// The second cell has another model, with another vocabulary.
     pub has_two_models: bool,
+    /// Each group has a node on each of three sites.
+    pub has_sites: bool,
     pub adjust: Option<Adjust>,
 }
 
 impl Setup {
-    pub(crate) const TWO_MODELS: Self = Self { has_two_models: true, adjust: None };
+    pub(crate) const TWO_MODELS: Self =
+        Self { has_two_models: true, has_sites: false, adjust: None };
 
     fn is_other(self, cell: u16) -> bool {
         self.has_two_models && cell == 1
@@ -145,6 +148,7 @@ async fn node(id: u32, start: u64, disk: MemoryDisk, setup: Setup) -> turmoil::R
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
         let ledger = ledger::Settings {
             role: if group == DIRECTORY { Role::Directory } else { Role::Anchor },
+            site: if setup.has_sites { site(id) } else { Site::default() },
             retention: RETENTION,
             seed: 10_000 * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
@@ -200,7 +204,11 @@ pub(crate) fn nodes(group: u16) -> Range<u32> {
     3 * u32::from(group)..3 * u32::from(group + 1)
 }
 
-fn host(id: u32) -> String {
+pub(crate) fn site(id: u32) -> Site {
+    format!("site-{}", id % 3).parse().unwrap()
+}
+
+pub(crate) fn host(id: u32) -> String {
     AnchorId(id).to_string()
 }
 

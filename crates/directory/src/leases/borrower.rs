@@ -58,6 +58,7 @@ impl Borrower {
             return self.ledger.open(request).await;
         };
         let (deadline, mut times_at_limit) = (Instant::now() + LONGEST_WAIT, 0);
+        let mut times_denied = 0;
         loop {
             match self.ledger.open(request.clone()).await {
                 Err(refusal) if refusal == NO_LEASE => {}
@@ -68,9 +69,17 @@ impl Borrower {
             if times_at_limit == 2 {
                 return Err(self.ledger.count_refusal(Refusal::OverQuota { at_once }));
             }
-            match self.ask(shortage, deadline).await {
-                LeaseAnswer::TryAgain => times_at_limit = 0,
+            let answer = self.ask(shortage, deadline).await;
+            times_denied +=
+                u32::from(matches!(answer, LeaseAnswer::AtLimit | LeaseAnswer::Contested));
+            match answer {
+                LeaseAnswer::TryAgain | LeaseAnswer::Contested => times_at_limit = 0,
                 LeaseAnswer::AtLimit => times_at_limit += 1,
+                // A busy key frees a place in nearly every round, so it is seldom counted as at its limit.
+                // This request has lost each to the key's others, and would fare no better in another cell.
+                LeaseAnswer::Unavailable if times_denied >= 2 => {
+                    return Err(self.ledger.count_refusal(Refusal::OverQuota { at_once }));
+                }
                 LeaseAnswer::Unavailable => return Err(self.ledger.count_refusal(NO_LEASE)),
             }
         }
@@ -95,6 +104,7 @@ impl Borrower {
         let outcome = match answer {
             LeaseAnswer::TryAgain => "try_again",
             LeaseAnswer::AtLimit => "at_limit",
+            LeaseAnswer::Contested => "contested",
             LeaseAnswer::Unavailable => "unavailable",
         };
         self.answers.get_or_create(&[("outcome", outcome)]).inc();

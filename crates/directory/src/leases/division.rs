@@ -72,9 +72,15 @@ impl Division {
         if wanted + self.unreachable > self.limit {
             return LeaseAnswer::Unavailable;
         }
-        if wanted + self.unreachable + self.promised <= self.limit
-            && shortage.stream.is_none_or(|stream| self.relieved.insert((shortage.cell, stream)))
-        {
+        let request = shortage.stream.map(|stream| (shortage.cell, stream));
+        if request.is_some_and(|it| self.relieved.contains(&it)) {
+            return LeaseAnswer::TryAgain;
+        }
+        if wanted + self.promised > self.limit {
+            return LeaseAnswer::Contested;
+        }
+        if wanted + self.unreachable + self.promised <= self.limit {
+            self.relieved.extend(request);
             share.needed += shortage.places;
             self.promised += u64::from(shortage.places);
         }
@@ -124,7 +130,7 @@ impl Division {
 
 #[cfg(test)]
 mod tests {
-    use super::LeaseAnswer::{AtLimit, TryAgain, Unavailable};
+    use super::LeaseAnswer::{AtLimit, Contested, TryAgain, Unavailable};
     use super::Preference::{High, Low};
     use super::*;
 
@@ -186,7 +192,10 @@ mod tests {
     fn the_first_requests_get_the_free_places_and_a_hedged_one_counts_once() {
         let mut contested = division(2, &[(High, 2, 0), (Low, 0, 0), (Low, 0, 0), (Low, 0, 0)]);
         let shortages = [short(1, 1), short(1, 1), short(2, 2), short(3, 3)];
-        assert_eq!(shortages.map(|it| contested.relieve(&it)), [TryAgain; 4]);
+        assert_eq!(
+            shortages.map(|it| contested.relieve(&it)),
+            [TryAgain, TryAgain, TryAgain, Contested]
+        );
         assert_eq!(goals(contested), [0, 1, 1, 0]);
     }
 }

@@ -82,6 +82,8 @@ pub enum LeaseAnswer {
     AtLimit,
     /// The directory, or a cell that has the places, cannot be reached.
     Unavailable,
+    /// Some places were free, but earlier requests of the account have been promised them.
+    Contested,
 }
 
 /// What the directory's leader sends an anchor, which sends it numbered [`Shortage`]s.
