@@ -64,3 +64,7 @@ Five runs at 128 streams, one of them on seven threads, accepted 63, 44, 188, 13
 But the VM's own speed drifted by as much. **Why the others verified so little was not found.** Fitting the cost model again to logged passes priced a draft token soundly every time.
 
 After those runs, two of their changes were taken back, as the first table says. Replays of the 1.7B then gave 1.24 at 8 streams, 1.05 at 32 and 1.13 at 128. Real peers have not been timed since.
+
+## The questions for two more clusters
+3. **What bars drafts at 128 streams, and what do honest peers do just before they are quarantined?** Neither shows in a replay, and one machine has no room for 128 real peers.
+   It takes an anchor for each of 32 and 128 streams, which logs every pass and job, and two cores for each of their 176 peers.
