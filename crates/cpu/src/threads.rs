@@ -11,8 +11,6 @@
 
 #![expect(unsafe_code, reason = "threads that outlive a step borrow its work; see `share`")]
 
-mod preemption;
-
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::num::NonZero;
@@ -55,7 +53,6 @@ struct Pool {
 struct Shared {
     all: Queue,
     teams: [Queue; TEAMS],
-    watch: preemption::Watch,
     is_awake: AtomicBool,
     is_closed: AtomicBool,
 }
@@ -111,7 +108,6 @@ impl Threads {
             pool.take_if(|pool| pool.shared.all.members.len() != self.0);
             let pool = pool.get_or_insert_with(|| Pool::start(self.0));
             pool.shared.is_awake.store(true, Relaxed);
-            pool.shared.watch.set_needed(0, true);
             pool.wake();
             pool.shared.clone()
         });
@@ -206,7 +202,6 @@ impl Pool {
         let shared = Arc::new(Shared {
             all: Queue::new(0..threads),
             teams: teams(threads).map(Queue::new),
-            watch: preemption::Watch::new(threads),
             is_awake: false.into(),
             is_closed: false.into(),
         });
@@ -251,7 +246,6 @@ impl Shared {
         for (member, range) in queue.ranges.iter().enumerate() {
             range.0.store(start(member) << 32 | start(member + 1), Release);
         }
-        if TEAM.get().is_none() { self.watch.set_needed(0, true); }
         while queue.run_job(0) {}
         let polls = (0..).take_while(|_| queue.all_finished() != goal);
         match TEAM.get() {
@@ -273,9 +267,7 @@ impl Shared {
         while !self.is_closed.load(Relaxed) {
             let dealt = own.iter().find(|it| has_jobs(it.ranges[member(it)].0.load(Relaxed)));
             if let Some(queue) = dealt {
-                self.watch.set_needed(thread, true);
                 while queue.run_job(member(queue)) {}
-                self.watch.set_needed(thread, false);
                 (polls, idle_since) = (0, None);
             } else if self.is_awake.load(Relaxed)
                 || idle_since.get_or_insert_with(Instant::now).elapsed() < STAY_AWAKE
@@ -292,14 +284,7 @@ impl Shared {
     /// usually a moment away, and the other team's inputs are not in its cache.
     fn help_or_wait(&self, thread: usize, polls: usize) {
         let help = |team: &Queue| team.run_job(thread % team.members.len());
-        if polls < EAGER_POLLS {
-            return wait(polls);
-        }
-        if thread > 0 { self.watch.set_needed(thread, true); }
-        let has_helped = self.teams.iter().any(help);
-        if thread > 0 { self.watch.set_needed(thread, false); }
-        if !has_helped {
-            if thread > 0 && self.is_awake.load(Relaxed) { self.watch.lend_core(); }
+        if polls < EAGER_POLLS || !self.teams.iter().any(help) {
             wait(polls);
         }
     }
