@@ -113,6 +113,13 @@ impl DraftTree {
         counts
     }
 
+    /// Whether a draft that has been merged had a step that follows a token which this tree lacks.
+    pub(crate) fn lacks_a_path_of(&self, text: &[Token], draft: &Draft) -> bool {
+        let verified_since = text.get(draft.version.index()..);
+        let mut paths = draft.steps.iter().filter_map(|it| it.path.strip_prefix(verified_since?));
+        paths.any(|path| self.tree.find(path).is_none())
+    }
+
     /// Adds one step to the tree. If some peer has already drafted at that position, the new step
     /// is dropped, since peers with the same model draft alike. If the author is the leaf's holder,
     /// it becomes the holder of its first choice.
@@ -167,6 +174,13 @@ impl DraftTree {
 
     pub(crate) fn set_holder(&mut self, leaf: NodeId, holder: Option<(Author, Instant)>) {
         self.tree[leaf].holder = holder;
+    }
+
+    /// Frees any leaf that `author` holds, without blaming it.
+    pub(crate) fn release_leaves(&mut self, author: Author) {
+        for node in self.tree.nodes() {
+            self.tree[node].holder.take_if(|(holder, _)| *holder == author);
+        }
     }
 
     /// Takes a leaf away from a holder that is overdue. If the leaf proves right, the delay counts

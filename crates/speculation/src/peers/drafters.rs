@@ -233,6 +233,8 @@ impl Drafters {
         let reputation = &pool.peer(peer).model(author.slot).reputation;
         let sender = Sender { author, reputation, allowance, vocabulary_size, now };
         let counts = job.own.as_mut().unwrap_or(team).merge(&stream.text, draft, sender);
+        job.has_lost_steps = counts.merged == 0
+            && job.own.as_ref().is_some_and(|own| own.lacks_a_path_of(&stream.text, draft));
         if counts.merged + counts.late == 0 {
             return counts;
         }
@@ -293,6 +295,9 @@ impl Drafters {
                 if !self.team.is_extended(NodeId::ROOT) && own.is_extended(NodeId::ROOT) {
                     self.team = own;
                 }
+                // A leaf that it held as an earlier member would be overdue. It would then leave the team
+                // at once and lose its tree, while its peer, which had heard nothing, went on growing it.
+                self.team.release_leaves(job.author);
                 joined.push(index);
             }
         }
@@ -319,11 +324,16 @@ impl Drafters {
         pool: &mut Pool,
     ) {
         let job = &mut self.jobs[index];
+        let Author { peer, slot, .. } = job.author;
+        // A peer sends its whole tree again after a change of shape.
+        if std::mem::take(&mut job.has_lost_steps) {
+            pool.outbox.send(peer, slot, job.renew(&stream.text, DraftJob::orders_in_team(None)));
+        }
         let orders = match job.own {
             Some(_) => job.orders_alone(pass_left, conditions),
             None => DraftJob::orders_in_team(leaf.map(|leaf| self.team.tree().path(leaf))),
         };
-        pool.outbox.send(job.author.peer, job.author.slot, job.renew(&stream.text, orders));
+        pool.outbox.send(peer, slot, job.renew(&stream.text, orders));
     }
 }
 

@@ -38,8 +38,12 @@ pub(super) struct DraftJob {
     pub(super) passes: u32,
     /// Some token of its own tree has been both right and in time.
     pub(super) has_delivered: bool,
+    /// The least evidence that there has been against its peer since it began.
+    pub(super) least_evidence: f32,
     /// The last pass showed one of its first choices to be wrong.
     pub(super) has_missed: bool,
+    /// Its peer is extending a draft token that never reached its own tree, so must be told to start afresh.
+    pub(super) has_lost_steps: bool,
     /// How much of the text the peer has been sent.
     told: usize,
     /// How long the anchor has been waiting for a draft from it, counting each pass as one of the
@@ -112,7 +116,9 @@ impl DraftJob {
             allowance,
             passes,
             has_delivered: false,
+            least_evidence: f32::INFINITY,
             has_missed: false,
+            has_lost_steps: false,
             told,
             silence,
             stalled,

@@ -74,7 +74,7 @@ impl Conduct {
     }
 
     /// The strongest evidence that any one test has.
-    pub(super) fn evidence(&self) -> f32 {
+    pub(crate) fn evidence(&self) -> f32 {
         self.tests.as_flattened().iter().fold(0.0, |most, test| test.0.max(most))
     }
 

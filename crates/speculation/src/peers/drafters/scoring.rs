@@ -6,6 +6,7 @@ use model::Token;
 use protocol::JobId;
 
 use super::Drafters;
+use crate::peers::constants::trust::DOUBTFUL_EVIDENCE;
 use crate::peers::draft_tree::{DraftTree, Outcome};
 use crate::peers::id::Author;
 use crate::peers::pool::Pool;
@@ -64,6 +65,7 @@ impl Drafters {
             if !pool.peer(id).has_passed_probe() {
                 continue;
             }
+            job.least_evidence = job.least_evidence.min(pool.peer(id).conduct.evidence());
             let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
             let Score { delivered, has_missed } = job.own.as_mut().map(score).unwrap_or_default();
             // After a wrong first choice, a peer may have spent all its time on the wrong branch. That
@@ -83,12 +85,13 @@ impl Drafters {
             }
             job.count_pass(conditions, now);
             // A doubted peer is about to be replaced, before the evidence against it is conclusive. If it
-            // has given this stream nothing, it must not be free to do the same to the next.
+            // has given this stream nothing, it must not be free to do the same to the next. Only this
+            // job's evidence counts, since any job delivers nothing in its first passes.
             let peer = pool.peer(id);
             let is_withholding = sole_drafter == Some(job.id)
                 && job.passes > 1
                 && !job.has_delivered
-                && peer.conduct.soundness() < 0.5;
+                && peer.conduct.evidence() - job.least_evidence > DOUBTFUL_EVIDENCE;
             let is_silent = is_withholding || job.lateness(conditions) >= 1.0;
             let failure = peer.conduct.failure().or(is_silent.then_some(Failure::Unresponsive));
             if let Some(failure) = failure {

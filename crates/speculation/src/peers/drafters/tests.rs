@@ -8,7 +8,9 @@ use super::scoring::score_tree;
 use super::*;
 use crate::fixtures::{assert_near, ms, owned, spell, tokens};
 use crate::peers::constants::jobs::{JITTER, MIN_TIMEOUT, STEPS};
+use crate::peers::constants::trust::DOUBTFUL_EVIDENCE;
 use crate::peers::scene::{FAST, Scene, USUAL};
+use crate::reputation::Evidence;
 
 fn orders(scene: &mut Scene, peer: PeerId) -> Orders {
     let Some(Job::Renew { orders, .. }) = scene.last_message(peer) else { panic!("no orders") };
@@ -75,6 +77,35 @@ fn a_peer_that_has_given_its_stream_nothing_is_quarantined_on_less_evidence() {
         (1..200).find(has_failed).expect("it never delivers")
     };
     assert!(passes_until_quarantine(false) < passes_until_quarantine(true));
+}
+
+#[test]
+fn doubts_from_an_earlier_job_do_not_count_against_one_that_has_only_begun() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    let doubts = Evidence::Shortfall { nats: DOUBTFUL_EVIDENCE };
+    scene.peers.pool.peer_mut(peer).conduct.add(0, doubts);
+    (0..3).for_each(|_| draft_too_late(&mut scene, peer, "a"));
+    assert!(scene.peer(peer).failure.is_none());
+    (0..20).for_each(|_| scene.pass(0, "a"));
+    assert!(scene.peer(peer).failure.is_some());
+}
+
+#[test]
+fn a_peer_whose_steps_were_lost_is_told_once_to_start_its_tree_afresh() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    let mut shapes_after = |steps: &[(&str, &str)]| {
+        scene.draft(peer, steps);
+        while scene.peers.poll_job().is_some() {}
+        scene.peers.renew_jobs(&scene.streams, None, Duration::ZERO, USUAL, scene.now);
+        Vec::from_iter(std::iter::from_fn(|| match scene.peers.poll_job()? {
+            (.., Job::Renew { orders, .. }) => Some(orders.shape),
+            _ => None,
+        }))
+    };
+    assert_eq!(shapes_after(&[("a", "b")]), [Shape::Chain, Shape::Tree]);
+    assert_eq!(shapes_after(&[("", "a"), ("a", "b")]), [Shape::Tree]);
 }
 
 /// Runs a pass that yields "a". The peer drafts `token` in its place, too late for it.
@@ -413,6 +444,18 @@ fn a_peer_that_would_add_nothing_to_a_team_drafts_by_itself() {
         drafters.jobs.iter().map(|it| it.own.is_some()).collect::<Vec<_>>(),
         [false, false, true]
     );
+}
+
+#[test]
+fn a_peer_that_rejoins_a_team_is_not_overdue_with_the_leaf_that_it_held_before() {
+    let mut scene = team();
+    assert!(leaves(&mut scene)[0].is_some());
+    let later = scene.now + Duration::from_secs(10);
+    let drafters = drafters(&mut scene);
+    drafters.jobs[0].own = Some(DraftTree::default());
+    drafters.regroup();
+    drafters.steer(&mut Vec::new(), later);
+    assert!(drafters.jobs[0].is_ready() && drafters.jobs[0].own.is_none());
 }
 
 #[test]
