@@ -50,6 +50,8 @@ pub(crate) mod passes {
     pub(crate) const JOB_PRICE: Seconds = Seconds(25e-6);
     /// Chosen. This many streams get peers even while those are not worth that, to show when they are again.
     pub(crate) const SAMPLED_STREAMS: usize = 12;
+    /// Chosen. A pass says nothing about the price of a draft token unless it has one for this many streams.
+    pub(crate) const STREAMS_TO_A_DRAFT: usize = 20;
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
     pub(crate) const PASSES_OF_USE: f32 = 3.0;

@@ -43,7 +43,7 @@ use self::slack::{Limits, Terms};
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
     JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, SAMPLED_STREAMS,
-    SMOOTHING,
+    SMOOTHING, STREAMS_TO_A_DRAFT,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
@@ -320,6 +320,9 @@ impl Scheduler {
         let time = PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
         if self.cost.is_settled() {
             self.settle_waste_cap(counts, &time, spent.reading);
+        }
+        if counts.drafts() < counts.decode / STREAMS_TO_A_DRAFT {
+            self.cost.doubt_dear_drafts(PassShape::counted(counts));
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());

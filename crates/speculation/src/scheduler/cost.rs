@@ -50,6 +50,11 @@ const GREATEST_CHANGE: f32 = 20.0;
 const NOISE_SMOOTHING: f32 = 0.01;
 /// Noise reaches this many times the mean shortfall, which is two standard deviations if it is normal.
 const NOISE_SHORTFALLS: f32 = 5.0;
+/// Until drafts show otherwise, a draft token costs at most this share of a decoded one. It needs the same
+/// arithmetic, but no further read of the weights or of a KV cache. On a busy CPU the share is about 0.65.
+const DEAREST_DRAFT: f64 = 0.75;
+/// Each pass with hardly any drafts adds this many passes' weight to that belief, while the fit contradicts it.
+const OPTIMISM: f64 = 0.1;
 /// No token is taken to cost less.
 const CHEAPEST_TOKEN: Seconds = Seconds(1e-7);
 
@@ -132,8 +137,11 @@ impl CostModel {
     }
 
     pub(super) fn time(&self, shape: PassShape) -> Seconds {
-        let terms = shape.features().into_iter().zip(self.terms);
-        Seconds(terms.map(|(feature, term)| feature * term).sum::<f64>().max(0.0) as f32)
+        Seconds(self.fitted(shape.features()).max(0.0) as f32)
+    }
+
+    fn fitted(&self, features: [f64; TERMS]) -> f64 {
+        features.into_iter().zip(self.terms).map(|(feature, term)| feature * term).sum()
     }
 
     /// Whether passes of this shape often take as long or as short a `time` by chance.
@@ -194,6 +202,23 @@ impl CostModel {
             }
         }
         self.solve(RIDGE);
+    }
+
+    /// Draws the fit towards [`DEAREST_DRAFT`], if it prices a draft token for each stream of this pass above
+    /// that. At such a price no draft is verified, so no later pass would show that the price is wrong.
+    pub(super) fn doubt_dear_drafts(&mut self, shape: PassShape) {
+        let plain = PassShape { tokens: shape.streams, prefill: 0, ..shape }.features();
+        let drafted = PassShape { tokens: shape.tokens + shape.streams, ..shape }.features();
+        let undrafted = shape.features();
+        let excess: [f64; TERMS] =
+            std::array::from_fn(|it| drafted[it] - undrafted[it] - DEAREST_DRAFT * plain[it]);
+        if self.fitted(excess) > 0.0 {
+            for (row, feature) in self.moments.iter_mut().zip(excess) {
+                for (moment, other) in row.iter_mut().zip(excess) {
+                    *moment += OPTIMISM * feature * other;
+                }
+            }
+        }
     }
 
     /// How much of its `time` a pass counts for. One that overruns says little about the model, since the

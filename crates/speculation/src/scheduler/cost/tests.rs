@@ -70,6 +70,28 @@ fn a_draft_token_is_priced_like_a_prompts_until_some_have_been_timed() {
 }
 
 #[test]
+fn a_guess_that_would_keep_every_draft_from_being_timed_is_given_up() {
+    // A prompt's token costs as much as a decoded one, and a draft token is first priced like it.
+    let truth =
+        |it: PassShape| Seconds(0.008 + 45e-5 * it.prefill as f32 + 4e-4 * it.streams as f32);
+    let shape = |pass: usize| {
+        let (streams, prefill) = (1 + pass.min(127), pass * 37 % 300 * (pass % 2));
+        PassShape { tokens: streams + prefill, prefill, streams, context: 0 }
+    };
+    let mut cost = fitted(shape, |it| truth(it).0);
+    let decoded = truth(shape(200)) / 128.0;
+    assert!(cost.further_token(128) > decoded * 0.9);
+    for pass in (400..450).map(shape) {
+        cost.doubt_dear_drafts(pass);
+        cost.observe(pass, truth(pass));
+    }
+    assert!(cost.further_token(128) < decoded * 0.82, "{:?}", cost.further_token(128));
+    for pass in [200, 201].map(shape) {
+        assert!((cost.time(pass) / truth(pass) - 1.0).abs() < 0.05);
+    }
+}
+
+#[test]
 fn tokens_that_a_memory_bound_pass_takes_for_nothing_are_priced_so() {
     let truth = |it: PassShape| 0.038_f32.max(0.0024 * it.tokens as f32);
     let cost =
