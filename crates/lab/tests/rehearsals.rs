@@ -192,16 +192,12 @@ fn short_replies_beside_private_chats_keep_promise_4_in_a_burst_of_prompts() {
 }
 
 /// Most real requests set no `max_tokens`, so an anchor cannot tell that their replies will be short.
-/// This gives 1.30 times.
 #[test]
-#[should_panic(expected = "replies that ended early were too slow")]
 fn short_replies_of_unknown_length_keep_promise_4_beside_private_chats() {
     assert_promise_4_for_unknown_lengths(1);
 }
 
-/// This gives 1.203 times. `journal/private-bursts.md` says what has been tried.
 #[test]
-#[should_panic(expected = "replies that ended early were too slow")]
 fn short_replies_of_unknown_length_keep_promise_4_in_a_burst_of_private_prompts() {
     assert_promise_4_for_unknown_lengths(6);
 }

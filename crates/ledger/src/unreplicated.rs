@@ -10,7 +10,7 @@ use protocol::{AnchorId, Append, LoadReport, PeerShare, PeerSupply};
 
 use crate::command::{Command, Heartbeat, Join, Load};
 use crate::placement::{Planner, Round};
-use crate::state::{State, Stream};
+use crate::state::{Event, State, Stream};
 use crate::{Policy, Settings, StreamRequest};
 
 /// More tokens of KV cache, and more bytes of storage, than any load will need.
@@ -103,7 +103,14 @@ impl Unreplicated {
         self.planner.peer_shares(&self.state)
     }
 
+    /// Panics if an append is refused, since its stream would then count towards its anchor's load for ever.
     fn apply(&mut self, command: Command) {
-        self.state.apply(command, &mut Vec::new());
+        let mut events = Vec::new();
+        self.state.apply(command, &mut events);
+        for event in events {
+            if let Event::Alarm(_, stream, alarm) = event {
+                panic!("the ledger refused tokens of stream {stream}: {alarm:?}");
+            }
+        }
     }
 }

@@ -183,7 +183,7 @@ impl Clients {
         let ends = verified.finish.is_none() && verified.tokens.len() >= left;
         if ends {
             verified.tokens.truncate(left);
-            verified.finish = Some((Finish::Length, Default::default()));
+            verified.finish = Some((Finish::Stop, Default::default()));
         }
         ends
     }
