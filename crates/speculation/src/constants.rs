@@ -70,7 +70,7 @@ pub(crate) mod passes {
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
-    /// Chosen. The share of a stream's slack that such an error may take. The rest covers the noise in timing it.
+    /// Chosen. The share of a stream's slack that such an error may take. The rest covers small errors of the fit.
     pub(crate) const RISKED_SHARE: f32 = 0.92;
     /// Chosen. The share of a pass's fixed cost that each kind of draft may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;

@@ -280,7 +280,7 @@ impl Engine {
         for (stream, _) in &plan.resting {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.add_own_drafts(time.for_own, Seconds::ZERO);
-                stream.timing.add_slack_from_prefill(time.slack_from_prefill(0));
+                stream.timing.withhold_slack(time.withheld_slack(0));
                 stream.timing.record(0, time.charged(), time.baseline, now);
             }
         }
@@ -288,7 +288,7 @@ impl Engine {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.add_own_drafts(time.for_own, time.baseline * own as f32);
                 stream.timing.add_peers_tokens(tokens.len().saturating_sub(1 + own));
-                stream.timing.add_slack_from_prefill(time.slack_from_prefill(tokens.len()));
+                stream.timing.withhold_slack(time.withheld_slack(tokens.len()));
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }

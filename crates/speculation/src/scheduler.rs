@@ -144,7 +144,7 @@ impl Scheduler {
             rate: purchase.rate(),
             verifying,
             tokens_a_pass: weighted_tokens,
-            most_streams: (purchase.left.verifying / budget.at_risk(verifying)) as usize,
+            most_streams: (purchase.left.verifying / self.cost.at_risk(1, verifying)) as usize,
             // Half of the slack that is left must remain for verifying what the pass drafts.
             limit: (purchase.left.drafting.min(purchase.left.verifying * MAX_COST_ERROR) / 2.0)
                 .min(decoding)
@@ -233,6 +233,7 @@ impl Scheduler {
             relief: self.relief.time(shape.streams, &self.cost, now),
             plain: self.cost.time(shape).min(self.usual.baseline),
             tolerance: self.policy.tolerance,
+            noise: self.cost.noise(),
         }
     }
 

@@ -62,8 +62,8 @@ pub(crate) struct Timing {
     pub(crate) taken: Seconds,
     /// What they would have taken with no drafts for any stream.
     pub(crate) baseline: Seconds,
-    /// The part of its slack under promise 4 that other streams' prefill has earned it or cost it.
-    pub(crate) slack_from_prefill: Seconds,
+    /// The part of its slack under promise 4 that is left out of the reserve against wrong prices.
+    pub(crate) withheld_slack: Seconds,
     /// What the anchor's own drafts have cost it, less the part of their savings that peers may not spend.
     pub(crate) lost_to_own_drafts: Seconds,
     /// The tokens that it has lately gained from peers in each pass.
@@ -292,10 +292,10 @@ impl Timing {
         }
     }
 
-    /// Notes what prefill adds to its slack, in a pass that is about to be [recorded](Self::record).
-    pub(crate) fn add_slack_from_prefill(&mut self, slack: Seconds) {
+    /// Leaves some slack out of its reserve, for a pass that is about to be [recorded](Self::record).
+    pub(crate) fn withhold_slack(&mut self, slack: Seconds) {
         if self.first_token_at.is_some() {
-            self.slack_from_prefill += slack;
+            self.withheld_slack += slack;
         }
     }
 

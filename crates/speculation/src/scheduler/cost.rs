@@ -136,10 +136,14 @@ impl CostModel {
         Seconds(terms.map(|(feature, term)| feature * term).sum::<f64>().max(0.0) as f32)
     }
 
+    /// The share by which a pass is often longer or shorter than expected, by chance.
+    pub(super) fn noise(&self) -> f32 {
+        (NOISE_SHORTFALLS * self.shortfall).min(OUTLIER - 1.0)
+    }
+
     /// Whether passes of this shape often take as long or as short a `time` by chance.
     pub(super) fn is_within_noise(&self, shape: PassShape, time: Seconds) -> bool {
-        let noise = (NOISE_SHORTFALLS * self.shortfall).min(OUTLIER - 1.0);
-        (time / self.time(shape).nonzero() - 1.0).abs() <= noise
+        (time / self.time(shape).nonzero() - 1.0).abs() <= self.noise()
     }
 
     /// What one more draft token adds to a pass of `tokens`.
@@ -148,6 +152,12 @@ impl CostModel {
         let bent =
             self.terms.get(FIRST_BEND + bend).map_or(0.0, |term| term / f64::from(1 << bend));
         Seconds((self.terms[1] / TOKEN_UNIT + bent) as f32).max(CHEAPEST_TOKEN)
+    }
+
+    /// What some draft `tokens` of this total `price` take of the reserve against wrong prices. The fit is least
+    /// sure where it says that further tokens are nearly free, so none counts for less than a prompt's.
+    pub(super) fn at_risk(&self, tokens: usize, price: Seconds) -> Seconds {
+        price.max(self.prefill_token() * tokens as f32)
     }
 
     /// What a token of a long prompt costs.

@@ -72,7 +72,7 @@ impl DraftBudget<'_> {
             let offer = &mut entrant.offers[best.node];
             if !purchase.pay(
                 price,
-                self.at_risk(price),
+                cost.at_risk(1, price),
                 self.prefill_a_token * best.chance,
                 offer.is_own,
             ) {
@@ -90,12 +90,6 @@ impl DraftBudget<'_> {
     /// What it takes to verify one more token than those of `purchase`.
     pub(super) fn price_after(&self, purchase: &Purchase) -> Seconds {
         self.cost.further_token(self.shape.tokens + purchase.tokens.len())
-    }
-
-    /// What a token of this `price` takes of the reserve against wrong prices. The fit is least sure where it
-    /// says that further tokens are nearly free, so none counts for less than a prompt's.
-    pub(super) fn at_risk(&self, price: Seconds) -> Seconds {
-        price.max(self.cost.prefill_token())
     }
 }
 

@@ -18,6 +18,8 @@ pub(crate) struct PassTime {
     pub(super) prefill: Seconds,
     /// What its draft tokens were expected to add.
     pub(super) drafts_expected: Seconds,
+    /// How much more than that they are blamed for.
+    overrun: Seconds,
     /// What the anchor's own draft model took beforehand.
     pub(super) own_drafts: Seconds,
     /// What one token would have taken with no drafts at all.
@@ -58,11 +60,10 @@ impl PassTime {
         let drafts_expected = (cost.time(shape) - plain - prefill).max(Seconds::ZERO);
         // Noise can be many times what a few draft tokens cost, so it is not blamed on them. Any greater
         // surprise is, unless it is so long that the machine must be to blame.
+        let most = cost.at_risk(counts.drafts(), drafts_expected) * MAX_COST_ERROR;
         let verifying = match cost.is_within_noise(shape, elapsed) {
             true => drafts_expected,
-            false => {
-                (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR)
-            }
+            false => (elapsed - plain - prefill).max(Seconds::ZERO).min(most),
         };
         // With no drafts, the streams that rested would have been in the pass.
         let (streams, context) = (counts.streams(), counts.context + counts.resting_context);
@@ -88,6 +89,7 @@ impl PassTime {
             plain,
             prefill,
             drafts_expected,
+            overrun: (verifying - drafts_expected).max(Seconds::ZERO),
             own_drafts,
             baseline,
             baseline_prefill,
@@ -102,10 +104,14 @@ impl PassTime {
         self.baseline + self.for_own + self.for_peers
     }
 
-    /// What prefill adds to the slack under promise 4 of a stream that gained `tokens` in the pass.
-    pub(crate) fn slack_from_prefill(&self, tokens: usize) -> Seconds {
+    /// How much of its slack under promise 4 a stream may not risk on wrong prices, if it gained `tokens` in the pass.
+    ///
+    /// What prefill adds is withheld, because for the same requests prefill takes the same share of any stretch
+    /// of time, with drafts or without. An overrun is withheld as well as charged, so it counts twice. It shows that
+    /// prices are wrong, and noise may have hidden as much again.
+    pub(crate) fn withheld_slack(&self, tokens: usize) -> Seconds {
         let earned = self.baseline_prefill * (tokens as f32 * (1.0 + PROMISED_TOLERANCE));
-        earned - self.baseline_prefill - self.hastened_prefill
+        earned - self.baseline_prefill - self.hastened_prefill + self.overrun
     }
 
     /// The same division for the operator, scaled so that its parts add up to the measured time.
@@ -166,6 +172,12 @@ mod tests {
         let overrun = |elapsed| (took(elapsed).charged() - took(ms(100.0)).charged()).0;
         assert_near(overrun(ms(200.0)), 0.100);
         assert_near(overrun(Seconds(60.0)), 0.030 * (MAX_COST_ERROR - 1.0));
+    }
+
+    #[test]
+    fn an_overrun_is_also_withheld_from_the_reserve_against_wrong_prices() {
+        let withheld = |elapsed| took(elapsed).withheld_slack(1).0;
+        assert_near(withheld(ms(200.0)) - withheld(ms(100.0)), 0.100);
     }
 
     #[test]

@@ -51,6 +51,8 @@ pub(super) struct Terms {
     /// What the next pass would take with neither drafts nor prefill.
     pub(super) plain: Seconds,
     pub(super) tolerance: f32,
+    /// The share by which a pass's time varies by chance.
+    pub(super) noise: f32,
 }
 
 impl Terms {
@@ -59,20 +61,34 @@ impl Terms {
     /// The anchor drafts no more than every stream can bear to have verified. If a stream is past its
     /// limit all the same, holding back what has been drafted for it would only make it later.
     pub(super) fn limits(self, timing: &Timing, has_own_draft: bool) -> Limits {
-        let Self { baseline, relief, tolerance, plain } = self;
-        let reserve = safe_to_verify(timing, plain);
-        let kept =
-            left(timing, plain, PROMISED_TOLERANCE) - left(timing, plain, DRAFTING_TOLERANCE);
-        let drafting = reserve * MAX_COST_ERROR - kept * (plain / baseline.nonzero());
+        let Self { baseline, relief, tolerance, .. } = self;
+        let reserve = self.safe_to_verify(timing);
+        let drafting = reserve * MAX_COST_ERROR - self.slack_beyond(DRAFTING_TOLERANCE, timing);
         let is_catching_up = has_own_draft && reserve < Seconds::ZERO;
         let timing = &timing.without_own_drafts();
         Limits {
             verifying: if is_catching_up { Seconds::FOREVER } else { reserve },
             verifying_peers: (earned(timing, baseline) + relief * (1.0 + PROMISED_TOLERANCE))
-                .min(safe_to_verify(timing, plain)),
+                .min(self.safe_to_verify(timing)),
             peers_in_all: left(timing, baseline, tolerance) * SLACK_SHARE,
             drafting,
         }
+    }
+
+    /// What a stream can spare even if verifying turns out to cost far more than was expected.
+    ///
+    /// Slack is worked out from timed passes, so noise can make a stream seem to have earned more or lost less
+    /// than it has. That share of all that it has earned is never risked.
+    fn safe_to_verify(self, timing: &Timing) -> Seconds {
+        let slack = left(timing, self.plain, PROMISED_TOLERANCE) - timing.withheld_slack;
+        let uncertain = self.slack_beyond(PROMISED_TOLERANCE / (1.0 + self.noise), timing);
+        (slack - uncertain) * RISKED_SHARE / MAX_COST_ERROR
+    }
+
+    /// How much more slack promise 4 gives a stream than this `tolerance` would, leaving out prefill.
+    fn slack_beyond(self, tolerance: f32, timing: &Timing) -> Seconds {
+        let slack = |tolerance| left(timing, self.plain, tolerance);
+        (slack(PROMISED_TOLERANCE) - slack(tolerance)) * (self.plain / self.baseline.nonzero())
     }
 }
 
@@ -85,13 +101,6 @@ pub(super) fn left(timing: &Timing, baseline: Seconds, tolerance: f32) -> Second
 /// whatever is left of its earlier tokens'. Nothing is lent. A debt is not counted, since [`left`] has it.
 fn earned(timing: &Timing, baseline: Seconds) -> Seconds {
     with_loan(timing, baseline, PROMISED_TOLERANCE, 0).max(baseline * PROMISED_TOLERANCE)
-}
-
-/// What a stream can spare even if verifying turns out to cost far more than was expected. Prefill is left
-/// out, because for the same requests it takes the same share of any stretch of time, with drafts or without.
-fn safe_to_verify(timing: &Timing, plain: Seconds) -> Seconds {
-    (left(timing, plain, PROMISED_TOLERANCE) - timing.slack_from_prefill) * RISKED_SHARE
-        / MAX_COST_ERROR
 }
 
 /// The next pass earns the slack of one token. A young stream may also borrow that of its first

@@ -212,13 +212,25 @@ fn own_drafts_that_turn_costly_make_no_reply_a_fifth_slower_than_with_no_drafts(
     assert!(on_a_steady_machine < 1.2, "{on_a_steady_machine}");
 }
 
-/// What is left of bug 245. The worst reply takes 1.21 times as long.
 #[test]
-#[should_panic(expected = "noise hid the cost")]
 fn own_drafts_that_turn_costly_in_a_long_and_noisy_pass_keep_that_limit_too() {
     let worst = worst_reply_with_dear_own_drafts(4, 16, 0.5, 0.15);
-    assert!(worst < 1.25, "at {worst:.3} times, the anchor's drafts were not bounded");
     assert!(worst < 1.2, "at {worst:.3} times, noise hid the cost of a draft");
+}
+
+/// This anchor has run few passes of two or three tokens, so its cost model prices the third near zero.
+#[test]
+fn drafts_that_were_taken_for_free_are_blamed_when_they_turn_costly() {
+    let worst = worst_reply_with_dear_own_drafts(2, 24, 0.5, 0.15);
+    assert!(worst < 1.2, "at {worst:.3} times, the machine was blamed for costly drafts");
+}
+
+#[test]
+fn overrun_after_overrun_does_not_use_up_the_margin_for_noise() {
+    for tokens in [24, 32] {
+        let worst = worst_reply_with_dear_own_drafts(4, tokens, 0.5, 0.15);
+        assert!(worst < 1.2, "{worst} for replies of {tokens} tokens");
+    }
 }
 
 #[test]
