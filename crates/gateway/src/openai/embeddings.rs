@@ -107,7 +107,7 @@ pub(crate) async fn embed(
         data.push(EmbeddedText { object: "embedding", index, embedding, truncated });
     }
     let tally = Tally { embedding_tokens: prompt_tokens as u64, ..Tally::default() };
-    gateway.service.count_usage(&queue.model, caller, tally);
+    gateway.service.count_usage(&queue.model.name, caller, tally);
     let usage = EmbeddingUsage { prompt_tokens, total_tokens: prompt_tokens };
     let model = queue.model.name.clone();
     Ok((NO_STORE, Json(EmbeddingList { object: "list", model, data, usage })))
