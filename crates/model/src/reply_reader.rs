@@ -48,6 +48,22 @@ impl ReplyReader {
         self.cut(parts, self.has_reached_calls())
     }
 
+    /// The same for a token that a client gets as one event. The start of a stop string is then held back
+    /// outside the answer too. Clients resume by an event's id, so the text up to each event must be the same
+    /// in every release.
+    pub fn push_event(&mut self, bytes: &[u8]) -> ReplyParts {
+        self.partial.extend_from_slice(bytes);
+        let whole = &self.partial[..self.partial.len() - unfinished_bytes(&self.partial)];
+        let may_begin_stop = |tail: &[u8]| {
+            self.stop
+                .iter()
+                .any(|stop| stop.len() > tail.len() && stop.as_bytes().starts_with(tail))
+        };
+        let certain = (0..whole.len()).find(|&start| may_begin_stop(&whole[start..]));
+        let parts = self.parse(certain.unwrap_or(whole.len()));
+        self.cut(parts, self.has_reached_calls())
+    }
+
     /// The reply is over: returns what was held back. An unfinished call is dropped.
     pub fn finish(&mut self) -> ReplyParts {
         let mut parts = self.parse(self.partial.len());

@@ -178,3 +178,34 @@ proptest! {
         prop_assert_eq!(streamed + &text.finish().content, expected);
     }
 }
+
+fn reasoning_reader(stop: &[String]) -> ReplyReader {
+    let format = ReplyFormat { reasoning: Reasoning::Possible, ..ReplyFormat::default() };
+    ReplyReader::new(format, stop, 0, 0)
+}
+
+/// A client that resumes after an upgrade has had its first events from the earlier release.
+#[test]
+fn events_divide_the_reasoning_where_they_do_at_5c974819() {
+    let mut reader = reasoning_reader(&["and then".to_owned()]);
+    let tokens = ["<think>", "Salt", " and", " pepper"];
+    let events = tokens.map(|token| reader.push_event(token.as_bytes()).reasoning);
+    assert_eq!(events.concat(), "Salt and pepper");
+    assert!(events[3].contains("and pepper"), "{events:?}");
+}
+
+proptest! {
+    #[test]
+    fn a_replys_events_add_up_to_its_parts(
+        tokens in prop::collection::vec("<think>|</think>|[ab é>\n]{1,3}", 0..12),
+        stop in prop::collection::vec("[ab é>\n]{1,3}", 0..3),
+    ) {
+        let [whole, in_events] = [ReplyReader::push, ReplyReader::push_event].map(|push| {
+            let (mut reader, mut parts) = (reasoning_reader(&stop), ReplyParts::default());
+            tokens.iter().for_each(|token| parts.extend(&push(&mut reader, token.as_bytes())));
+            parts.extend(&reader.finish());
+            (parts.reasoning, parts.content, reader.stop_string().map(String::from))
+        });
+        prop_assert_eq!(whole, in_events);
+    }
+}

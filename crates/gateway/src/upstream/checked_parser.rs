@@ -27,7 +27,7 @@ impl CheckedParser {
     }
 
     pub(super) fn push(&mut self, bytes: &[u8]) -> ReplyParts {
-        agreed(self.0.each_mut().map(|reader| reader.push(bytes)))
+        agreed(self.0.each_mut().map(|reader| reader.push_event(bytes)))
     }
 
     pub(super) fn finish(&mut self) -> ReplyParts {
