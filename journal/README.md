@@ -111,6 +111,7 @@ since changed; [a table below](#old-words) translates them.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
 - [backups.md](backups.md): what a backup holds, and what a restore asks.
+- [usage-totals.md](usage-totals.md): where a reply is counted, what a day is, and why copying totals never counts one twice.
 - [upgrades.md](upgrades.md): reading the folders of earlier releases, and how that was checked against their own code.
 - [rolling-versions.md](rolling-versions.md): versions of the link and the ledger that can be changed one server at a time.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.

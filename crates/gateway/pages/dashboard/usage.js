@@ -24,28 +24,47 @@ const OF_CALLERS = {
 };
 const OF_TERMINALS = { chats_read: "Chats read", terminal_tokens: "Terminals’ tokens" };
 
-const form = byId("usage-form");
+const form = /** @type {HTMLFormElement} */ (byId("usage-form"));
+const table = /** @type {HTMLElement} */ (byId("usage-table"));
 let askedAt = -Infinity;
 let questions = 0;
 
 const query = () => new URLSearchParams([...new FormData(form)].map((field) => field.map(String)));
 
 /** @type {(className: string, text: string) => HTMLElement} */
-const heading = (className, text) => Object.assign(element("th", className, text), { scope: "col" });
+const heading = (className, text) =>
+  Object.assign(element("th", className, text), { scope: "col" });
 
 /** @param {Report} report */
 function draw({ by, rows, total, missing, time_zones }) {
-  const columns = Object.entries({ ...(by !== "branch" && OF_CALLERS), ...(by !== "key" && OF_TERMINALS) });
+  const columns = Object.entries({
+    ...(by !== "branch" && OF_CALLERS),
+    ...(by !== "key" && OF_TERMINALS),
+  });
   const ofText = ["Period", ...(by ? [words(by)] : [])].map((text) => heading("", text));
   const ofFigures = columns.map(([, text]) => heading("number", text));
   patch(byId("usage-columns"), [...ofText, ...ofFigures]);
   /** @param {Row} it */
   const line = (it) =>
-    row(it.period, by ? [element("bdi", "", it.name ? shown(it.name) : "")] : [], columns.map(([name]) => count(it[name])));
-  patch(byId("usage"), [{ ...total, period: "Total" }, ...rows.slice(-MAX_ROWS).reverse()].map(line));
-  const cut = rows.length > MAX_ROWS ? ` These are the last ${MAX_ROWS} rows. The file has all ${count(rows.length)}.` : "";
+    row(
+      it.period,
+      by ? [element("bdi", "", it.name ? shown(it.name) : "")] : [],
+      columns.map(([name]) => count(it[name])),
+    );
+  patch(
+    byId("usage"),
+    [{ ...total, period: "Total" }, ...rows.slice(-MAX_ROWS).reverse()].map(line),
+  );
+  const cut =
+    rows.length > MAX_ROWS
+      ? ` These are the last ${MAX_ROWS} rows. The file has all ${count(rows.length)}.`
+      : "";
   setText(byId("usage-note"), `Days end at midnight in ${time_zones.join(" or ")}.${cut}`);
-  warn(missing.length ? `These totals are incomplete: no answer came from ${missing.join(" or ")}.` : "");
+  warn(
+    missing.length
+      ? `These totals are incomplete: no answer came from ${missing.join(" or ")}.`
+      : "",
+  );
 }
 
 /** @param {string} text */
@@ -53,7 +72,7 @@ const warn = (text) => setText(byId("usage-warning"), text);
 
 /** @param {{ param?: string, message: string }} error */
 function explain({ param, message }) {
-  const label = param && form.elements[param]?.labels[0].firstChild.textContent.trim();
+  const label = param && form[param]?.labels[0].firstChild.textContent.trim();
   warn(label ? `${label}: ${message}` : `The totals cannot be read: ${message}`);
 }
 
@@ -62,7 +81,7 @@ async function refresh() {
   const question = ++questions;
   const { ok, body } = await call("GET", `usage?${query()}`);
   if (question !== questions) return;
-  byId("usage-table").hidden = !ok;
+  table.hidden = !ok;
   if (ok) draw(body);
   else explain(body.error);
 }
@@ -71,7 +90,7 @@ export function refreshUsageIfDue() {
   if (performance.now() - askedAt > REFRESH_EVERY_MS) refresh();
 }
 
-form.elements.from.valueAsDate = new Date(Date.now() - 30 * 86_400_000);
+form.from.valueAsDate = new Date(Date.now() - 30 * 86_400_000);
 form.addEventListener("change", refresh);
 onSubmit("usage-form", async () => {
   const { ok, body } = await download(`usage?${query()}&format=csv`, "draftmesh-usage.csv");

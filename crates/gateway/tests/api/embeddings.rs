@@ -27,7 +27,7 @@ pub(crate) async fn with_a_worker() -> Rig {
 }
 
 /// Returns the job's text.
-fn answer(EmbeddingJob { text, answer }: EmbeddingJob) -> String {
+pub(crate) fn answer(EmbeddingJob { text, answer }: EmbeddingJob) -> String {
     let (vector, tokens) = (vec![text.len() as f32, 0.1], text.len().min(3));
     answer.send(Embedding { vector, tokens, truncated: text.len() > 3 }).ok();
     text

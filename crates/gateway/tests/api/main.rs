@@ -32,3 +32,4 @@ mod sealing;
 mod shutdown;
 mod threads;
 mod tools;
+mod usage;

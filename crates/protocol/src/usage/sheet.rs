@@ -30,7 +30,7 @@ pub struct Sheet {
     pub id: SheetId,
     /// How many times its ledger had added to it.
     pub revision: u64,
-    /// They stay encoded, which takes a fifth of the memory and makes a snapshot of them a plain copy.
+    /// They stay encoded, which takes a quarter of the memory and makes a snapshot of them a plain copy.
     lines: Bytes,
 }
 

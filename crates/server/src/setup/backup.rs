@@ -35,13 +35,14 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     let folder = Folder::at(&secrets);
     let certificates = certificates(&folder).context("cannot use --secrets")?;
     let is_piped = file == Path::new("-");
-    let (export, doubt) = Keys::at(&secrets, anchors.clone())?.latest().await?;
+    let keys = Keys::at(&secrets, anchors.clone())?;
+    let ((export, doubt), (totals, failures)) =
+        tokio::try_join!(keys.latest(), saved_usage::read(&secrets, &anchors))?;
     let earlier_totals =
         if is_piped { Vec::new() } else { check_replaceable(&file, &folder, &export)? };
     if let Some(reason) = &doubt {
         eprintln!("Warning: saving this server's copy of the keys, which may be old: {reason:#}");
     }
-    let (totals, failures) = saved_usage::read(&secrets, &anchors).await?;
     for reason in failures {
         eprintln!("Warning: the backup may lack some of the daily totals: {reason:#}");
     }

@@ -27,7 +27,7 @@ struct Cluster {
 
 /// All the totals that can be had, and an error for each cluster that did not answer.
 pub(super) async fn read(secrets: &Path, anchors: &[Address]) -> Result<(Vec<Sheet>, Vec<Error>)> {
-    let folder = crate::secrets::keys::open(secrets)?;
+    let folder = Folder::at(secrets);
     let (mut copies, mut failures) = (folder.restored_usage()?, Vec::new());
     if let Ok(anchors) = known_anchors(anchors, secrets) {
         let links = links(secrets)?;

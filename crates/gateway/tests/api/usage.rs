@@ -1,0 +1,60 @@
+//! What a gateway adds to the daily totals.
+
+use std::num::NonZeroUsize;
+
+use draftmesh_gateway::EmbeddingQueue;
+use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::usage::{BatchId, REPORT_EVERY, Request, Sheets};
+use serde_json::json;
+use tokio::time::Instant;
+
+use crate::embeddings::answer;
+use crate::rig::Rig;
+
+/// Gives the next batch this `outcome`. Returns its id, and each line's model and embedded tokens.
+async fn next_batch(
+    rig: &mut Rig,
+    outcome: Result<Sheets, Refusal>,
+) -> (BatchId, Vec<(String, u64)>) {
+    loop {
+        if let (anchor, FromGateway::Usage { request_id, request: Request::Add(id, lines) }) =
+            rig.hear().await
+        {
+            rig.say(anchor, ToGateway::Usage { request_id, outcome });
+            return (
+                id,
+                lines.iter().map(|(model, _, it)| (model.into(), it.embedding_tokens)).collect(),
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_repeated_unchanged_until_it_is_confirmed_and_a_flood_makes_only_one_more() {
+    let (queue, mut jobs) = EmbeddingQueue::new("mini".into(), 2, NonZeroUsize::MIN);
+    let mut rig =
+        Rig::with(|it| (it.name, it.embeddings) = (Some("gateway".into()), Some(queue))).await;
+    let body = json!({"model": "mini", "input": "ab"}).to_string().into_bytes();
+    let mut embed = async |rig: &Rig| {
+        let stranger =
+            rig.send("POST /v1/embeddings", &[("authorization", "Bearer x")], body.clone());
+        let response = rig.send("POST /v1/embeddings", &[], body.clone());
+        answer(jobs.recv().await.unwrap());
+        assert_eq!([stranger.await.unwrap().status, response.await.unwrap().status], [401, 200]);
+    };
+    embed(&rig).await;
+    let first = next_batch(&mut rig, Err(Refusal::Unavailable)).await;
+    assert_eq!(first.1, [("mini".into(), 2)]);
+    for _ in 0..100 {
+        embed(&rig).await;
+    }
+    let outage = Instant::now();
+    while outage.elapsed() < 4 * REPORT_EVERY {
+        assert_eq!(next_batch(&mut rig, Err(Refusal::Unavailable)).await, first);
+    }
+    let mut second = first.clone();
+    while second == first {
+        second = next_batch(&mut rig, Ok(Sheets::default())).await;
+    }
+    assert_eq!(second, (BatchId { number: 2, ..first.0 }, vec![("mini".into(), 200)]));
+}
