@@ -11,6 +11,7 @@
 //! | `openai` | OpenAI's wire formats, and what all the APIs share; knows nothing of anchors |
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
+//! | `embedding_model` | whether that model has loaded, and is the same as the other gateways' |
 //! | `embedding_queue` | shares the embedding model's workers between keys |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
@@ -18,7 +19,7 @@
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `service` | sends each request to its cell, or to the one cluster; knows nothing of HTTP |
 //! | `upstream` | opens and follows one cluster's streams across failovers; knows nothing of HTTP |
-//! | `admin` | the operator's API: the overview, a day of history, the daily totals, keys, the chat page's settings |
+//! | `admin` | the operator's API: the overview, a day of history, the daily totals, terminals, keys, the chat page's settings |
 //! | `spreadsheet` | writes CSV |
 //! | `pages` | the dashboard and the chat page |
 
@@ -26,6 +27,7 @@ mod admin;
 mod anthropic;
 mod auth;
 mod cors;
+mod embedding_model;
 mod embedding_queue;
 mod health;
 mod keep_alive;
@@ -61,7 +63,9 @@ use tokio::time::timeout;
 
 pub use admin::daily_totals::report as usage;
 pub use admin::overview;
+pub use admin::terminals::list as terminal_list;
 pub use auth::Operator;
+pub use embedding_model::{EmbeddingModel, EncoderSummary};
 pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
 pub use limits::proxies::TrustedProxy;
 pub use openai::error::{ApiError, ErrorBody};

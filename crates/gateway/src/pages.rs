@@ -81,6 +81,7 @@ const ASSETS: &[(&str, &str)] = &ours![
     "dashboard/keys.js",
     "dashboard/nodes.js",
     "dashboard/page.js",
+    "dashboard/terminals.js",
     "dashboard/usage.js"
 ];
 const LIBRARIES: &[(&str, &str)] = &built!["marked.js", "dompurify.js", "uplot.js", "uplot.css"];

@@ -20,6 +20,7 @@ mod privacy;
 pub mod report;
 pub mod serving;
 mod site;
+pub mod terminals;
 pub mod usage;
 
 pub use cache_scope::{BlockDigest, CacheScope};

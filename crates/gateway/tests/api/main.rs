@@ -30,6 +30,7 @@ mod resuming;
 mod rig;
 mod sealing;
 mod shutdown;
+mod sites;
 mod threads;
 mod tools;
 mod usage;
