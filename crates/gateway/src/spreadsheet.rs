@@ -18,8 +18,8 @@ pub fn csv(rows: impl IntoIterator<Item = Vec<String>>) -> String {
 
 /// The field for a name. An apostrophe goes before one that could be read as a formula, a number or a date.
 pub fn text(name: &str) -> String {
-    let is_plain = name.starts_with(char::is_alphanumeric) && name.contains(char::is_alphabetic);
-    let mut field = String::from(if is_plain || name.is_empty() { "" } else { "'" });
+    let is_plain = name.is_empty() || name.starts_with(char::is_alphabetic);
+    let mut field = String::from(if is_plain { "" } else { "'" });
     let mut pieces = name.split_inclusive([';', '\t', '\r', '\n']);
     field.extend(pieces.next());
     // In some countries a spreadsheet begins a new cell at a semicolon, and then ignores our quotes.
@@ -36,8 +36,8 @@ mod tests {
 
     #[test]
     fn no_name_becomes_a_formula_a_number_or_another_cell() {
-        let names = ["=1+1", "@a", " -1", "007", "a;=1", "42nd Street", "a,\"b\"", ""];
-        let expected = "'=1+1,'@a,' -1,'007,a;'=1,42nd Street,\"a,\"\"b\"\"\",\r\n";
+        let names = ["=1+1", "@a", " -1", "1e5", "a;=1", "Pier 39", "a,\"b\"", ""];
+        let expected = "'=1+1,'@a,' -1,'1e5,a;'=1,Pier 39,\"a,\"\"b\"\"\",\r\n";
         assert_eq!(csv([names.map(text).into()]), expected);
         assert_eq!(csv([vec![text("Peñón")]]), "\u{feff}Peñón\r\n");
     }

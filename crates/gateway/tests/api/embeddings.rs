@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 
 use crate::rig::{Response, Rig, settle};
 
-const MINI: EncoderSummary = EncoderSummary { dimensions: 2, digest: [1; 32] };
+pub(crate) const MINI: EncoderSummary = EncoderSummary { dimensions: 2, digest: [1; 32] };
 
 /// A gateway that has yet to load its model.
 async fn loading() -> (Rig, Arc<EmbeddingQueue>, Receiver<EmbeddingJob>) {
@@ -28,7 +28,7 @@ async fn start() -> (Rig, Receiver<EmbeddingJob>) {
     (rig, jobs)
 }
 
-fn hear_from_anchor(queue: &EmbeddingQueue, gateways: Vec<(Duration, GatewayReport)>) {
+pub(crate) fn hear_from_anchor(queue: &EmbeddingQueue, gateways: Vec<(Duration, GatewayReport)>) {
     let own = GatewayReport { embedding_model: queue.model.identity(), ..GatewayReport::default() };
     queue.model.compare(&own, [Report { serving: true, gateways, ..Report::default() }].iter());
 }

@@ -8,7 +8,7 @@ use protocol::usage::{BatchId, REPORT_EVERY, Request, Sheets};
 use serde_json::json;
 use tokio::time::Instant;
 
-use crate::embeddings::answer;
+use crate::embeddings::{MINI, answer, hear_from_anchor};
 use crate::rig::Rig;
 
 /// Gives the next batch this `outcome`. Returns its id, and each line's model and embedded tokens.
@@ -31,7 +31,9 @@ async fn next_batch(
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_repeated_unchanged_until_it_is_confirmed_and_a_flood_makes_only_one_more() {
-    let (queue, mut jobs) = EmbeddingQueue::new("mini".into(), 2, NonZeroUsize::MIN);
+    let (queue, mut jobs) = EmbeddingQueue::new("mini".into(), NonZeroUsize::MIN);
+    queue.model.set_loaded(Some(MINI));
+    hear_from_anchor(&queue, Vec::new());
     let mut rig =
         Rig::with(|it| (it.name, it.embeddings) = (Some("gateway".into()), Some(queue))).await;
     let body = json!({"model": "mini", "input": "ab"}).to_string().into_bytes();
