@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 
 use crate::rig::{Response, Rig, settle};
 
-const MINI: EncoderSummary = EncoderSummary { dimensions: 2, digest: [1; 32] };
+pub(crate) const MINI: EncoderSummary = EncoderSummary { dimensions: 2, digest: [1; 32] };
 
 /// A gateway that has yet to load its model.
 async fn loading() -> (Rig, Arc<EmbeddingQueue>, Receiver<EmbeddingJob>) {
@@ -28,7 +28,7 @@ async fn start() -> (Rig, Receiver<EmbeddingJob>) {
     (rig, jobs)
 }
 
-fn hear_from_anchor(queue: &EmbeddingQueue, gateways: Vec<(Duration, GatewayReport)>) {
+pub(crate) fn hear_from_anchor(queue: &EmbeddingQueue, gateways: Vec<(Duration, GatewayReport)>) {
     let own = GatewayReport { embedding_model: queue.model.identity(), ..GatewayReport::default() };
     queue.model.compare(&own, [Report { serving: true, gateways, ..Report::default() }].iter());
 }
@@ -47,7 +47,7 @@ pub(crate) async fn with_a_worker() -> Rig {
 }
 
 /// Returns the job's text.
-fn answer(EmbeddingJob { text, answer }: EmbeddingJob) -> String {
+pub(crate) fn answer(EmbeddingJob { text, answer }: EmbeddingJob) -> String {
     let (vector, tokens) = (vec![text.len() as f32, 0.1], text.len().min(3));
     answer.send(Embedding { vector, tokens, truncated: text.len() > 3 }).ok();
     text
