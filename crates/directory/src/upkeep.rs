@@ -121,7 +121,7 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     let mut commands =
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
     let (mut records, former_layout, export) = cells.inventory(cell).await?;
-    records.retain(|it| !matches!(it, Records::Usage(_)));
+    records.retain(|it| !matches!(it, Records::Usage(_) | Records::Terminals(_)));
     commands.extend(records.into_iter().map(|it| DirectoryCommand::ImportRecords(id, it)));
     commands.push(DirectoryCommand::FinishImport { cell: id, former_layout, export });
     for command in commands {

@@ -94,6 +94,7 @@ static AGENT: OnceLock<HeaderValue> = OnceLock::new();
 
 /// Has anchors told which release this is, and from which `commit` it was built.
 pub(crate) fn name_release(commit: &str) {
+    let commit = commit.trim_start_matches("commit ");
     if let Ok(agent) = format!("{AGENT_PREFIX}{} ({commit})", env!("CARGO_PKG_VERSION")).parse() {
         AGENT.get_or_init(|| agent);
     }

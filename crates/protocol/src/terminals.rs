@@ -107,7 +107,8 @@ impl Terminal {
     /// Whether this is later news than `other`. A time that is far ahead of `now_ms` came from a clock
     /// that was wrong, and must not outrank the truth until that time comes.
     pub fn supersedes(&self, other: &Self, now_ms: u64) -> bool {
-        let time = |it: &Self| Some(it.last_seen_ms).filter(|&ms| ms <= now_ms + DAY_MS);
+        let time =
+            |it: &Self| Some(it.last_seen_ms).filter(|&ms| ms <= now_ms.saturating_add(DAY_MS));
         time(self) >= time(other)
     }
 

@@ -59,7 +59,7 @@ impl Entry {
         let (own, is_rested) = (&self.terminal, is_stopping || self.is_rested(now_ms));
         // The peer may be about to say that a patron has sat down, and that time must not be written.
         let awaits_notice = own.absence == Absence::HungUp && self.silence_ms(now_ms) < NOTICE_MS;
-        if awaits_notice || self.prompt_writes >= MAX_PROMPT_WRITES && !is_rested {
+        if awaits_notice && !is_stopping || self.prompt_writes >= MAX_PROMPT_WRITES && !is_rested {
             return false;
         }
         let Some(saved) = saved else { return true };

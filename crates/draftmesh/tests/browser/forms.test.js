@@ -176,7 +176,7 @@ test("an empty or a damaged logo is refused, and the old one stays", async (t) =
 test("a search for a peer that finds none says so", async (t) => {
   const { page } = await signIn(t);
   await page.getByLabel("Find a terminal by name").fill("desk-12");
-  await page.getByText("No peer’s name contains “desk-12”.").waitFor();
+  await page.getByText("No terminal matches.").waitFor();
   assert.match(
     draftmesh(["status", "--data", cluster.data, "--peer", "desk-12"]),
     /No peer's name contains "desk-12"/,

@@ -118,6 +118,25 @@ test("a stopped terminal is found by state, branch and date, exported, and forgo
   await page.getByText("No terminal matches.").waitFor();
 });
 
+test("a bad request for terminals is refused by name, and only an operator may make one", async () => {
+  const ask = (method, query, key = cluster.operator_key) =>
+    fetch(`${cluster.url}/operator/terminals${query}`, {
+      method,
+      headers: { Authorization: `Bearer ${key}` },
+    });
+  for (const [method, query, param] of [
+    ["GET", "?state=lost", "state"],
+    ["GET", ".csv?unseen_since=friday", "unseen_since"],
+    ["DELETE", "?brnach=east", "brnach"],
+    ["DELETE", "?branch=east&limit=1", "limit"],
+    ["DELETE", "", "name"],
+  ]) {
+    const answer = await ask(method, query);
+    assert.deepEqual([answer.status, (await answer.json()).error.param], [400, param]);
+    assert.equal((await ask(method, query, cluster.api_key)).status, 401);
+  }
+});
+
 test("every gateway gives the same view, which holds no text and no stream", async () => {
   await until("the mesh helps", async () => (await cluster.overview()).speed?.speedup > 1.1);
   const views = cluster.urls.map((url) => status("--json", "--url", url));

@@ -12,13 +12,22 @@ before(async () => {
   const messages = [{ role: "user", content: "When do you close?" }];
   for (const name of NAMES) {
     const { secret } = await post("operator/keys", cluster.operator_key, { name, kind: "api-key" });
-    await post("v1/chat/completions", secret, { model: "default", messages, max_tokens: 70, ignore_eos: true });
+    await post("v1/chat/completions", secret, {
+      model: "default",
+      messages,
+      max_tokens: 70,
+      ignore_eos: true,
+    });
   }
 });
 after(() => Promise.all([cluster.stop(), browser.close()]));
 
 async function post(path, key, body) {
-  const request = { method: "POST", headers: { Authorization: `Bearer ${key}` }, body: JSON.stringify(body) };
+  const request = {
+    method: "POST",
+    headers: { Authorization: `Bearer ${key}` },
+    body: JSON.stringify(body),
+  };
   const answer = await fetch(`${cluster.url}/${path}`, request);
   assert(answer.ok, `${path} answered ${answer.status}`);
   return answer.json();
@@ -26,7 +35,10 @@ async function post(path, key, body) {
 
 async function openTotals(test, options) {
   const page = await newPage(test, browser, options);
-  await page.addInitScript((key) => sessionStorage.setItem("draftmesh.operator", key), cluster.operator_key);
+  await page.addInitScript(
+    (key) => sessionStorage.setItem("draftmesh.operator", key),
+    cluster.operator_key,
+  );
   await page.goto(`${cluster.url}/operator`);
   return [page, page.getByRole("region", { name: "Daily totals" })];
 }
@@ -54,10 +66,12 @@ test("the branches' tokens are those that the anchors accepted from peers", asyn
   const stopLoad = cluster.load(4, () => ({ messages, max_tokens: 100, ignore_eos: true }));
   t.after(stopLoad);
   const supplied = () =>
-    JSON.parse(draftmesh(["usage", "--data", cluster.data, "--by=branch", "--json"])).total.terminal_tokens;
+    JSON.parse(draftmesh(["usage", "--data", cluster.data, "--by=branch", "--json"])).total
+      .terminal_tokens;
   await until("terminals have supplied tokens", supplied);
   stopLoad();
-  const accepted = async () => (await cluster.overview()).keys.reduce((sum, key) => sum + key.accepted_tokens, 0);
+  const accepted = async () =>
+    (await cluster.overview()).keys.reduce((sum, key) => sum + key.accepted_tokens, 0);
   await until("all are counted", async () => supplied() === (await accepted()));
 });
 

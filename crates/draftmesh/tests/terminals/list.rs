@@ -1,16 +1,30 @@
 //! What `draftmesh terminals` says of real peers, while they and the servers come and go.
 
 use std::process::Output;
+use std::sync::Arc;
 
 use gateway::terminal_list::{List, State, Terminal};
 use lab::cluster::{Signal, Topology};
+use link::{Tcp, ToAnchors};
+use model::Fingerprint;
 use nix::unistd::Pid;
 use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::drafting::{Hello, Ready};
 
 use super::*;
 
 impl Library {
+    async fn of_two_cells() -> Self {
+        let topology = Topology { cells: 2.try_into().ok(), ..Topology::default() };
+        Self::relying_on_peers(3, topology).await
+    }
+
+    /// Waits until the anchors' replicas have this many rows between them.
+    async fn until_saved_rows(&self, rows: usize) {
+        self.until("the rows", |seen| seen.sum("draftmesh_ledger_terminals") == rows as f64).await;
+    }
+
     async fn terminals(&self, flags: &[&str]) -> Output {
         let mut command = self.command(PROGRAM);
         command.args(["terminals", "--data"]).arg(self.folder.path()).args(flags);
@@ -64,7 +78,6 @@ impl Library {
 
     /// Waits until the ledger has all that the anchors had heard, by having each hear of one more terminal.
     async fn until_saved(&self) {
-        const ROWS: &str = "draftmesh_ledger_terminals";
         let anchors =
             self.cluster.manifest().nodes.into_iter().filter(|it| it.role == Role::Anchor);
         for anchor in anchors {
@@ -72,8 +85,7 @@ impl Library {
             let _marker = self.paused(&name).env("DRAFTMESH_PEER_JOIN", address).spawn().unwrap();
             self.until_shown(&name, State::Paused, "").await;
         }
-        let listed = self.list(&[]).await.matching as f64;
-        self.until("every row saved", |seen| seen.sum(ROWS) == 3.0 * listed).await;
+        self.until_saved_rows(3 * self.list(&[]).await.matching).await;
     }
 
     async fn kill_and_restart_every_server(&self) {
@@ -106,7 +118,7 @@ fn names(list: &List) -> Vec<&str> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn missing_terminals_stay_listed_with_their_reasons_through_a_crash_of_every_server() {
-    let library = Library::open(3).await;
+    let library = Library::relying_on_peers(3, Topology::default()).await;
     let fates = [
         ("frozen", Signal::SIGSTOP, "Lost its connection"),
         ("killed", Signal::SIGKILL, "gave no reason"),
@@ -124,13 +136,10 @@ async fn missing_terminals_stay_listed_with_their_reasons_through_a_crash_of_eve
     let (_working, load) = (library.named("working").spawn().unwrap(), library.load());
     library.until_row("working", |it| it.tokens_supplied >= 50).await;
     assert_exact(load).await;
-    let idle =
-        library.until("no stream", |seen| seen.sum("draftmesh_ledger_running_streams") == 0.0);
-    let accepted = idle.await.sum(ACCEPTED) as u64;
-    library.until_row("working", |it| it.tokens_supplied >= accepted).await;
+    library.until("no stream", |seen| seen.sum("draftmesh_ledger_running_streams") == 0.0).await;
     library.until_saved().await;
-    let supplied = library.until_row("working", |_| true).await.tokens_supplied;
-    assert!(supplied <= library.cluster.scrape_all(Role::Anchor).await.sum(ACCEPTED) as u64);
+    let accepted = library.cluster.scrape_all(Role::Anchor).await.sum(ACCEPTED) as u64;
+    library.until_row("working", |it| it.tokens_supplied == accepted).await;
 
     library.kill_and_restart_every_server().await;
     assert!(library.until_shown("working", State::Idle, "").await.tokens_supplied > 0);
@@ -165,6 +174,18 @@ async fn a_terminal_that_is_running_but_does_not_join_is_listed_with_the_reason(
     let _desk = library.named("desk").arg("--activity").arg(activity.path()).spawn().unwrap();
     let _other = library.named("other").env("DRAFTMESH_PEER_CORPUS", corpus).spawn().unwrap();
     library.until_shown("other", State::Blocked, "wrong vocabulary").await;
+    let join_token = library.cluster.manifest().join_token;
+    let network =
+        ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap()).unwrap();
+    let (vocabulary, name, ready) = (Fingerprint([0; 16]), "old".into(), Ready::default());
+    let hello = Hello { version: 1, join_token, vocabulary, name, ticket: None, ready };
+    let mut old = peer::Dialer::new(Arc::new(network), vec![library.anchor.clone()], hello, 0);
+    assert!(old.join().await.is_err());
+    assert_eq!(
+        library.until_shown("old", State::Blocked, "its version").await.version,
+        "protocol 1"
+    );
+
     library.until_shown("desk", State::Idle, "").await;
     fs::write(activity.path().join("input"), "").unwrap();
     library.until_shown("desk", State::Paused, "Someone is using it").await;
@@ -217,7 +238,7 @@ async fn invented_names_fill_only_their_own_branchs_list_and_displace_no_termina
         library.until_row(&name, |it| it.state != State::Blocked).await;
     }
     let _elsewhere = library.paused("elsewhere").spawn().unwrap();
-    library.until("the rows", |seen| seen.sum("draftmesh_ledger_terminals") == 13.0).await;
+    library.until_saved_rows(13).await;
     library.kill_and_restart_every_server().await;
     library.until_shown("real", State::Missing, "was stopped").await;
     let list = library.list(&["--branch=east"]).await;
@@ -231,8 +252,7 @@ async fn invented_names_fill_only_their_own_branchs_list_and_displace_no_termina
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_terminal_that_changes_cells_is_one_row_and_a_list_that_lacks_a_cell_says_so() {
-    let topology = Topology { cells: 2.try_into().ok(), ..Topology::default() };
-    let library = Library::open_with(|usual| Settings { topology, ..usual }).await;
+    let library = Library::of_two_cells().await;
     let (desk, load) = (library.named("desk").spawn().unwrap(), library.load());
     let before = library.until_row("desk", |it| it.tokens_supplied > 0 && it.cell.is_some()).await;
     let (first, second) = (before.cell.unwrap(), CellId(1 - before.cell.unwrap().0));
@@ -243,7 +263,7 @@ async fn a_terminal_that_changes_cells_is_one_row_and_a_list_that_lacks_a_cell_s
     assert_exact(load).await;
     signal(&desk, Signal::SIGTERM);
     library.until_shown("desk", State::Missing, "was stopped").await;
-    library.until("a row in each cell", |seen| seen.sum("draftmesh_ledger_terminals") == 6.0).await;
+    library.until_saved_rows(6).await;
     assert_eq!(names(&library.list(&[]).await), ["desk"]);
 
     for node in library.cluster.manifest().nodes {
@@ -254,4 +274,20 @@ async fn a_terminal_that_changes_cells_is_one_row_and_a_list_that_lacks_a_cell_s
     assert_eq!(names(&library.until_list(|list| !list.is_complete).await), ["desk"]);
     let Output { status, stderr, .. } = library.terminals(&[]).await;
     assert!(!status.success() && String::from_utf8(stderr).unwrap().contains("ledger of cell-1"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_terminal_stays_listed_when_the_only_cell_that_saw_it_is_removed() {
+    let library = Library::of_two_cells().await;
+    let desk = library.paused("desk").spawn().unwrap();
+    let cell = library.until_shown("desk", State::Paused, "--pause-file").await.cell.unwrap();
+    signal(&desk, Signal::SIGTERM);
+    library.until_saved_rows(3).await;
+    let operate = async |request| library.cluster.operate_cells(request).await.unwrap();
+    operate(CellsRequest::Change(cell, CellChange::Remove)).await;
+    library.until_saved_rows(6).await;
+    while operate(CellsRequest::List).await.layout.stage(cell).is_some() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    library.until_shown("desk", State::Missing, "").await;
 }

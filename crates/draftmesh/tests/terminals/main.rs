@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use lab::client::Client;
-use lab::cluster::{Cluster, Role, Settings};
+use lab::cluster::{Cluster, Role, Settings, Topology};
 use lab::load::{Load, Traffic};
 use lab::oracle;
 use lab::scrape::Metrics;
@@ -40,6 +40,12 @@ struct Library {
 impl Library {
     async fn open(anchors: usize) -> Self {
         Self::open_with(|usual| Settings { anchors, ..usual }).await
+    }
+
+    /// A cluster in which every accepted draft token comes from a peer.
+    async fn relying_on_peers(anchors: usize, topology: Topology) -> Self {
+        let anchor_flags = vec![r#"--policy={"self_draft": false}"#.into()];
+        Self::open_with(|usual| Settings { anchors, topology, anchor_flags, ..usual }).await
     }
 
     async fn open_with(change: impl FnOnce(Settings) -> Settings) -> Self {
@@ -245,7 +251,7 @@ async fn a_python_peer_that_is_refused_for_now_keeps_asking_and_says_so_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_python_peer_passes_its_probe_and_has_its_drafts_accepted() {
-    let library = Library::open(1).await;
+    let library = Library::relying_on_peers(1, Topology::default()).await;
     let question = |seed| json!({"messages": [{"role": "user", "content": "Hello"}], "seed": seed});
     let questions: Vec<_> = (0..2000).map(question).collect();
     let replies = oracle::replies(PROGRAM.as_ref(), &questions).await.unwrap();

@@ -66,7 +66,8 @@ function draw({ counts, branches, matching, terminals }) {
   patch(byId("terminals"), terminals.map(drawTerminal));
   const hint = terminals.length < matching ? " Search for the others, or download the CSV." : "";
   const listed = `${count(terminals.length)} of ${count(matching)} listed.${hint}`;
-  const none = branches.length ? "No terminal matches." : "No terminal has been seen yet.";
+  const none =
+    branches.length || query() ? "No terminal matches." : "No terminal has been seen yet.";
   setText(byId("listed"), matching ? listed : none);
 }
 
@@ -75,16 +76,18 @@ function drawTerminal({ name, branch, state, reason, cell, anchor, measured, ...
   const [shownName, isMissing] = [name || "(no name)", state === "missing"];
   const forget = button("action", "Forget", { name, branch });
   forget.ariaLabel = `Forget ${shownName}`;
-  const lastSeen = isMissing ? [LAST_SEEN.format(1000 * terminal.last_seen), " ", forget] : ["Now"];
+  const lastSeen = isMissing
+    ? [element("div", "", LAST_SEEN.format(1000 * terminal.last_seen)), forget]
+    : ["Now"];
   return row(
     shownName,
     [
       branch,
       badge(state),
       element("span", "reason", reason),
-      element("span", "", ...lastSeen),
-      terminal.version || "–",
-      terminal.drafter ?? "–",
+      element("div", "", ...lastSeen),
+      element("span", "wrapped", terminal.version || "–"),
+      element("span", "wrapped", terminal.drafter ?? "–"),
     ],
     [
       count(terminal.tokens_supplied),

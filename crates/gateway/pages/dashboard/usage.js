@@ -31,21 +31,39 @@ let questions = 0;
 const query = () => new URLSearchParams([...new FormData(form)].map((field) => field.map(String)));
 
 /** @type {(className: string, text: string) => HTMLElement} */
-const heading = (className, text) => Object.assign(element("th", className, text), { scope: "col" });
+const heading = (className, text) =>
+  Object.assign(element("th", className, text), { scope: "col" });
 
 /** @param {Report} report */
 function draw({ by, rows, total, missing, time_zones }) {
-  const columns = Object.entries({ ...(by !== "branch" && OF_CALLERS), ...(by !== "key" && OF_TERMINALS) });
+  const columns = Object.entries({
+    ...(by !== "branch" && OF_CALLERS),
+    ...(by !== "key" && OF_TERMINALS),
+  });
   const ofText = ["Period", ...(by ? [words(by)] : [])].map((text) => heading("", text));
   const ofFigures = columns.map(([, text]) => heading("number", text));
   patch(byId("usage-columns"), [...ofText, ...ofFigures]);
   /** @param {Row} it */
   const line = (it) =>
-    row(it.period, by ? [element("bdi", "", it.name ? shown(it.name) : "")] : [], columns.map(([name]) => count(it[name])));
-  patch(byId("usage"), [{ ...total, period: "Total" }, ...rows.slice(-MAX_ROWS).reverse()].map(line));
-  const cut = rows.length > MAX_ROWS ? ` These are the last ${MAX_ROWS} rows. The file has all ${count(rows.length)}.` : "";
+    row(
+      it.period,
+      by ? [element("bdi", "", it.name ? shown(it.name) : "")] : [],
+      columns.map(([name]) => count(it[name])),
+    );
+  patch(
+    byId("usage"),
+    [{ ...total, period: "Total" }, ...rows.slice(-MAX_ROWS).reverse()].map(line),
+  );
+  const cut =
+    rows.length > MAX_ROWS
+      ? ` These are the last ${MAX_ROWS} rows. The file has all ${count(rows.length)}.`
+      : "";
   setText(byId("usage-note"), `Days end at midnight in ${time_zones.join(" or ")}.${cut}`);
-  warn(missing.length ? `These totals are incomplete: no answer came from ${missing.join(" or ")}.` : "");
+  warn(
+    missing.length
+      ? `These totals are incomplete: no answer came from ${missing.join(" or ")}.`
+      : "",
+  );
 }
 
 /** @param {string} text */

@@ -64,7 +64,10 @@ pub(crate) async fn forget(
     filter: Asked,
 ) -> Result<Response, ApiError> {
     let filter = check(filter)?;
-    if filter == (Filter { limit: filter.limit, ..Filter::default() }) {
+    if filter.limit.is_some() {
+        return Err(ApiError::invalid("limit", "every terminal that matches is forgotten"));
+    }
+    if filter == Filter::default() {
         let rule = "say which terminals to forget: by `name`, `branch`, `state` or `unseen_since`";
         return Err(ApiError::invalid("name", rule));
     }

@@ -7,8 +7,9 @@ use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::{CellLoad, Refusal, Traces};
+use protocol::terminals::{Sighting, Terminal, max_names};
 use protocol::usage::{self, SheetId};
-use protocol::{ChatTurn, Privacy, Site, StreamId};
+use protocol::{CallerId, ChatTurn, Privacy, Site, StreamId};
 use tokio::sync::watch;
 
 use super::Ledger;
@@ -33,6 +34,15 @@ impl Inventory {
             .map(Records::Streams)
             .chain(in_parts(chats).map(Records::PrivateChats))
             .chain(usage::in_parts(sheets).map(Records::Usage))
+            .chain(in_parts(self.terminals()).map(Records::Terminals))
+    }
+
+    fn terminals(&self) -> impl Iterator<Item = Sighting> {
+        self.0.terminal_list().after(None).map(|(id, terminal, _)| {
+            let grant = self.0.settings().grants().of(CallerId(id.token.0).into());
+            let max_names = max_names(grant.map(|it| it.limits).unwrap_or_default());
+            Sighting { id, max_names, terminal: Terminal { tokens: 0, ..terminal.clone() } }
+        })
     }
 
     /// The layout that the cell had before its latest enrolment.

@@ -8,6 +8,7 @@ use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::Refusal;
+use protocol::terminals::ListChanges;
 use protocol::{CellId, StreamId};
 
 use super::{Directory, Enrolment, Parts};
@@ -69,6 +70,10 @@ impl Parts {
             }
             Records::PrivateChats(chats) => self.keep_private(chats),
             Records::Usage(sheets) => self.daily_totals.keep(sheets),
+            Records::Terminals(sightings) => {
+                let changes = ListChanges { now_ms: u64::MAX, sightings, expired: Vec::new() };
+                self.terminal_list.apply(changes, self.clocks.expiry());
+            }
         }
     }
 
@@ -148,7 +153,7 @@ impl Parts {
             DirectoryCommand::ImportRecords(_, Records::PrivateChats(chats)) => {
                 self.keep_private(chats);
             }
-            DirectoryCommand::ImportRecords(_, Records::Usage(_)) => {}
+            DirectoryCommand::ImportRecords(_, Records::Usage(_) | Records::Terminals(_)) => {}
             DirectoryCommand::FinishImport { cell, former_layout, export } => {
                 let is_newcomer =
                     cell != CellId(0) && directory.layout().stage(cell) == Some(Stage::Joining);

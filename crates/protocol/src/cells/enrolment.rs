@@ -6,6 +6,7 @@ use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
+use crate::terminals::Sighting;
 use crate::usage::Sheet;
 use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
 
@@ -95,6 +96,8 @@ pub enum Records {
     PrivateChats(Vec<PrivateChat>),
     /// Daily totals. Only cells keep these.
     Usage(Vec<Sheet>),
+    /// Rows of the list of terminals. They have no tokens, since they may be handed over twice.
+    Terminals(Vec<Sighting>),
 }
 
 /// A chat, the strictest level that it has had, and the account that is charged for it.
