@@ -121,6 +121,7 @@ since changed; [a table below](#old-words) translates them.
 - [rests.md](rests.md): why streams that are ahead sit passes out.
 - [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
+- [terminal-list.md](terminal-list.md): where missing terminals are remembered, how the list is bounded, and what it costs.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.

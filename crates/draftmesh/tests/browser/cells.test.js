@@ -22,8 +22,11 @@ test("the dashboard shows the whole service, any one cell, and the loss of a cel
 
   await page.getByRole("button", { name: "cell-1" }).click();
   await page.getByRole("heading", { name: "Anchors of cell-1" }).waitFor();
-  await page.locator("#peers").getByText("of cell-1").first().waitFor();
-  assert.equal(await page.locator("#peers").getByText("of cell-0").count(), 0);
+  for (const cell of ["of cell-0", "of cell-1"])
+    await page.locator("#terminals").getByText(cell).first().waitFor();
+  const ofOneCell = draftmesh(["status", "--data", cluster.data, "--cell=1"]);
+  assert.match(ofOneCell, /of cell-1/);
+  assert.doesNotMatch(ofOneCell, /of cell-0/);
   assert.equal(await page.evaluate(() => document.activeElement.textContent), "cell-1");
   await assertAccessible(page);
   await page.getByRole("button", { name: "directory" }).click();
@@ -35,6 +38,7 @@ test("the dashboard shows the whole service, any one cell, and the loss of a cel
   await Promise.all(lost.map(({ name }) => cluster.kill(name)));
   await page.locator("#health").getByText("1 of 2 cells are serving. In cell-1").waitFor();
   await page.locator("#events").getByText("In cell-1: No anchor").waitFor();
+  await page.getByText("The ledger of cell-1 does not answer").waitFor();
   assert.match(draftmesh(["status", "--data", cluster.data]), /cell-1 +DOWN/);
   assert.throws(() => draftmesh(["status", "--data", cluster.data, "--cell=1"]), /No anchor/);
 });

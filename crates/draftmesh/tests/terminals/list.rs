@@ -11,6 +11,7 @@ use nix::unistd::Pid;
 use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsRequest};
 use protocol::drafting::{Hello, Ready};
+use serde_json::Value;
 
 use super::*;
 
@@ -88,6 +89,22 @@ impl Library {
         self.until_saved_rows(3 * self.list(&[]).await.matching).await;
     }
 
+    /// The daily totals count the same tokens, but by branch. `name` must have supplied them all.
+    async fn until_daily_totals_agree_with(&self, name: &str) {
+        let mut command = self.command(PROGRAM);
+        command.args(["usage", "--json", "--data"]).arg(self.folder.path());
+        loop {
+            let usage: Value =
+                serde_json::from_slice(&command.output().await.unwrap().stdout).unwrap();
+            if usage["total"]["terminal_tokens"]
+                == self.until_row(name, |_| true).await.tokens_supplied
+            {
+                return;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
     async fn kill_and_restart_every_server(&self) {
         let nodes = self.cluster.manifest().nodes;
         for node in &nodes {
@@ -138,8 +155,7 @@ async fn missing_terminals_stay_listed_with_their_reasons_through_a_crash_of_eve
     assert_exact(load).await;
     library.until("no stream", |seen| seen.sum("draftmesh_ledger_running_streams") == 0.0).await;
     library.until_saved().await;
-    let accepted = library.cluster.scrape_all(Role::Anchor).await.sum(ACCEPTED) as u64;
-    library.until_row("working", |it| it.tokens_supplied == accepted).await;
+    timeout(TIMEOUT, library.until_daily_totals_agree_with("working")).await.unwrap();
 
     library.kill_and_restart_every_server().await;
     assert!(library.until_shown("working", State::Idle, "").await.tokens_supplied > 0);
