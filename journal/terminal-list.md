@@ -58,7 +58,7 @@ For the times below, the terminals checked in over real connections to one clust
 | the page, from signing in to the first rows | 133 | 281 | 404 |
 | a search on the page | 45 | 76 | 93 |
 
-A gateway reuses a list for twenty times as long as it took to read, up to 10 s, so the last five rows at 48,000 leave out the reading. Forgetting 30,134 rows took 1.1 s.
+A gateway reuses a list for twenty times as long as it took to read, up to 10 s, so at 48,000 only the first row includes the reading. Forgetting 30,134 rows took 1.1 s.
 
 ## Wrong guesses
 - The test of `examples/peer.py` waited for accepted draft tokens, and the list then showed that Python had supplied none. The anchor's own drafts had satisfied it. They are now off in that test.
