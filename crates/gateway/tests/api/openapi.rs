@@ -110,7 +110,7 @@ impl SpecChecker {
         }
         let body = self.every_field("MessagesRequest");
         statuses.insert(self.call("post", "/v1/messages/count_tokens", &[], body).await);
-        let body = json!({"model": "default", "input": ["Hi"], "dimensions": 2});
+        let body = json!({"model": "mini", "input": ["Hi"], "dimensions": 2});
         statuses.insert(self.call("post", "/v1/embeddings", &[], body).await);
         statuses.insert(self.call("post", "/tokenize", &[], json!({"prompt": "Hi"})).await);
         statuses.insert(self.call("post", "/detokenize", &[], json!({"tokens": [1]})).await);
