@@ -17,6 +17,7 @@ mod reports;
 mod retry;
 mod router;
 mod shared;
+mod terminals;
 mod timeouts;
 mod transcript;
 mod unread;
@@ -42,6 +43,7 @@ pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use shared::Shared;
+pub(crate) use terminals::Unread;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
 use self::reply::HangUp;
@@ -310,9 +312,10 @@ impl Upstream {
         retry::ask_briefly(self, request, self.next_anchor()).await
     }
 
-    /// Each request begins with the next anchor, which spreads them out.
+    /// Each request begins with the next anchor of the nearest site, which spreads them out.
     fn next_anchor(&self) -> usize {
-        self.requests_sent.fetch_add(1, Ordering::Relaxed)
+        let turn = self.requests_sent.fetch_add(1, Ordering::Relaxed);
+        self.router().nearest(turn).map_or(turn, |connection| connection.0)
     }
 
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {

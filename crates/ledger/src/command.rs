@@ -18,9 +18,11 @@ use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::terminals::Retirement;
+use protocol::usage::{BatchId, Lines, Sheet, Supply, Today};
 use protocol::{
-    AccountId, Address, AnchorId, Append, CellId, JoinTokenId, LoadReport, PeerSupply, Site,
-    StreamId,
+    AccountId, Address, AnchorId, Append, CallerId, CellId, JoinTokenId, LoadReport, PeerSupply,
+    Site, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +67,16 @@ pub(crate) enum Command {
     /// Makes the claims that gateways have asked a directory for, and notes their private chats.
     Route(Vec<RouteRequest>),
     ChangeDirectory(DirectoryCommand),
+    /// Says what the date is on the leader. Use is counted on that day from now on.
+    SetDate(Today),
+    /// Adds what a gateway has counted to the daily totals, unless that batch has been added.
+    AddUsage(BatchId, Lines),
+    /// Notes what an anchor's peers have done, unless that batch has been noted.
+    NoteSupply(BatchId, Supply),
+    /// Takes in copies of daily totals.
+    KeepUsage(Vec<Sheet>),
+    /// Takes terminals off the list, if the operator's key is still in force.
+    ForgetTerminals(CallerId, Vec<Retirement>),
 }
 
 /// A change to a directory's ledger.

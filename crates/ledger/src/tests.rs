@@ -7,6 +7,7 @@ mod changes;
 mod checksums;
 mod choices;
 mod crashing_streams;
+mod daily_totals;
 mod decisions;
 mod drafts;
 mod draining;
@@ -28,6 +29,7 @@ mod sealing;
 mod sites;
 mod slow_anchors;
 mod storage;
+mod terminal_list;
 mod tombstones;
 mod vocabularies;
 

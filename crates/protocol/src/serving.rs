@@ -25,9 +25,10 @@ use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
+use crate::terminals::{ListRequest, ListRow, ListSource};
 use crate::{
     AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, Site,
-    StreamId, digest,
+    StreamId, digest, usage,
 };
 
 /// A message from a gateway to an anchor.
@@ -149,6 +150,22 @@ pub enum FromGateway {
         turn: Option<ChatTurn>,
         /// The anchor must first catch up, since the gateway will rely on a record's absence.
         is_exact: bool,
+    },
+    /// Reads the daily totals, or adds to them. Answered by [`ToGateway::Usage`].
+    Usage {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// What to do.
+        request: usage::Request,
+    },
+    /// Reads the list of terminals, or takes some off it. Answered by [`ToGateway::Terminals`].
+    Terminals {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// Which of the anchor's two lists is meant.
+        source: ListSource,
+        /// What to do.
+        request: ListRequest,
     },
 }
 
@@ -374,6 +391,20 @@ pub enum ToGateway {
     },
     /// How busy the cell is. Sent a few times a second, but never by a cluster on its own.
     Load(CellLoad),
+    /// The answer to a `Usage`.
+    Usage {
+        /// As in the request.
+        request_id: u64,
+        /// What the ledger said, if it could be reached.
+        outcome: Result<usage::Sheets, Refusal>,
+    },
+    /// The answer to a `Terminals`.
+    Terminals {
+        /// As in the request.
+        request_id: u64,
+        /// The rows that were asked for.
+        outcome: Result<Vec<ListRow>, Refusal>,
+    },
 }
 
 /// How an anchor is doing.

@@ -43,7 +43,7 @@ use self::slack::{Limits, Terms};
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
     JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, SAMPLED_STREAMS,
-    SMOOTHING,
+    SMOOTHING, STREAMS_TO_A_DRAFT,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
@@ -144,7 +144,7 @@ impl Scheduler {
             rate: purchase.rate(),
             verifying,
             tokens_a_pass: weighted_tokens,
-            most_streams: (purchase.left.verifying / budget.at_risk(verifying)) as usize,
+            most_streams: (purchase.left.verifying / self.cost.at_risk(1, verifying)) as usize,
             // Half of the slack that is left must remain for verifying what the pass drafts.
             limit: (purchase.left.drafting.min(purchase.left.verifying * MAX_COST_ERROR) / 2.0)
                 .min(decoding)
@@ -233,6 +233,7 @@ impl Scheduler {
             relief: self.relief.time(shape.streams, &self.cost, now),
             plain: self.cost.time(shape).min(self.usual.baseline),
             tolerance: self.policy.tolerance,
+            noise: self.cost.noise(),
         }
     }
 
@@ -320,6 +321,9 @@ impl Scheduler {
         let time = PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
         if self.cost.is_settled() {
             self.settle_waste_cap(counts, &time, spent.reading);
+        }
+        if counts.drafts() < counts.decode / STREAMS_TO_A_DRAFT {
+            self.cost.doubt_dear_drafts(PassShape::counted(counts));
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());
