@@ -52,11 +52,46 @@ These are development builds, and the machine's other cores were overloaded, so 
 For the mixed rows, the baseline was the same flood with the worker stopped by a signal. In the other rows with rests, the worker's last text ran on into the baseline, which flatters them.
 
 The wrong guess was that `SCHED_IDLE` would keep the worker off a busy anchor's cores. The anchor's threads yield while they wait for each other, and so hand it over half a core.
-It now rests after a text in which it had to wait, which leaves it about a tenth of a core. Every median is then under 5%, but two means are not, so the figure needs a quiet machine.
+It now rests after a text in which it had to wait, which leaves it about a tenth of a core. Every median was then under 5%, but two means were not.
 The price is that a saturated server embeds ten times more slowly than an idle one.
 
+### Measured again, on reserved cores
+A release build served SmolLM2-360M and all-MiniLM-L6-v2 on Zen 5 cores that nothing else used, with a model thread on each. Builds on the other cores still shared the memory's bandwidth.
+Each pair is a round of chats with the flood and one without, in alternating order. The flood came from a process of its own.
+
+| cores | streams | words in a text | connections | pairs | worker's cores | median slowdown | mean | its standard error |
+|---|---|---|---|---|---|---|---|---|
+| 8 | 1 | 10 | 3 | 40 | 0.13 | 0.9% | 2.4% | 1.9% |
+| 8 | 1 | 10 | 16 | 50 | 0.12 | 1.0% | 1.4% | 1.9% |
+| 8 | 8 | 10 | 3 | 40 | 0.17 | 3.4% | 3.5% | 2.5% |
+| 8 | 8 | 10 | 16 | 50 | 0.14 | -2.0% | -3.1% | 1.9% |
+| 8 | 8 | 10 | 300 | 8 | 0.17 | -6.6% | -4.6% | 3.8% |
+| 8 | 8 | 250 | 3 | 32 | 0.17 | 1.1% | 2.9% | 1.8% |
+| 4 | 4 | 40 | 8 | 40 | 0.09 | 1.3% | 1.7% | 1.9% |
+
+Over all 260 pairs the mean is 1.1%, with a standard error of 0.8%, so nothing was changed.
+
+Eight earlier runs had means of 4 to 12%. In those, the flood's threads shared a Python process, on overloaded cores, with the threads that timed the chats. They also timed the first chats after a pause, and in six only the
+flooded rounds had that pause. Both things were changed at once, so the first moments of a chat on an idle server may still lose more than 5%.
+
+A plain busy loop at idle priority took 0.7 of a core and cost 7 to 8%. When a timer made it yield every 100 µs, it took 0.4 to 0.5 and cost 2.5 to 5.7%. The cost follows the share of a core, which the rests already bound, so that timer was not built.
+
+## Vectors that cannot be compared
+Each gateway downloads its own model. If two had different models with vectors of one length, an application would store both kinds, and its searches would be wrong with no error.
+
+| rule | why, or why not |
+|---|---|
+| The ledger records the model | It has no gaps, but needs a command, a way to change it, and copying to every cell. Not built |
+| The model's name contains a digest of its files | It has no gaps and no messages, but the hub's name, which users expect to work, would get 404. Not built |
+| A request names its model, and gateways compare digests of their files | Chosen. The digest goes in the reports that gateways already exchange, and `default` is refused |
+
+A gateway embeds nothing until it has published its digest and read the others'. Two gateways that never run within a minute of each other, or that have the same host name and port, are not compared.
+Even then, only different files under one name go unnoticed, and `init` makes those unlikely by recording the hub's commit.
+
+A gateway used to exit if it could not fetch the model, so an outage of the hub could stop chats. It now loads the model in the background. `init` and `up` still try it first, since someone is there to correct a name.
+
 ## What clients send
-- Open WebUI's source sends `{"input": [texts], "model"}`. It was read, and not run.
+- Open WebUI 0.12.4 and LlamaIndex find the right document for a question, in `scripts/check-clients`.
 - The openai SDK, LlamaIndex's `OpenAILikeEmbedding`, and LangChain with `check_embedding_ctx_length=False` were run, and work.
 - By default LangChain sends ids of OpenAI's tokenizer, and a client of vLLM would send the model's own. Nothing tells the two apart, and a wrong guess gives a meaningless vector, so ids are refused with the setting to change.
 - Long texts are truncated, as in sentence-transformers, and marked. A refusal, as at OpenAI, would fail clients whose passages are sized for OpenAI's 8,192 tokens.
