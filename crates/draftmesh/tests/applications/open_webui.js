@@ -13,7 +13,14 @@ const { CHROMIUM, SCREENSHOT, PORT = "18080" } = process.env;
 const url = `http://127.0.0.1:${PORT}`;
 const data = mkdtempSync(join(tmpdir(), "open-webui-"));
 // No sign-in, and no downloads: the cluster embeds its documents.
-const settings = { WEBUI_AUTH: "false", OFFLINE_MODE: "true", RAG_EMBEDDING_ENGINE: "openai", RAG_EMBEDDING_MODEL: EMBEDDING_MODEL, RAG_OPENAI_API_BASE_URL: OPENAI_BASE_URL, RAG_OPENAI_API_KEY: OPENAI_API_KEY };
+const settings = {
+  WEBUI_AUTH: "false",
+  OFFLINE_MODE: "true",
+  RAG_EMBEDDING_ENGINE: "openai",
+  RAG_EMBEDDING_MODEL: EMBEDDING_MODEL,
+  RAG_OPENAI_API_BASE_URL: OPENAI_BASE_URL,
+  RAG_OPENAI_API_KEY: OPENAI_API_KEY,
+};
 const env = { ...process.env, ...settings, DATA_DIR: data, OPENAI_API_BASE_URL: OPENAI_BASE_URL };
 const server = spawn(OPEN_WEBUI, ["serve", "--host", "127.0.0.1", "--port", PORT], {
   env,
