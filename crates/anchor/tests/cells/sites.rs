@@ -21,7 +21,7 @@ async fn mean_wait() -> Duration {
         assert!(reply.contains("[DONE]"), "{reply}");
         sent.elapsed()
     };
-    join_all((0..REQUESTS).map(wait)).await.into_iter().sum::<Duration>() / REQUESTS.into()
+    join_all((0..REQUESTS).map(wait)).await.into_iter().sum::<Duration>() / u32::from(REQUESTS)
 }
 
 #[test]
