@@ -89,7 +89,7 @@ fn of_many_requests_at_once_exactly_as_many_as_the_limit_start() {
     });
 }
 
-/// The refusals that so many clients of the key with six places get, as they ask for one short reply after
+/// The refusals that so many clients of the key with six places get, as they start and end one stream after
 /// another. Every message takes 10 ms, as between sites.
 fn refusals_of(clients: u128) -> Vec<Refusal> {
     let mut service = Service::joined();
@@ -98,11 +98,12 @@ fn refusals_of(clients: u128) -> Vec<Refusal> {
     }
     let keep_asking = async |client: u128| {
         let mut refusals = Vec::new();
-        for stream in (101 * client..).take(4) {
-            let mut opening =
-                OpenStream { routing: Some(Routing::default()), ..endless(6, stream) };
-            opening.chat.max_tokens = Some(5 + stream as u32 % 23);
-            refusals.extend(open(stream as u16 % 2, opening).await.err());
+        for stream in (101 * client..).take(10) {
+            let cell = stream as u16 % 2;
+            match start(cell, 6, stream).await {
+                Ok(()) => cancel(cell, stream).await,
+                Err(refusal) => refusals.push(refusal),
+            }
         }
         refusals
     };
@@ -112,7 +113,7 @@ fn refusals_of(clients: u128) -> Vec<Refusal> {
 #[test]
 fn a_busy_key_is_refused_only_beyond_its_limit_and_is_not_sent_on_to_other_cells() {
     assert_eq!(refusals_of(6), []);
-    let refusals = refusals_of(60);
+    let refusals = refusals_of(240);
     assert!(!refusals.is_empty());
     refusals.into_iter().for_each(|refusal| assert_eq!(Err(refusal), over(6)));
 }

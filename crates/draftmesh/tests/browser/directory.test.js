@@ -35,14 +35,15 @@ test("a chat goes on, through reloads, while the directory is down and after it 
   await patron.getsExactlyTheRightReply();
   assert.equal(patron.keys().size, 1);
 
-  let rounds = 0;
+  let chats = 0;
   do {
-    await takeTurn(patron, `Tell me more, part ${++rounds}.`);
+    // More turns than this would outgrow the model's context within five minutes.
+    if (chats % 8 === 0) await takeTurn(patron, "Tell me more.");
     const newcomer = await arrive();
-    await takeTurn(newcomer, `Who was king number ${rounds}?`);
+    await takeTurn(newcomer, `Who was king number ${++chats}?`);
     await newcomer.page.close();
   } while (Date.now() < outageEnds);
-  t.diagnostic(`${rounds} further turns and as many new chats had no directory`);
+  t.diagnostic(`${chats} chats began with no directory`);
 
   directory.forEach(({ name }) => cluster.restart(name));
   await cluster.untilHealthy();
