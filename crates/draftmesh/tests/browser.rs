@@ -57,6 +57,11 @@ fn the_dashboard_and_status_show_a_service_and_each_of_its_cells() {
 }
 
 #[test]
+fn the_dashboard_shows_the_daily_totals_and_saves_them_as_csv() {
+    run("usage.test.js");
+}
+
+#[test]
 fn the_chat_page_goes_on_while_the_directory_is_down() {
     run("directory.test.js");
 }

@@ -215,6 +215,7 @@ impl AnchorRouter {
             ToGateway::CaughtUp { request_id, .. }
             | ToGateway::Routed { request_id, .. }
             | ToGateway::Searched { request_id, .. }
+            | ToGateway::Usage { request_id, .. }
                 if self.connections[connection.0].serving().is_none() =>
             {
                 self.answer(request_id, Err(Refusal::Unavailable))
@@ -227,6 +228,12 @@ impl AnchorRouter {
             }
             ToGateway::Searched { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Searched))
+            }
+            ToGateway::Usage { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Usage))
+            }
+            ToGateway::Terminals { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Terminals))
             }
             ToGateway::Layout(layout) => {
                 self.connections[connection.0].layout = Some(Arc::new(layout));
@@ -302,11 +309,20 @@ impl AnchorRouter {
             .filter(|it| !has_choice || is_elsewhere(&self.connections[it.0]))
             .find(|it| !asked.contains(it))?;
         silent.extend(self.connections[connection.0].site().map(|it| (connection, it.clone())));
+        self.ask_on(connection, request, answers);
+        Some(connection)
+    }
+
+    pub(super) fn ask_on(
+        &mut self,
+        connection: ConnectionId,
+        request: impl Fn(u64) -> FromGateway,
+        answers: &Asker,
+    ) {
         let request_id = self.next_request_id;
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
         self.connections[connection.0].send(request(request_id));
-        Some(connection)
     }
 
     /// Asks each of its anchors that it is linked to. The channel closes when no more reports can come.

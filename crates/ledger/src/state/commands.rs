@@ -4,6 +4,7 @@ use protocol::cells::Routing;
 use protocol::keys::KeyRefusal;
 use protocol::operating::AdminError;
 use protocol::serving::{End, Opened, Refusal, StreamAction};
+use protocol::usage::{Subject, Supply};
 use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};
@@ -70,6 +71,43 @@ impl Parts {
                 Outcome::Routed(requests.iter().map(|request| self.route(request)).collect())
             }
             Command::ChangeDirectory(command) => self.change_directory(command),
+            Command::SetDate(today) => {
+                self.daily_totals.set_today(today);
+                Outcome::Recorded
+            }
+            Command::AddUsage(batch, lines) => {
+                if self.daily_totals.accept(batch) {
+                    self.daily_totals.add(lines.iter());
+                }
+                Outcome::Recorded
+            }
+            Command::NoteSupply(batch, supply) => {
+                if self.daily_totals.accept(batch) {
+                    self.note_supply(supply);
+                }
+                Outcome::Recorded
+            }
+            Command::ForgetTerminals(operator, _)
+                if !self.settings.grants().is_operator(operator) =>
+            {
+                Outcome::Answer(Err(Refusal::Revoked))
+            }
+            Command::ForgetTerminals(_, retirements) => {
+                self.terminal_list.forget(&retirements);
+                Outcome::Recorded
+            }
+            Command::KeepUsage(sheets) => {
+                self.daily_totals.keep(sheets);
+                Outcome::Recorded
+            }
+        }
+    }
+
+    fn note_supply(&mut self, Supply { model, branches, terminals }: Supply) {
+        self.terminal_list.apply(terminals, self.clocks.expiry());
+        let line = |(token, tally)| (model.as_str(), Subject::Branch(token), tally);
+        if !branches.is_empty() {
+            self.daily_totals.add(branches.into_iter().map(line));
         }
     }
 
@@ -93,6 +131,7 @@ impl Parts {
             None => return Outcome::TableWanted,
         }
         self.note_generation(join.generation);
+        self.daily_totals.set_ledger(join.generation);
         // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);
         let cause = if join.after_eviction { Cause::Silence } else { Cause::Crash };
