@@ -68,3 +68,7 @@ After those runs, two of their changes were taken back, as the first table says.
 ## The questions for two more clusters
 3. **What bars drafts at 128 streams, and what do honest peers do just before they are quarantined?** Neither shows in a replay, and one machine has no room for 128 real peers.
    It takes an anchor for each of 32 and 128 streams, which logs every pass and job, and two cores for each of their 176 peers.
+4. **On the release's programs, what do peers gain at 1, 8, 32 and 128 streams, and does the evening still hold together?** This takes the machines of the first two questions. The evening's peers run on
+   the same VMs as the table's, after those have ended.
+
+[The answers to the third](tracing-real-peers.md) have a file of their own.
