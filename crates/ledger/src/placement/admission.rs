@@ -110,7 +110,7 @@ impl Plan<'_> {
             + self.loads.fragmentation(reservation);
         let free = self.loads.capacity.saturating_add(room_to_come).saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
-        let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
+        let hosts = self.hosts_for(stream);
         // If no anchor makes an offer, the refusal names the limit of the one that came closest.
         let (mut has_room, mut is_within_share) = (false, false);
         let offers = self.loads.available().filter_map(|(id, anchor)| {

@@ -74,6 +74,13 @@ impl Plan<'_> {
         anchors.iter().take(best.unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
     }
 
+    /// The hosts that a new stream should prefer, if it is private. If every anchor is a host, no other stream
+    /// will make way for it, so it is placed like any other.
+    pub(super) fn hosts_for(&self, stream: Holding) -> Option<Vec<AnchorId>> {
+        let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
+        hosts.filter(|hosts| hosts.len() < self.loads.fastest().count())
+    }
+
     /// Says which anchors should have the good peers. On a host, peers cannot help the private
     /// streams and only lengthen their passes, so the peers belong on the other anchors. Each gets
     /// a share by its speed, however many streams it runs now. Otherwise an anchor that has just

@@ -278,6 +278,18 @@ fn many_private_streams_at_a_quiet_hour_leave_one_anchor_to_the_others() {
 }
 
 #[test]
+fn private_streams_that_are_not_gathered_avoid_an_anchor_that_is_crowded_with_open_ones() {
+    let mut cluster = Cluster::measured();
+    cluster.open_many(0, 100..190);
+    let elsewhere = Vec::from_iter((100..190).filter(|&stream| cluster.owner(stream) != 0));
+    cluster.advance(false);
+    cluster.run(6 * SECOND, &[0, 1, 2]);
+    elsewhere.into_iter().for_each(|stream| cluster.finish(stream));
+    cluster.open_mixed(0..6, 1);
+    assert_eq!(cluster.loads(), [30, 3, 3]);
+}
+
+#[test]
 fn streams_for_trusted_peers_gather_like_private_ones_only_while_there_is_no_such_peer() {
     for (clearance, loads) in [(Privacy::Open, [0, 0, 6]), (Privacy::Trusted, [2, 2, 2])] {
         let mut cluster = well_supplied(3);
