@@ -110,7 +110,7 @@ impl Plan<'_> {
             + self.loads.fragmentation(reservation);
         let free = self.loads.capacity.saturating_add(room_to_come).saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
-        let hosts = self.hosts_for(stream);
+        let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
         // If no anchor makes an offer, the refusal names the limit of the one that came closest.
         let (mut has_room, mut is_within_share) = (false, false);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
@@ -121,8 +121,10 @@ impl Plan<'_> {
             is_within_share |= fits;
             let prefill = request.prompt_tokens() - cached;
             let all_prefill = anchor.recent_prefill() + prefill as f64;
-            // A host's other streams will make way for a private one, so they are not counted.
-            let others = if hosts.is_some() { anchor.holding.private() } else { anchor.holding };
+            let others = match &hosts {
+                Some(hosts) => self.load_beside_private_stream(anchor.holding, hosts),
+                None => anchor.holding,
+            };
             let holding = others.with(stream);
             // A choice starts with an earlier one on the same anchor, since they share their prefill.
             let is_in_time =

@@ -74,11 +74,18 @@ impl Plan<'_> {
         anchors.iter().take(best.unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
     }
 
-    /// The hosts that a new stream should prefer, if it is private. If every anchor is a host, no other stream
-    /// will make way for it, so it is placed like any other.
-    pub(super) fn hosts_for(&self, stream: Holding) -> Option<Vec<AnchorId>> {
-        let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
-        hosts.filter(|hosts| hosts.len() < self.loads.fastest().count())
+    /// The part of an anchor's `holding` that counts when a private stream is placed. A host's open streams will
+    /// make way for it, unless every anchor is a host. They then count as private ones, because they lengthen
+    /// its passes and their peers cannot help it.
+    pub(super) fn load_beside_private_stream(
+        &self,
+        holding: Holding,
+        hosts: &[AnchorId],
+    ) -> Holding {
+        if hosts.len() < self.loads.fastest().count() {
+            return holding.private();
+        }
+        Holding { private_streams: holding.streams, private_context: holding.context, ..holding }
     }
 
     /// Says which anchors should have the good peers. On a host, peers cannot help the private
