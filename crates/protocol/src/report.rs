@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counts::{Count, Counts};
 use crate::cluster::Awaited;
+use crate::drafting::DrafterId;
 use crate::site::Site;
 use crate::{Address, AnchorId, CellId, JoinTokenId, Privacy};
 
@@ -52,6 +53,8 @@ pub struct GatewayReport {
     pub streams: u32,
     /// Its counts of requests and tokens since it started.
     pub counts: Counts,
+    /// The name of its embedding model and a digest of that model's files, once it has loaded one.
+    pub embedding_model: Option<(String, [u8; 32])>,
 }
 
 /// What one join token's terminals do at one anchor.
@@ -198,6 +201,8 @@ pub struct PeerStats {
     /// How many times it has been quarantined, less those that have been forgiven. Each strike
     /// makes the next quarantine longer.
     pub strikes: u32,
+    /// The drafter that it has used most, or its first if none has passed a probe.
+    pub drafter: Option<DrafterId>,
 }
 
 /// How far a peer is trusted, and why.
@@ -235,7 +240,7 @@ impl PeerState {
             Self::Probing => "New: sees no chat until it passes a probe",
             Self::Shadow => "It is on trial: no reply depends on it yet",
             Self::Drafting => "Its draft tokens are being accepted",
-            Self::Ready => "Passed its probe, and waits for a stream",
+            Self::Ready => "Ready, but not needed now",
             Self::TooSlow => "Too slow for passes this short",
         }
     }

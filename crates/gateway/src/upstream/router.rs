@@ -7,6 +7,7 @@ mod membership;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use link::RoundTrips;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, ToGateway};
@@ -16,7 +17,7 @@ use tokio::time::Instant;
 
 use super::answers::{News, Outcome};
 use super::cancellations::Cancellations;
-use super::connection::{AnchorConnection, ConnectionId, serving};
+use super::connection::{AnchorConnection, ConnectionId, nearest_site, on_site, serving};
 use super::follows::Follows;
 use super::transcript::Transcript;
 use super::{Contacts, KnownPage, Shared};
@@ -160,7 +161,9 @@ impl AnchorRouter {
         &mut self,
         connection: ConnectionId,
         outbox: mpsc::Sender<FromGateway>,
+        round_trips: Arc<RoundTrips>,
     ) {
+        self.connections[connection.0].round_trips = Some(round_trips);
         self.connections[connection.0].outbox = Some(outbox);
         self.connections[connection.0].linked = Some(Instant::now());
     }
@@ -212,6 +215,7 @@ impl AnchorRouter {
             ToGateway::CaughtUp { request_id, .. }
             | ToGateway::Routed { request_id, .. }
             | ToGateway::Searched { request_id, .. }
+            | ToGateway::Usage { request_id, .. }
                 if self.connections[connection.0].serving().is_none() =>
             {
                 self.answer(request_id, Err(Refusal::Unavailable))
@@ -224,6 +228,12 @@ impl AnchorRouter {
             }
             ToGateway::Searched { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Searched))
+            }
+            ToGateway::Usage { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Usage))
+            }
+            ToGateway::Terminals { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Terminals))
             }
             ToGateway::Layout(layout) => {
                 self.connections[connection.0].layout = Some(Arc::new(layout));
@@ -273,6 +283,12 @@ impl AnchorRouter {
         }
     }
 
+    /// The connection to the nearest site whose `turn` it is. A request that begins there crosses between
+    /// sites at most once on its way to the leader.
+    pub(super) fn nearest(&self, turn: usize) -> Option<ConnectionId> {
+        on_site(&self.connections, nearest_site(&self.connections)?, turn)
+    }
+
     /// Sends `request` on the first serving connection from `first` onward that has not been `asked`.
     ///
     /// `silent` holds the attempts that have had no answer, and this one is added. Their sites are not asked
@@ -293,11 +309,20 @@ impl AnchorRouter {
             .filter(|it| !has_choice || is_elsewhere(&self.connections[it.0]))
             .find(|it| !asked.contains(it))?;
         silent.extend(self.connections[connection.0].site().map(|it| (connection, it.clone())));
+        self.ask_on(connection, request, answers);
+        Some(connection)
+    }
+
+    pub(super) fn ask_on(
+        &mut self,
+        connection: ConnectionId,
+        request: impl Fn(u64) -> FromGateway,
+        answers: &Asker,
+    ) {
         let request_id = self.next_request_id;
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
         self.connections[connection.0].send(request(request_id));
-        Some(connection)
     }
 
     /// Asks each of its anchors that it is linked to. The channel closes when no more reports can come.

@@ -2,11 +2,11 @@
 
 use gateway::overview::Speed;
 
-pub(super) type Row = Vec<String>;
+pub(crate) type Row = Vec<String>;
 
 /// Lays out a table. The headings in `columns` are separated by `|`, and a column whose heading
 /// starts with `>` is aligned to the right.
-pub(super) fn table(columns: &str, rows: impl IntoIterator<Item = Row>) -> String {
+pub(crate) fn table(columns: &str, rows: impl IntoIterator<Item = Row>) -> String {
     let to_right: Vec<bool> = columns.split('|').map(|name| name.starts_with('>')).collect();
     let headings = columns.split('|').map(|name| name.trim_start_matches('>').into()).collect();
     let rows: Vec<Row> = [headings].into_iter().chain(rows).collect();
@@ -39,6 +39,6 @@ pub(super) fn percent(share: f64) -> String {
     format!("{:.0}%", 100.0 * share)
 }
 
-pub(super) fn or_dash(figure: Option<String>) -> String {
+pub(crate) fn or_dash(figure: Option<String>) -> String {
     figure.unwrap_or_else(|| "-".into())
 }
