@@ -174,6 +174,7 @@ impl Drafters {
             began: now,
             spared: stream.text.len() - unread,
             expected: peer.latency(slot, unread),
+            taken: Duration::ZERO,
             margin: if peer.models.has_quicker(slot.drafter) {
                 SLOW_PREFILL_MARGIN
             } else {
@@ -190,6 +191,9 @@ impl Drafters {
     /// Ends a job without blaming its peer, whose draft tokens in the team's tree are kept.
     pub(super) fn end_job(&mut self, stream: &Stream, index: usize, pool: &mut Pool) {
         let DraftJob { author, prefill, .. } = self.jobs.remove(index);
+        if let Some(prefill) = prefill {
+            prefill.cut_short(pool.peer_mut(author.peer).end_prefill(author.slot));
+        }
         let holds_all = author.window == Window::WHOLE && prefill.is_none();
         let cached = holds_all.then(|| Prefixes::of(&stream.text, stream.cache_scope));
         pool.end_job(author.peer, author.slot, cached.unwrap_or_default());

@@ -60,6 +60,8 @@ pub(super) struct Prefill {
     /// How much of the text it skips, or has cached.
     pub(super) spared: usize,
     pub(super) expected: Duration,
+    /// How long it had taken when the stream's last pass ended.
+    pub(super) taken: Duration,
     /// It is overdue when it has taken this many times as long.
     pub(super) margin: f32,
     /// It must also compile the stream's grammar. The caller decides how long that takes, so the
@@ -90,6 +92,16 @@ impl Prefill {
         // The other job may not have taken all its turns, so the time gives only bounds.
         let each = if self.is_shared { speed.prefill.max(each / IN_TURNS).min(each) } else { each };
         speed.prefill = (speed.prefill + each) / 2.0;
+    }
+
+    /// Corrects what is believed of a drafter's `speed`, if its job is ending with no draft after the
+    /// expected time. Late jobs are the ones that streams give up, so a late peer might never be timed.
+    pub(super) fn cut_short(self, speed: &mut Speed) {
+        if !self.compiles && self.taken > self.expected {
+            // The limit keeps a pause of the anchor from making a peer seem useless.
+            speed.prefill =
+                speed.prefill * self.taken.div_duration_f32(self.expected).min(self.margin);
+        }
     }
 }
 
@@ -207,6 +219,9 @@ impl DraftJob {
         let is_due = |Prefill { began, expected, margin, compiles, .. }| {
             now > began + expected.mul_f32(margin) + LONGEST_COMPILE * u32::from(compiles)
         };
+        if let Some(prefill) = &mut self.prefill {
+            prefill.taken = now - prefill.began;
+        }
         if self.prefill.is_none_or(is_due) {
             self.passes += 1;
             self.silence += if self.own.is_some() { conditions.pass } else { Seconds::ZERO };

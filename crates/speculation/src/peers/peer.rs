@@ -152,7 +152,7 @@ impl Peer {
         if self.job_beside(slot).is_some() { alone.mul_f32(IN_TURNS) } else { alone }
     }
 
-    /// A job has sent its first draft. Returns its drafter's speed, to be corrected.
+    /// A job's prefill is over. Returns its drafter's speed, to be corrected.
     pub(super) fn end_prefill(&mut self, slot: Slot) -> &mut Speed {
         self.busy.iter_mut().for_each(|busy| busy.is_prefilling &= busy.slot != slot);
         &mut self.models.get_mut(slot.drafter).expect("it has a job").speed

@@ -180,6 +180,21 @@ fn a_long_prefill_corrects_what_the_anchor_believes_of_a_peers_speed_and_a_short
 }
 
 #[test]
+fn a_job_that_ends_while_its_first_draft_is_late_shows_that_its_peer_is_slower() {
+    let slowdown = |passes| {
+        let mut scene = Scene::new(0);
+        // This should take the peer 50 passes to prefill.
+        scene.add_stream(owned(0, 2_600));
+        let peer = scene.hire(0);
+        (0..passes).for_each(|_| scene.pass(0, "a"));
+        scene.end_stream(0);
+        scene.model(peer).speed.prefill / FAST.prefill
+    };
+    assert_near(slowdown(25), 1.0);
+    assert_near(slowdown(70), 1.4);
+}
+
+#[test]
 fn a_peer_is_not_judged_by_the_time_that_a_callers_grammar_takes_to_compile() {
     let mut scene = Scene::new(0);
     let mut owned = owned(0, 200);
