@@ -74,6 +74,20 @@ impl Plan<'_> {
         anchors.iter().take(best.unwrap_or(anchors.len())).map(|&(id, _)| id).collect()
     }
 
+    /// The part of an anchor's `holding` that counts when a private stream is placed. A host's open streams will
+    /// make way for it, unless every anchor is a host. They then count as private ones, because they lengthen
+    /// its passes and their peers cannot help it.
+    pub(super) fn load_beside_private_stream(
+        &self,
+        holding: Holding,
+        hosts: &[AnchorId],
+    ) -> Holding {
+        if hosts.len() < self.loads.fastest().count() {
+            return holding.private();
+        }
+        Holding { private_streams: holding.streams, private_context: holding.context, ..holding }
+    }
+
     /// Says which anchors should have the good peers. On a host, peers cannot help the private
     /// streams and only lengthen their passes, so the peers belong on the other anchors. Each gets
     /// a share by its speed, however many streams it runs now. Otherwise an anchor that has just
