@@ -21,9 +21,11 @@ and otherwise every ten minutes. The rows ride in the numbered batch that carrie
 ## Knowing why
 An anchor sees for itself a refusal, a quarantine, a closed socket and missed pings. Only the peer knows that it is paused, downloading, short of memory or stopping. It could have kept a socket open to say so,
 but that needs pings, and a place on the anchor. It *checks in* instead: one message on a new connection, once a minute. A free peer already asks for the catalog that often.
-Its release goes in `User-Agent`, so `Hello` did not change. The peer knows nothing of batteries, so that is not a reason. A killed peer and an old one whose patron has sat down look alike, and the list says only that the connection closed.
+Its release goes in `User-Agent`, so `Hello` did not change. The peer knows nothing of batteries, so that is not a reason. Of a killed peer, the list says only that its connection closed.
 
 "Someone is using it" never reaches the ledger, and nor does it cause a write. A hang-up is held back for two seconds, in case that notice follows it.
+An older release sends no notice, and an independent check found that the ledger then kept the moment at which the patron sat down. Such a hang-up now causes no write, and the sighting goes back to the last routine one.
+Until it is compacted, the log still shows in which ten minutes a terminal supplied tokens, and when an older release returned.
 
 ## The bound
 Dropping the oldest row for a new one would let a thief push out exactly the missing terminals. Preferring rows that have supplied tokens fails too, since a thief can draft well.
@@ -59,8 +61,10 @@ For the times below, the terminals checked in over real connections to one clust
 | a search on the page | 45 | 76 | 93 |
 
 A gateway reuses a list for twenty times as long as it took to read, up to 10 s, so at 48,000 only the first row includes the reading. Forgetting 30,134 rows took 1.1 s.
+A row has since grown by one byte.
 
 ## Wrong guesses
+- A removed cell took its rows with it, as the same check showed. It now hands them over. That may happen twice, and to two cells, so its tokens are kept under its own number, and are not added to the taker's.
 - The test of `examples/peer.py` waited for accepted draft tokens, and the list then showed that Python had supplied none. The anchor's own drafts had satisfied it. They are now off in that test.
 - A lone peer's tokens were expected to equal the anchor's count of accepted drafts, and were 61 of 65. The pool scores a pass during the next one, so it never scores a reply's last. That was left as it is.
 - Simulated peers took a new name at each churn, which would have filled the list with missing terminals. Each now keeps its name.

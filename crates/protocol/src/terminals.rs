@@ -3,11 +3,13 @@
 //! The ledger has one row for each terminal, so that one which is missing stays listed. What a terminal is
 //! doing now is only in its anchor's memory. So no disk ever shows that a patron was using it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::keys::KeyLimits;
 use crate::report::PeerStats;
-use crate::{CallerId, JoinTokenId, digest};
+use crate::{CallerId, CellId, JoinTokenId, digest};
 
 /// The path of the WebSocket on which a peer sends a [`CheckIn`].
 pub const CHECK_IN_PATH: &str = "/check-in";
@@ -97,6 +99,9 @@ pub struct Terminal {
     pub drafter: String,
     /// How many of its draft tokens were accepted.
     pub tokens: u64,
+    /// The tokens that it supplied to cells which have since left. They are kept apart, so that a row
+    /// which is handed over twice counts them once.
+    pub inherited_tokens: BTreeMap<CellId, u64>,
     /// When it was last heard from, in milliseconds since 1970, by its anchor's clock.
     pub last_seen_ms: u64,
     /// Why it is absent, if it is.
@@ -113,7 +118,11 @@ impl Terminal {
     }
 
     /// Adds what only an `earlier` record of the same terminal has.
-    pub fn following(self, earlier: &Self) -> Self {
+    pub fn following(mut self, earlier: &Self) -> Self {
+        for (&cell, &tokens) in &earlier.inherited_tokens {
+            let kept = self.inherited_tokens.entry(cell).or_default();
+            *kept = tokens.max(*kept);
+        }
         let drafter = if self.drafter.is_empty() { earlier.drafter.clone() } else { self.drafter };
         Self { drafter, tokens: self.tokens.saturating_add(earlier.tokens), ..self }
     }

@@ -14,24 +14,29 @@ const MAX_RELEASE_CHARACTERS: usize = 40;
 
 /// The release that a peer's request for a WebSocket names, if it does.
 #[derive(Default)]
-pub(super) struct Release(Option<String>);
+pub(super) struct Release {
+    named: Option<String>,
+    protocol: Option<u32>,
+}
 
 impl Release {
     pub(super) fn of(request: &Request) -> Self {
         let agent = request.headers().get(USER_AGENT).and_then(|agent| agent.to_str().ok());
         let release = agent.and_then(|agent| agent.strip_prefix(AGENT_PREFIX));
-        Self(release.map(|release| shortened(release, MAX_RELEASE_CHARACTERS)))
+        Self { named: release.map(|it| shortened(it, MAX_RELEASE_CHARACTERS)), protocol: None }
     }
 
     /// Falls back on the peer's version of the protocol.
     pub(super) fn or_protocol(self, version: u32) -> Self {
-        Self(self.0.or_else(|| Some(format!("protocol {version}"))))
+        Self { protocol: Some(version), ..self }
     }
 
     pub(super) fn introduce(self, name: &str, grant: &Grant) -> Introduction {
-        let (name, version) = (shortened(name, MAX_NAME_CHARACTERS), self.0.unwrap_or_default());
+        let (name, gives_notice) = (shortened(name, MAX_NAME_CHARACTERS), self.named.is_some());
+        let protocol = self.protocol.map(|version| format!("protocol {version}"));
+        let version = self.named.or(protocol).unwrap_or_default();
         let id = TerminalId::new(grant.token_id(), &name);
-        Introduction { id, max_names: max_names(grant.limits), name, version }
+        Introduction { id, max_names: max_names(grant.limits), name, version, gives_notice }
     }
 }
 

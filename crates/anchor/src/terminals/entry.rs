@@ -16,6 +16,7 @@ pub(super) struct Entry {
     /// Its tokens are only those that the ledger has not been sent.
     pub(super) terminal: Terminal,
     pub(super) max_names: u32,
+    pub(super) gives_notice: bool,
     /// The open connections that have its name, each with its figures if it is in the pool.
     pub(super) connections: Vec<(PeerId, Option<PeerStats>)>,
     /// When the ledger was last sent its row, or else when the entry was made.
@@ -25,7 +26,14 @@ pub(super) struct Entry {
 
 impl Entry {
     pub(super) fn new(terminal: Terminal, max_names: u32, now_ms: u64) -> Self {
-        Self { terminal, max_names, connections: Vec::new(), written_ms: now_ms, prompt_writes: 0 }
+        Self {
+            terminal,
+            max_names,
+            gives_notice: false,
+            connections: Vec::new(),
+            written_ms: now_ms,
+            prompt_writes: 0,
+        }
     }
 
     pub(super) fn presence(&self, now_ms: u64) -> Presence {
@@ -54,6 +62,11 @@ impl Entry {
             && self.silence_ms(now_ms) < NOTICE_MS
     }
 
+    /// If so, the time at which it hung up is not kept, and causes no write.
+    pub(super) fn may_have_left_for_a_patron(&self) -> bool {
+        !self.gives_notice && self.terminal.absence == Absence::HungUp
+    }
+
     /// Whether the ledger, which has the row `saved`, should be sent this one.
     pub(super) fn is_due(&self, saved: Option<&Terminal>, is_stopping: bool, now_ms: u64) -> bool {
         let (own, is_rested) = (&self.terminal, is_stopping || self.is_rested(now_ms));
@@ -68,7 +81,7 @@ impl Entry {
             || saved.drafter.is_empty() && !own.drafter.is_empty();
         let lag_ms = own.last_seen_ms.abs_diff(saved.last_seen_ms);
         let is_stale = lag_ms >= REFRESH_MS || lag_ms > 0 && is_rested;
-        let is_gone = self.presence(now_ms) == Presence::Gone;
+        let is_gone = self.presence(now_ms) == Presence::Gone && !self.may_have_left_for_a_patron();
         own.supersedes(saved, now_ms) && (has_changed || is_stale)
             || own.tokens > 0 && (is_rested || is_gone || saved.tokens == 0)
     }
@@ -92,7 +105,9 @@ impl Entry {
     fn lasting_absence(&self) -> Absence {
         use Notice::{Downloading, InUse, Loading, OutsideHours, PauseFile};
         match self.terminal.absence {
-            _ if !self.connections.is_empty() => Absence::Unknown,
+            _ if !self.connections.is_empty() || self.may_have_left_for_a_patron() => {
+                Absence::Unknown
+            }
             Absence::Said(InUse | PauseFile | OutsideHours | Downloading | Loading)
             | Absence::Connecting => Absence::Unknown,
             lasting => lasting,

@@ -31,6 +31,8 @@ pub(crate) struct Introduction {
     pub(crate) max_names: u32,
     pub(crate) name: String,
     pub(crate) version: String,
+    /// Whether it is of a release that checks in when a patron sits down. Others only hang up.
+    pub(crate) gives_notice: bool,
 }
 
 /// What the pass loop has measured of its peers.
@@ -81,6 +83,9 @@ impl Recent {
             entry.terminal.absence = Absence::Unknown;
         } else if !entry.has_just_given_notice(now_ms) {
             (entry.terminal.absence, entry.terminal.last_seen_ms) = (absence, now_ms);
+            if entry.may_have_left_for_a_patron() {
+                entry.terminal.last_seen_ms = entry.written_ms;
+            }
         }
         let max_names = entry.max_names;
         if entry.connections.is_empty() && !self.has_room(id, max_names, 0) {
@@ -191,12 +196,13 @@ impl Recent {
     }
 
     fn enter(&mut self, peer: Introduction, now_ms: u64) -> &mut Entry {
-        let Introduction { id, max_names, name, version } = peer;
+        let Introduction { id, max_names, name, version, gives_notice } = peer;
         let entry = self.entries.entry(id).or_insert_with(|| {
             *self.names.entry(id.token).or_default() += 1;
             Entry::new(Terminal { name, ..Terminal::default() }, max_names, now_ms)
         });
         (entry.terminal.version, entry.terminal.last_seen_ms) = (version, now_ms);
+        entry.gives_notice = gives_notice;
         entry
     }
 

@@ -23,7 +23,13 @@ const READY: PeerStats = PeerStats {
 
 fn peer(token: u64, name: &str) -> Introduction {
     let id = TerminalId::new(JoinTokenId(token), name);
-    Introduction { id, max_names: MAX_NAMES, name: name.into(), version: "1.0".into() }
+    Introduction {
+        id,
+        max_names: MAX_NAMES,
+        name: name.into(),
+        version: "1.0".into(),
+        gives_notice: true,
+    }
 }
 
 /// Two anchors and their ledger.
@@ -116,6 +122,21 @@ fn the_log_shows_neither_that_a_patron_sat_down_nor_when() {
     let ListRow { presence, terminal, .. } = shown(cluster);
     assert_eq!((presence, terminal.absence), (Presence::Gone, Absence::Unknown));
     assert!(cluster.log.iter().all(|it| it.terminal.absence == Absence::Unknown));
+}
+
+#[test]
+fn the_moment_at_which_an_older_release_hangs_up_is_not_kept() {
+    let cluster = &mut Cluster::default();
+    cluster.anchors[0].join(PeerId(0), Introduction { gives_notice: false, ..peer(1, "old") }, 0);
+    cluster.accept(0, 5);
+    cluster.run(99);
+    cluster.accept(0, 5);
+    cluster.anchors[0].leave(PeerId(0), Absence::HungUp, cluster.now_ms);
+    cluster.run(REFRESH_S - 100);
+    assert_eq!(cluster.log.len(), 1);
+    cluster.run(100);
+    let Terminal { tokens, last_seen_ms, absence, .. } = *cluster.saved(1, "old");
+    assert_eq!((tokens, last_seen_ms, absence), (10, 5_000, Absence::Unknown));
 }
 
 #[test]

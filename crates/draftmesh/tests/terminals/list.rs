@@ -293,17 +293,25 @@ async fn a_terminal_that_changes_cells_is_one_row_and_a_list_that_lacks_a_cell_s
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_missing_terminal_stays_listed_when_the_only_cell_that_saw_it_is_removed() {
-    let library = Library::of_two_cells().await;
-    let desk = library.paused("desk").spawn().unwrap();
-    let cell = library.until_shown("desk", State::Paused, "--pause-file").await.cell.unwrap();
-    signal(&desk, Signal::SIGTERM);
-    library.until_saved_rows(3).await;
+async fn a_missing_terminal_keeps_its_row_and_its_tokens_when_its_cell_is_removed() {
+    let topology = Topology { cells: 2.try_into().ok(), ..Topology::default() };
+    let anchor_flags = [NO_OWN_DRAFTS, "--retention=5s"].map(Into::into).into();
+    let library = Library::open_with(|usual| Settings { topology, anchor_flags, ..usual }).await;
     let operate = async |request| library.cluster.operate_cells(request).await.unwrap();
-    operate(CellsRequest::Change(cell, CellChange::Remove)).await;
-    library.until_saved_rows(6).await;
-    while operate(CellsRequest::List).await.layout.stage(cell).is_some() {
-        sleep(Duration::from_millis(100)).await;
-    }
-    library.until_shown("desk", State::Missing, "").await;
+    operate(CellsRequest::Change(CellId(1), CellChange::Drain)).await;
+    let (desk, load) = (library.named("desk").spawn().unwrap(), library.load());
+    library.until_row("desk", |it| it.tokens_supplied > 0).await;
+    assert_exact(load).await;
+    signal(&desk, Signal::SIGTERM);
+    library.until_shown("desk", State::Missing, "was stopped").await;
+    timeout(TIMEOUT, library.until_daily_totals_agree_with("desk")).await.unwrap();
+    library.until_saved().await;
+    let before = library.until_row("desk", |_| true).await;
+
+    operate(CellsRequest::Change(CellId(1), CellChange::Resume)).await;
+    operate(CellsRequest::Change(CellId(0), CellChange::Remove)).await;
+    // Only the terminals that `until_saved` made are still in touch with that cell.
+    library.until_list(|list| list.terminals.iter().all(|it| it.cell != Some(CellId(0)))).await;
+    assert_eq!(operate(CellsRequest::List).await.layout.stage(CellId(0)), None);
+    assert_eq!(library.until_row("desk", |_| true).await, before);
 }

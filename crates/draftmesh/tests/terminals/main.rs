@@ -22,6 +22,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
+const NO_OWN_DRAFTS: &str = r#"--policy={"self_draft": false}"#;
 const ACCEPTED: &str = "vllm:spec_decode_num_accepted_tokens_total";
 
 /// A limit that is reached only if something hangs.
@@ -44,7 +45,7 @@ impl Library {
 
     /// A cluster in which every accepted draft token comes from a peer.
     async fn relying_on_peers(anchors: usize, topology: Topology) -> Self {
-        let anchor_flags = vec![r#"--policy={"self_draft": false}"#.into()];
+        let anchor_flags = vec![NO_OWN_DRAFTS.into()];
         Self::open_with(|usual| Settings { anchors, topology, anchor_flags, ..usual }).await
     }
 

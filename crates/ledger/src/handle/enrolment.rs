@@ -41,7 +41,10 @@ impl Inventory {
         self.0.terminal_list().after(None).map(|(id, terminal, _)| {
             let grant = self.0.settings().grants().of(CallerId(id.token.0).into());
             let max_names = max_names(grant.map(|it| it.limits).unwrap_or_default());
-            Sighting { id, max_names, terminal: Terminal { tokens: 0, ..terminal.clone() } }
+            let own = self.0.enrolment().map(|it| (it.status().cell, terminal.tokens));
+            let mut terminal = Terminal { tokens: 0, ..terminal.clone() };
+            terminal.inherited_tokens.extend(own);
+            Sighting { id, max_names, terminal }
         })
     }
 

@@ -96,7 +96,7 @@ pub enum Records {
     PrivateChats(Vec<PrivateChat>),
     /// Daily totals. Only cells keep these.
     Usage(Vec<Sheet>),
-    /// Rows of the list of terminals. They have no tokens, since they may be handed over twice.
+    /// Rows of the list of terminals.
     Terminals(Vec<Sighting>),
 }
 

@@ -17,6 +17,8 @@ use crate::upstream::Unread;
 #[derive(Default)]
 pub(super) struct Merger {
     news: BTreeMap<TerminalId, News>,
+    /// The cells whose ledgers have been read. One that is leaving may have handed its rows over already.
+    read_cells: Vec<CellId>,
     has_unread_ledger: bool,
     warnings: Vec<String>,
 }
@@ -59,6 +61,7 @@ impl Merger {
             let risk = "some terminals may be left out, or have been seen later than is shown";
             return self.warnings.push(format!("The ledger{of_cell} does not answer, so {risk}."));
         }
+        self.read_cells.extend(cell);
         for anchor in unread.anchors {
             let risk = "any terminals that it still has are shown as missing";
             self.warnings.push(format!("No answer from {anchor}{of_cell}, so {risk}."));
@@ -71,7 +74,8 @@ impl Merger {
         let names = BTreeMap::from_iter(grants.iter().map(|(id, it)| (id, printable(&it.name))));
         // A branch stays the same when its join token is replaced by one of the same name.
         let (mut by_branch, now_ms) = (BTreeMap::new(), 1_000 * unix_seconds());
-        for (id, news) in self.news {
+        for (id, mut news) in self.news {
+            news.row.terminal.inherited_tokens.retain(|cell, _| !self.read_cells.contains(cell));
             let branch = names.get(&id.token).map_or("(unknown)", String::as_str);
             news.merge_into(by_branch.entry((branch, id.name)), now_ms);
         }
@@ -148,8 +152,8 @@ impl News {
 
     fn into_row(self, branch: &str, is_revoked: bool) -> (Terminal, Vec<Retirement>) {
         let ListRow { id, terminal, presence } = self.row;
-        let terminals::Terminal { name, version, drafter, tokens, last_seen_ms, absence } =
-            terminal;
+        let tokens_supplied = terminal.tokens + terminal.inherited_tokens.values().sum::<u64>();
+        let terminals::Terminal { name, version, drafter, last_seen_ms, absence, .. } = terminal;
         let (state, reason) = explain(presence, absence, is_revoked);
         let terminal = Terminal {
             name: printable(&name),
@@ -159,7 +163,7 @@ impl News {
             last_seen: last_seen_ms / 1_000,
             version: printable(&version),
             drafter: Some(printable(&drafter)).filter(|drafter| !drafter.is_empty()),
-            tokens_supplied: tokens,
+            tokens_supplied,
             cell: self.cell.filter(|_| state != State::Missing),
             anchor: self.anchor.filter(|_| state != State::Missing),
             measured: if let Presence::Joined(_, stats) = presence { Some(stats) } else { None },

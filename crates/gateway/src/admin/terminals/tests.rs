@@ -110,3 +110,19 @@ fn a_list_that_lacks_a_cells_ledger_says_so_and_forgets_nothing() {
     assert!(!is_complete && warnings[0].starts_with("The ledger of cell-1 does not answer"));
     assert_eq!(whole.retirements(&Filter::default()), None);
 }
+
+#[test]
+fn the_tokens_of_a_leaving_cell_count_once_however_often_they_are_handed_over() {
+    let (own, mut handed_over) = (gone(&token("east"), "desk", 1), gone(&token("east"), "desk", 1));
+    handed_over.terminal.inherited_tokens.insert(CellId(2), 1);
+    let rows = [handed_over.clone(), handed_over, own];
+    for cells in [3, 2] {
+        let mut merger = Merger::default();
+        for (cell, row) in (0..cells).map(CellId).zip(rows.clone()) {
+            merger.add(Some(cell), None, vec![row]);
+            merger.note_unread(Some(cell), Unread { ledger: false, anchors: Vec::new() });
+        }
+        let list = merger.finish(&Default::default()).select(&Filter::default());
+        assert_eq!(list.terminals[0].tokens_supplied, 3);
+    }
+}
