@@ -92,8 +92,6 @@ struct Place {
     class: Class,
     cohort: Cohort,
     random: SmallRng,
-    /// All of its peers have the first one's name, as if one terminal kept restarting.
-    name: Option<u32>,
     has_joined: bool,
     ghosts: JoinSet<()>,
 }
@@ -133,9 +131,7 @@ pub fn run(
                 continue;
             }
             let (shared, class, ghosts) = (shared.clone(), class.clone(), JoinSet::new());
-            let place =
-                Place { shared, class, cohort, random, name: None, has_joined: false, ghosts };
-            places.spawn(place.fill());
+            places.spawn(Place { shared, class, cohort, random, has_joined: false, ghosts }.fill());
         }
         match places.join_next().await {
             Some(ended) => ended.expect("a simulated peer does not panic"),
@@ -193,7 +189,7 @@ impl Place {
             version: VERSION,
             join_token: settings.join_token.clone(),
             vocabulary: settings.weights.tokenizer().fingerprint(),
-            name: format!("terminal-{:08x}", self.name.get_or_insert(self.random.random())),
+            name: format!("terminal-{:08x}", self.random.random::<u32>()),
             ticket: None,
             ready,
         };
