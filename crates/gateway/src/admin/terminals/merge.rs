@@ -17,6 +17,8 @@ use crate::upstream::Unread;
 #[derive(Default)]
 pub(super) struct Merger {
     news: BTreeMap<TerminalId, News>,
+    /// How many rows each cell's ledger has for each join token.
+    saved_names: BTreeMap<JoinTokenId, BTreeMap<Option<CellId>, u32>>,
     /// The cells whose ledgers have been read. One that is leaving may have handed its rows over already.
     read_cells: Vec<CellId>,
     has_unread_ledger: bool,
@@ -49,6 +51,9 @@ impl Merger {
     ) {
         let now_ms = 1_000 * unix_seconds();
         for row in rows {
+            if anchor.is_none() {
+                *self.saved_names.entry(row.id.token).or_default().entry(cell).or_default() += 1;
+            }
             let (id, news) = (row.id, News { row, cell, anchor, other_ids: Vec::new() });
             news.merge_into(self.news.entry(id), now_ms);
         }
@@ -97,10 +102,10 @@ impl Merger {
     }
 
     fn warn_of_full_branches(&mut self, grants: &BTreeMap<JoinTokenId, &Grant>) {
-        for (&token, grant) in grants.iter().filter(|(_, grant)| grant.is_in_force()) {
-            let rows = self.news.range(TerminalId { token, name: [0; 8] }..);
-            let (branch, limit) = (printable(&grant.name), max_names(grant.limits) as usize);
-            if rows.take_while(|(id, _)| id.token == token).count() >= limit {
+        for (token, by_cell) in &self.saved_names {
+            let Some(grant) = grants.get(token).filter(|it| it.is_in_force()) else { continue };
+            let (branch, limit) = (printable(&grant.name), max_names(grant.limits));
+            if by_cell.values().any(|&names| names >= limit) {
                 self.warnings.push(format!(
                     "The join token {branch} has been used with {limit} names, and no more are \
                      remembered. Forget its retired terminals, or revoke it if the names are not yours."
