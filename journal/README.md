@@ -119,6 +119,7 @@ since changed; [a table below](#old-words) translates them.
   followed the README and the operating guide.
 - [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
+- [installing.md](installing.md): the packages, `cargo install`, the Windows peer and an upgrade, tried outside the checkout.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
 - [backups.md](backups.md): what a backup holds, and what a restore asks.
 - [upgrades.md](upgrades.md): reading the folders of earlier releases, and how that was checked against their own code.

@@ -43,7 +43,7 @@ That control earned its place at once: the first run "caught" all 17, because th
 
 Switches in the product's own code would follow every refactoring, but fault injection does not belong there, and patch files break whenever a
 neighbouring line changes. So an edit names a crate and a few tokens of code. In the hour after it was written, while replication, placement
-and the scheduler were all rewritten, 7 of the 17 edits had to be mended, and the script named each. `--dry-run` checks that in a second.
+and the scheduler were all rewritten, 7 of the 17 edits had to be mended, and the script named each.
 
 Of seeds 0 to 31, this many failed:
 
