@@ -120,6 +120,7 @@ since changed; [a table below](#old-words) translates them.
   followed the README and the operating guide.
 - [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
+- [installing.md](installing.md): the packages, `cargo install`, the Windows peer and an upgrade, tried outside the checkout.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
 - [backups.md](backups.md): what a backup holds, and what a restore asks.
 - [usage-totals.md](usage-totals.md): where a reply is counted, what a day is, and why copying totals never counts one twice.
