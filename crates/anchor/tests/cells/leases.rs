@@ -111,7 +111,7 @@ fn refusals_of(clients: u128) -> Vec<Refusal> {
 }
 
 #[test]
-fn a_busy_key_is_refused_only_beyond_its_limit_and_is_not_sent_on_to_other_cells() {
+fn a_busy_key_is_refused_only_beyond_its_limit() {
     assert_eq!(refusals_of(6), []);
     let refusals = refusals_of(240);
     assert!(!refusals.is_empty());

@@ -6,9 +6,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use protocol::serving::{CellLoad, Limit, OpenStream, Refusal};
 use protocol::{AccountId, CellId, digest};
+use tokio::time::Instant;
 
 use super::cells::{Cells, LinkedCell};
 use crate::upstream::LiveTurn;
@@ -24,6 +26,9 @@ const MOST_SAVED_DETOURS: u32 = 1024;
 /// A key that may run no more streams than this has too few places to lease some to every cell. Its chats
 /// all rank the cells in the order in which the directory leases them, so that they seldom wait for a place.
 const FEW_PLACES: u32 = 32;
+/// How long a request looks for a cell that has its key's places. If the directory is slow, each cell waits
+/// seconds for it before refusing.
+const LONGEST_SEARCH_FOR_PLACES: Duration = Duration::from_secs(4);
 
 /// A retry budget. Without one, each request to a full service would try every cell.
 #[derive(Default)]
@@ -43,6 +48,7 @@ pub(super) struct Candidates {
     excluded: BTreeSet<CellId>,
     /// What the client is told if no cell is left.
     refusal: Option<Refusal>,
+    began: Instant,
 }
 
 /// What decides whether a cell is chosen.
@@ -80,7 +86,8 @@ impl Candidates {
     }
 
     pub(super) fn of_model(model: Option<String>, affinity: u64) -> Self {
-        Self { model, affinity, small_account: None, excluded: BTreeSet::new(), refusal: None }
+        let (excluded, began) = (BTreeSet::new(), Instant::now());
+        Self { model, affinity, small_account: None, excluded, refusal: None, began }
     }
 
     /// The cell to try next, or the answer for the client. `None` if all are out of reach for the moment.
@@ -132,6 +139,11 @@ impl Candidates {
         self.exclude(cell);
         match refusal {
             Refusal::UnknownModel { .. } | Refusal::Fenced => {}
+            Refusal::Full { limit: Limit::Lease, .. }
+                if self.began.elapsed() > LONGEST_SEARCH_FOR_PLACES =>
+            {
+                return Err(refusal);
+            }
             // This says nothing of the service's load, and any one cell may have the key's places.
             Refusal::Full { limit: Limit::Lease, .. } => _ = self.refusal.get_or_insert(refusal),
             Refusal::Full { .. } if self.excluded.len() < FREE_ATTEMPTS || budget.spend() => {
@@ -187,6 +199,21 @@ mod tests {
         let [small, large] = shares([(310, 3), (590, 6)]);
         assert!(small.abs_diff(1000) < 100, "{small} and {large}");
         assert_eq!(shares([(340, 3), (560, 6)]), [0, 3000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_cell_is_searched_for_a_keys_places_unless_each_is_slow_to_refuse() {
+        for (ms_to_refuse, cells_left) in [(50, 20), (2500, 1)] {
+            let (mut candidates, budget) = (Candidates::of_model(None, 0), Budget::default());
+            for cell in 0..20 {
+                tokio::time::sleep(Duration::from_millis(ms_to_refuse)).await;
+                let no_lease = Refusal::Full { limit: Limit::Lease, retry_after: Duration::ZERO };
+                assert_eq!(
+                    candidates.leave(CellId(cell), no_lease, &budget).is_ok(),
+                    cell < cells_left
+                );
+            }
+        }
     }
 
     #[test]
