@@ -41,12 +41,18 @@ enum Command {
 pub fn main(commit: &str) -> ExitCode {
     cli::main(commit, cli::SERVER_SERVICES, |command| match command {
         Command::Up(flags) => Runtime::new()?.block_on(up::run(flags)),
-        Command::Bench(flags) => Runtime::new()?.block_on(bench::run(flags)),
+        Command::Bench(flags) => load_runtime()?.block_on(bench::run(flags)),
         Command::BenchReal(flags) => Runtime::new()?.block_on(bench_real::run(flags)),
         Command::Chaos(flags) => Runtime::new()?.block_on(chaos::run(flags)),
         Command::Rehearse(flags) => rehearse::run(flags),
         Command::Predict(flags) => predict::run(flags),
-        Command::Fleet(flags) => Runtime::new()?.block_on(fleet::run(flags)),
+        Command::Fleet(flags) => load_runtime()?.block_on(fleet::run(flags)),
         Command::Liar(flags) => Runtime::new()?.block_on(liar::run(flags)),
     })
+}
+
+/// The runtime for simulated clients or peers, which should take little time from anchors on the same cores.
+fn load_runtime() -> std::io::Result<Runtime> {
+    sandbox::use_quick_allocator();
+    Runtime::new()
 }

@@ -22,6 +22,7 @@ mod frame;
 mod memory;
 mod pool;
 mod resident;
+mod small_blocks;
 #[cfg(unix)]
 mod stack;
 #[cfg_attr(unix, path = "unix.rs")]
@@ -38,6 +39,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::memory::heap_bytes;
 pub use crate::pool::Pool;
 pub use crate::resident::{keep_little_freed_memory, return_freed_memory, watch_resident_memory};
+pub use crate::small_blocks::use_quick_allocator;
 pub use crate::worker::{Canceller, Worker};
 
 /// Tells a process that it is a worker, and for which service.

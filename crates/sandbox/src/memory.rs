@@ -1,4 +1,4 @@
-//! The system's allocator, with a count of the heap and limits on it.
+//! The program's allocator, with a count of the heap and limits on it.
 //!
 //! Counting works alike on every operating system, and says exactly what each call kept, which an
 //! operating system's limit cannot. Only worker processes count.
@@ -11,13 +11,14 @@
 
 #![expect(unsafe_code, reason = "an allocator cannot be written without it")]
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64};
 
 use crate::child::stop;
 use crate::frame::{self, tag};
+use crate::small_blocks::Heap;
 use crate::system::Parent;
 
 /// Roughly what the system's allocator adds to each block. Without it, many tiny blocks could take
@@ -100,25 +101,25 @@ pub(crate) fn block_bytes(size: usize) -> isize {
     BLOCK_OVERHEAD.saturating_add_unsigned(size)
 }
 
-// SAFETY: every method passes its arguments to `System` unchanged, and none unwinds.
+// SAFETY: every method passes its arguments to `Heap` unchanged, and none unwinds.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         count(block_bytes(layout.size()));
-        unsafe { System.alloc(layout) }
+        unsafe { Heap.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         count(block_bytes(layout.size()));
-        unsafe { System.alloc_zeroed(layout) }
+        unsafe { Heap.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         count(new_size.cast_signed() - layout.size().cast_signed());
-        unsafe { System.realloc(block, layout, new_size) }
+        unsafe { Heap.realloc(block, layout, new_size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-block_bytes(layout.size()));
-        unsafe { System.dealloc(block, layout) }
+        unsafe { Heap.dealloc(block, layout) }
     }
 }

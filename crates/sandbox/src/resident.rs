@@ -82,6 +82,7 @@ mod allocator {
     pub(super) fn trim() {
         // SAFETY: it takes no pointer, and touches only free blocks, under their arena's lock.
         unsafe { libc::malloc_trim(0) };
+        crate::small_blocks::Heap::trim();
     }
 }
 

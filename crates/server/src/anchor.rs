@@ -39,6 +39,7 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     if let Err(error) = flags.name_new_pilot() {
         tracing::warn!("cannot give this pilot's cluster an id of its own: {error:#}");
     }
+    sandbox::use_quick_allocator();
     // An anchor's usual size depends on its model, so only growth makes it return freed memory.
     sandbox::watch_resident_memory(usize::MAX, |_| {})?;
     let (program, runtime) = (std::env::current_exe(), Runtime::new()?);

@@ -1,0 +1,31 @@
+//! The choice of allocator holds for a whole process, so this test has one to itself.
+
+use std::thread;
+
+#[derive(Clone)]
+#[repr(align(256))]
+struct Aligned(u8);
+
+#[test]
+fn blocks_keep_their_contents_as_they_move_between_allocators_and_threads() {
+    let older = vec![0_u32];
+    draftmesh_sandbox::use_quick_allocator();
+    for mut block in [older, vec![0]] {
+        let grow = move || {
+            (1..100_000).for_each(|number| block.push(number));
+            block
+        };
+        let mut block = thread::spawn(grow).join().unwrap();
+        assert!(block.iter().copied().eq(0..100_000));
+        block.truncate(3);
+        block.shrink_to_fit();
+        draftmesh_sandbox::return_freed_memory();
+        assert_eq!(block, [0, 1, 2]);
+    }
+    for length in [1, 3, 100, 100_000] {
+        drop(std::hint::black_box(vec![u8::MAX; length]));
+        assert!(std::hint::black_box(vec![0_u8; length]).iter().all(|&byte| byte == 0));
+        let aligned = std::hint::black_box(vec![Aligned(7); length]);
+        assert!(aligned.as_ptr().is_aligned() && aligned[length - 1].0 == 7);
+    }
+}
