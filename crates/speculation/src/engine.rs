@@ -139,6 +139,7 @@ impl Engine {
     pub fn release(&mut self, stream: StreamId, now: Instant) {
         let Some(stream) = self.streams.remove(&stream) else { return };
         self.standby_prefill.running.remove(&stream.id);
+        self.scheduler.stream_left(&stream);
         self.peers.stream_ended(&stream);
         self.own.iter_mut().for_each(|own| own.stream_ended(&stream));
         if let Some(table) = stream.table() {

@@ -62,7 +62,14 @@ impl DraftPlan {
 #[derive(Debug)]
 struct OwnStep {
     path: Vec<Token>,
-    choices: Vec<(Token, Claim)>,
+    choices: Vec<DraftToken>,
+}
+
+impl OwnStep {
+    fn claims(&self) -> impl Iterator<Item = (Token, Claim)> {
+        let ranked = self.choices.iter().enumerate();
+        ranked.map(|(rank, choice)| (choice.token, Claim::new(rank, choice.confidence)))
+    }
 }
 
 /// One stream's text in the draft model's cache.
@@ -105,12 +112,12 @@ impl OwnDrafts {
     pub(crate) fn steps(
         &self,
         stream: &Stream,
-    ) -> impl Iterator<Item = (&[Token], impl Iterator<Item = (Token, f32)>)> {
-        let steps = self.sequence(stream).into_iter().flat_map(|sequence| &sequence.steps);
-        steps.map(|OwnStep { path, choices }| {
+    ) -> impl ExactSizeIterator<Item = (&[Token], impl Iterator<Item = (Token, f32)>)> {
+        let steps = self.sequence(stream).map_or(&[][..], |sequence| &sequence.steps);
+        steps.iter().map(|step| {
             let chances =
-                choices.iter().map(|&(token, claim)| (token, self.reputation.chance(claim)));
-            (path.as_slice(), chances)
+                step.claims().map(|(token, claim)| (token, self.reputation.chance(claim)));
+            (step.path.as_slice(), chances)
         })
     }
 
@@ -153,11 +160,8 @@ impl OwnDrafts {
             // The stream may have left during the pass, and may even have come back.
             let sequence = self.sequences.get_mut(&stream).filter(|it| it.id == segment.sequence);
             let Some(sequence) = sequence else { continue };
-            for (path, candidates) in segment.paths.into_iter().zip(candidates) {
-                let ranked = candidates.iter().enumerate();
-                let choices = ranked.map(|(rank, it)| (it.token, Claim::new(rank, it.confidence)));
-                sequence.steps.push(OwnStep { path, choices: choices.collect() });
-            }
+            let steps = segment.paths.into_iter().zip(candidates);
+            sequence.steps.extend(steps.map(|(path, choices)| OwnStep { path, choices }));
         }
     }
 
@@ -165,9 +169,9 @@ impl OwnDrafts {
     /// to be right or wrong, and then drops all the stream's steps.
     pub(crate) fn score(&mut self, stream: &Stream, tokens: &[Token]) {
         let Some(sequence) = self.sequences.get_mut(&stream.id) else { return };
-        for OwnStep { path, choices } in sequence.steps.drain(..) {
-            let Some([truth, ..]) = tokens.strip_prefix(path.as_slice()) else { continue };
-            for (token, claim) in choices {
+        for step in sequence.steps.drain(..) {
+            let Some([truth, ..]) = tokens.strip_prefix(step.path.as_slice()) else { continue };
+            for (token, claim) in step.claims() {
                 self.reputation.score(
                     claim,
                     token == *truth,

@@ -35,6 +35,7 @@ use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
 use self::draft_budget::{DraftBudget, Entrant};
 use self::draft_passes::{DraftPasses, Need, Prices};
+use self::offers::OfferCache;
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::relief::Relief;
@@ -63,6 +64,7 @@ pub(crate) struct Scheduler {
     pub(crate) sampling: SamplingQueue,
     waste_cap: WasteCap,
     relief: Relief,
+    offers: OfferCache,
     usual: Averages,
     pub(crate) draft_passes: DraftPasses,
     /// What the streams' TPOTs are compared with, to give them their weights.
@@ -86,6 +88,7 @@ impl Scheduler {
             sampling,
             waste_cap,
             relief: Relief::default(),
+            offers: OfferCache::default(),
             usual,
             draft_passes,
             typical_tpot,
@@ -157,7 +160,10 @@ impl Scheduler {
             let slack = terms.limits(&stream.timing, false).drafting;
             Need { stream, offers, weight, slack, passes_until_peer }
         });
-        self.draft_passes.plan(&Vec::from_iter(needs), &prices, own)
+        let needs = Vec::from_iter(needs);
+        let plan = self.draft_passes.plan(&needs, &prices, own);
+        needs.into_iter().for_each(|need| self.offers.put_back(need.stream, need.offers));
+        plan
     }
 
     pub(crate) fn plan(
@@ -198,7 +204,8 @@ impl Scheduler {
         now: Instant,
     ) -> Entrant<'a> {
         let offers = if stream.is_decoding() {
-            offers::gather(stream, peers, own)
+            let gather = || offers::gather(stream, peers, None);
+            own.map_or_else(gather, |own| self.offers.take(stream, peers, own))
         } else if tokens == stream.unread().len() {
             // No slack covers the pass that ends a stream's prefill, so its peers must wait for the next.
             offers::gather_without_peers(stream, own)
@@ -355,6 +362,11 @@ impl Scheduler {
     /// Notes that a stream has had the last token of its reply.
     pub(crate) fn reply_ended(&mut self, stream: &Stream, now: Instant) {
         self.relief.reply_ended(stream, now);
+    }
+
+    /// Notes that a stream has left this anchor, for whatever reason.
+    pub(crate) fn stream_left(&mut self, stream: &Stream) {
+        self.offers.forget(stream);
     }
 
     /// Takes in the passes that were run before any stream's.

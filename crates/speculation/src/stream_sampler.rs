@@ -16,7 +16,12 @@ use protocol::{AccountId, CacheScope};
 /// A handle on one stream's sampler. The engine and the pass never use it at the same time, so no
 /// one waits for the lock.
 #[derive(Clone)]
-pub(crate) struct StreamSampler(Arc<Mutex<State>>);
+pub(crate) struct StreamSampler {
+    state: Arc<Mutex<State>>,
+    /// Planning asks about every stream's grammar many times, and most have none. This saves taking a lock
+    /// that the model's core wrote last.
+    has_grammar: bool,
+}
 
 struct State {
     sampler: Sampler,
@@ -44,14 +49,16 @@ impl StreamSampler {
         // reply, overlap with the prefill.
         sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
         let checksum = checksum(&sampler.summary());
-        Self(Arc::new(Mutex::new(State {
+        let has_grammar = sampler.grammar().is_some();
+        let state = State {
             checksum,
             sampler,
             top_logprobs: Checked::new(request.logprobs),
             logprobs: Vec::new(),
             were_forced: Vec::new(),
             has_missed: false,
-        })))
+        };
+        Self { state: Arc::new(Mutex::new(state)), has_grammar }
     }
 
     /// Requests the masks that verifying these draft tokens may need.
@@ -92,7 +99,7 @@ impl StreamSampler {
 
     /// Whether the stream's latest pass gave it no token because a mask was missing.
     pub(crate) fn has_missed(&self) -> bool {
-        self.state().has_missed
+        self.has_grammar && self.state().has_missed
     }
 
     /// Ready when the stream may be in a pass.
@@ -104,7 +111,7 @@ impl StreamSampler {
 
     /// Whether the stream must be left out of the next pass, because its mask has not arrived.
     pub(crate) fn awaits_mask(&self) -> bool {
-        self.poll_ready(&Context::from_waker(Waker::noop())).is_pending()
+        self.has_grammar && self.poll_ready(&Context::from_waker(Waker::noop())).is_pending()
     }
 
     /// Whether the stream's grammar has failed, so that it can get no more tokens.
@@ -120,12 +127,12 @@ impl StreamSampler {
 
     /// Which of the latest pass's tokens were forced. Empty if there is no grammar.
     pub(crate) fn take_were_forced(&self) -> Vec<bool> {
-        std::mem::take(&mut self.state().were_forced)
+        if self.has_grammar { std::mem::take(&mut self.state().were_forced) } else { Vec::new() }
     }
 
     /// The tokens that the grammar is known to force next, which are drafts that cannot be wrong.
     pub(crate) fn forced(&self) -> Vec<Token> {
-        self.state().sampler.forced(&[])
+        if self.has_grammar { self.state().sampler.forced(&[]) } else { Vec::new() }
     }
 
     /// Lends the samplers of distinct streams to the anchor's draft model, which must leave their
@@ -149,7 +156,7 @@ impl StreamSampler {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder panics")
+        self.state.lock().expect("no holder panics")
     }
 }
 

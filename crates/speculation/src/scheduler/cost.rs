@@ -168,6 +168,12 @@ impl CostModel {
         price.max(self.prefill_token() * tokens as f32)
     }
 
+    /// The least that one more draft token adds to any pass of `tokens` or more.
+    pub(super) fn cheapest_further_token(&self, tokens: usize) -> Seconds {
+        let sizes = (0..=BENDS).map(|bend| tokens.max(1 << bend));
+        sizes.map(|size| self.further_token(size)).fold(Seconds::FOREVER, Seconds::min)
+    }
+
     /// What a token of a long prompt costs.
     pub(super) fn prefill_token(&self) -> Seconds {
         Seconds(((self.terms[1] + self.terms[3]) / TOKEN_UNIT) as f32).max(CHEAPEST_TOKEN)

@@ -10,6 +10,7 @@ use super::cost::{CostModel, PassShape};
 use super::doubt::UsualDoubt;
 use super::offers::Offer;
 use super::slack::Limits;
+use crate::constants::passes::DOUBTED_WORTH;
 use crate::seconds::Seconds;
 use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
@@ -58,9 +59,11 @@ impl DraftBudget<'_> {
         let mut purchase =
             Purchase { tokens: Vec::new(), value: self.weight, time, left: self.limits };
         let doubt = UsualDoubt::of(entrants.iter().map(|entrant| &entrant.offers));
-        let mut candidates = BinaryHeap::new();
+        // Most offers are too unlikely to pay at any price, and need no place in the queue.
+        let least_value = cost.cheapest_further_token(shape.tokens).0 * purchase.rate();
+        let mut candidates = BinaryHeap::with_capacity(2 * entrants.len());
         for (index, entrant) in entrants.iter().enumerate() {
-            candidates.extend(Candidate::root(index).children(entrant, None, doubt));
+            candidates.extend(Candidate::root(index).children(entrant, None, doubt, least_value));
         }
         let mut counts = vec![0; entrants.len()];
         while let Some(best) = candidates.pop() {
@@ -81,7 +84,12 @@ impl DraftBudget<'_> {
             }
             purchase.value += best.chance * entrant.weight;
             purchase.tokens.push(best);
-            candidates.extend(best.children(entrant, Some(counts[best.entrant]), doubt));
+            candidates.extend(best.children(
+                entrant,
+                Some(counts[best.entrant]),
+                doubt,
+                least_value,
+            ));
             counts[best.entrant] += 1;
         }
         purchase
@@ -150,16 +158,20 @@ impl Candidate {
         Self { chance: 1.0, value: 0.0, entrant, node: NodeId::ROOT, depth: 0, draft }
     }
 
-    /// What may follow it, once it is in the pass at index `parent`.
+    /// What may follow it, once it is in the pass at index `parent`, and could be worth `least_value`.
     fn children(
         self,
         entrant: &Entrant,
         parent: Option<usize>,
         doubt: UsualDoubt,
+        least_value: f32,
     ) -> impl Iterator<Item = Self> {
         let (tree, weight) = (&entrant.offers, entrant.weight);
         let has_room = self.depth < entrant.stream.room_for_drafts();
-        tree.children(self.node).filter(move |_| has_room).map(move |(node, token)| {
+        let could_pay = move |&(node, _): &(NodeId, Token)| {
+            has_room && self.chance * tree[node].chance * weight * DOUBTED_WORTH >= least_value
+        };
+        tree.children(self.node).filter(could_pay).map(move |(node, token)| {
             let chance = self.chance * tree[node].chance;
             let (value, draft) = (
                 chance * weight * doubt.worth_of_verifying(tree, node),

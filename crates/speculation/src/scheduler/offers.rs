@@ -1,9 +1,14 @@
 //! All the draft tokens that are on offer for one stream, from every source, as one tree.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use model::Token;
+use protocol::StreamId;
 use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
 use protocol::serving::DraftSource;
 
+use crate::kv_cache::TableId;
 use crate::own_drafts::OwnDrafts;
 use crate::peers::{Node, Peers};
 use crate::stream::Stream;
@@ -22,6 +27,62 @@ pub(super) struct Offer {
     pub(super) is_extended_by_anchor: bool,
     /// It would pay, but a limit keeps it out of the next pass.
     pub(super) is_barred: bool,
+}
+
+/// The offers that have been gathered since the last pass of the target model. They are weighed again after each
+/// pass of the draft model, while the model waits, so only what that pass has drafted is added to them.
+#[derive(Debug, Default)]
+pub(super) struct OfferCache(RefCell<BTreeMap<StreamId, Gathered>>);
+
+#[derive(Debug)]
+struct Gathered {
+    basis: Basis,
+    /// How many of the anchor's own steps the tree has.
+    own_steps: usize,
+    /// `None` while it is in use.
+    tree: Option<Tree<Offer>>,
+}
+
+/// What the anchor's own drafts were laid over. If any of it changes, the offers are gathered afresh.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Basis {
+    table: Option<TableId>,
+    text_tokens: usize,
+    forced_tokens: usize,
+    peers_nodes: Option<usize>,
+}
+
+impl OfferCache {
+    /// What [`gather`] would give.
+    pub(super) fn take(&self, stream: &Stream, peers: &Peers, own: &OwnDrafts) -> Tree<Offer> {
+        let basis = Basis {
+            table: stream.table(),
+            text_tokens: stream.text.len(),
+            forced_tokens: stream.sampler.forced().len(),
+            peers_nodes: peers.of(stream).best_tree().map(|(tree, _)| tree.len()),
+        };
+        let latest = Gathered { basis, own_steps: own.steps(stream).len(), tree: None };
+        let mut all = self.0.borrow_mut();
+        match all.insert(stream.id, latest) {
+            Some(Gathered { basis: earlier, own_steps, tree: Some(mut tree) })
+                if earlier == basis =>
+            {
+                add_own_steps(&mut tree, own.steps(stream).skip(own_steps));
+                tree
+            }
+            _ => gather(stream, peers, Some(own)),
+        }
+    }
+
+    /// Keeps a tree that [`Self::take`] gave out, for the next time.
+    pub(super) fn put_back(&mut self, stream: &Stream, mut tree: Tree<Offer>) {
+        tree.nodes().for_each(|node| tree[node].is_barred = false);
+        self.0.get_mut().entry(stream.id).and_modify(|gathered| gathered.tree = Some(tree));
+    }
+
+    pub(super) fn forget(&mut self, stream: &Stream) {
+        self.0.get_mut().remove(&stream.id);
+    }
 }
 
 /// The peers' best tree, with the anchor's own drafts and the tokens that a grammar forces laid over it.
@@ -49,15 +110,21 @@ fn lay_over(mut tree: Tree<Offer>, stream: &Stream, own: Option<&OwnDrafts>) -> 
         // Peers' tokens are verified less deeply, so a peer must not make this one its own by echoing it.
         tree[place].source = Some(DraftSource::Anchor);
     }
-    let Some(own) = own else { return tree };
-    tree.reserve(own.steps(stream).count() * MAX_CHOICES);
-    for (path, choices) in own.steps(stream) {
+    own.inspect(|own| add_own_steps(&mut tree, own.steps(stream)));
+    tree
+}
+
+fn add_own_steps<'a>(
+    tree: &mut Tree<Offer>,
+    steps: impl ExactSizeIterator<Item = (&'a [Token], impl Iterator<Item = (Token, f32)>)>,
+) {
+    tree.reserve(steps.len() * MAX_CHOICES);
+    for (path, choices) in steps {
         // The peer's token that this step follows may have gone since, with its peer.
         let Some(place) = tree.find(path) else { continue };
         tree[place].is_extended_by_anchor = true;
-        overrule(&mut tree, place, choices);
+        overrule(tree, place, choices);
     }
-    tree
 }
 
 /// Gives `place` these children, at these chances. Any others share the chance that is left over.
@@ -78,8 +145,6 @@ fn overrule(tree: &mut Tree<Offer>, place: NodeId, children: impl Iterator<Item 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-
-    use protocol::StreamId;
 
     use super::*;
     use crate::fixtures::{assert_near, owned, spell, tokens};
@@ -132,6 +197,31 @@ mod tests {
         let tree = gather(stream, &scene.peers, None);
         let source = |path| tree[tree.find(&tokens(path)).unwrap()].source;
         assert_eq!(["~", "~^"].map(source), [Some(DraftSource::Anchor); 2]);
+    }
+
+    #[test]
+    fn cached_offers_equal_fresh_ones_whoever_has_drafted_meanwhile() {
+        let (mut scene, mut own) = (Scene::new(1), OwnDrafts::new(10_000));
+        let (peer, mut cache) = (scene.hire(0), OfferCache::default());
+        for (is_own, path, token) in [
+            (true, "", 'a'),
+            (false, "", 'b'),
+            (true, "b", 'c'),
+            (true, "a", 'd'),
+            (false, "b", 'e'),
+        ] {
+            match is_own {
+                true => own.add_step(&scene.streams[&StreamId(0)], path, &[(token, 0.5)]),
+                false => _ = scene.draft(peer, &[(path, &token.to_string())]),
+            }
+            let stream = &scene.streams[&StreamId(0)];
+            let mut cached = cache.take(stream, &scene.peers, &own);
+            let fresh = gather(stream, &scene.peers, Some(&own));
+            assert_eq!(format!("{cached:?}"), format!("{fresh:?}"));
+            let newest = cached.find(&tokens(&format!("{path}{token}"))).unwrap();
+            cached[newest].is_barred = true;
+            cache.put_back(stream, cached);
+        }
     }
 
     #[test]
