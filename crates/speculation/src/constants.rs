@@ -52,6 +52,9 @@ pub(crate) mod passes {
     pub(crate) const SAMPLED_STREAMS: usize = 12;
     /// Chosen. A pass says nothing about the price of a draft token unless it has one for this many streams.
     pub(crate) const STREAMS_TO_A_DRAFT: usize = 20;
+    /// Chosen. The share of its weight with which such a stream bids. It is too small to pay for a second
+    /// peer's messages. Otherwise these few streams would take all the peers as teams, and nothing would be saved.
+    pub(crate) const SAMPLED_WEIGHT: f32 = 1e-4;
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
     pub(crate) const PASSES_OF_USE: f32 = 3.0;

@@ -44,7 +44,7 @@ use self::slack::{Limits, Terms};
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
     JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, SAMPLED_STREAMS,
-    SMOOTHING, STREAMS_TO_A_DRAFT,
+    SAMPLED_WEIGHT, SMOOTHING, STREAMS_TO_A_DRAFT,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
@@ -380,7 +380,8 @@ impl Scheduler {
         let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
         self.prefill_weight = mean_weight * self.usual.prefill_share();
         let tokens: f32 = sampled(streams).map(|stream| stream.timing.from_peers).sum();
-        self.peers_tokens += SMOOTHING * (tokens / SAMPLED_STREAMS as f32 - self.peers_tokens);
+        let each = tokens / sampled(streams).count().max(1) as f32;
+        self.peers_tokens += SMOOTHING * (each - self.peers_tokens);
     }
 
     /// The speeds that the ledger needs to know, to admit and place streams.
@@ -428,8 +429,9 @@ impl Scheduler {
             && self.usual.drafting * self.peers_tokens < JOB_PRICE * self.usual.own_tokens;
         let last_to_serve = sampled(streams).last().filter(|_| are_outrun);
         let demand = |stream: &Stream| {
-            let is_served = last_to_serve.is_none_or(|last| stream.id <= last.id);
-            let weight = if is_served { self.weight(stream, now) } else { 0.0 };
+            let share =
+                last_to_serve.map_or(1.0, |last| SAMPLED_WEIGHT * f32::from(stream.id <= last.id));
+            let weight = share * self.weight(stream, now);
             let prefill = self.cost.prefill_token() * stream.unread().len() as f32;
             let first_token = Seconds::from(pass_left) + self.usual.decoding + prefill;
             Demand {

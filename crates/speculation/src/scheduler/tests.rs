@@ -10,7 +10,7 @@ use super::draft_passes::Spent;
 use super::*;
 use crate::constants::passes::PROMISED_TOLERANCE;
 use crate::fixtures::{assert_near, cache, ms, owned, queued, tokens};
-use crate::peers::scene::Scene;
+use crate::peers::scene::{FAST, Scene};
 use crate::stream::Timing;
 use crate::tree::Tree;
 
@@ -340,6 +340,21 @@ fn only_a_few_streams_get_peers_while_those_add_nothing_to_the_anchors_own_draft
         anchor.demands(Seconds::ZERO).iter().flatten().filter(|it| it.weight > 0.0).count()
     });
     assert_eq!(served, [SAMPLED_STREAMS, 20]);
+}
+
+#[test]
+fn no_stream_gets_a_team_while_peers_add_nothing_to_the_anchors_own_drafts() {
+    let drafters = [0.0, 1.0].map(|peers_tokens| {
+        let mut anchor = Anchor::new(1);
+        anchor.draft_model();
+        (anchor.scheduler.usual.own_tokens, anchor.scheduler.usual.drafting) = (2.0, ms(3.0));
+        anchor.scheduler.peers_tokens = peers_tokens;
+        let weight = anchor.demands(Seconds::ZERO)[0].unwrap().weight;
+        (0..8).for_each(|_| _ = anchor.scene.add_proven(FAST));
+        anchor.scene.assign(&[weight]);
+        anchor.scene.drafters(0).len()
+    });
+    assert!(drafters[0] == 1 && drafters[1] > 2, "{drafters:?}");
 }
 
 #[test]
