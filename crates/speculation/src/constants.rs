@@ -55,6 +55,9 @@ pub(crate) mod passes {
     /// Chosen. The share of its weight with which such a stream bids. It is too small to pay for a second
     /// peer's messages. Otherwise these few streams would take all the peers as teams, and nothing would be saved.
     pub(crate) const SAMPLED_WEIGHT: f32 = 1e-4;
+    /// Chosen. Each pass of the target model draws the estimate of a draft pass's wait towards one that is
+    /// smaller by this share.
+    pub(crate) const WAIT_FADING: f32 = 0.1;
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
     pub(crate) const PASSES_OF_USE: f32 = 3.0;

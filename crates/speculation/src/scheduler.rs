@@ -131,6 +131,7 @@ impl Scheduler {
         own: &mut OwnDrafts,
         now: Instant,
     ) -> Option<DraftPlan> {
+        self.draft_passes.time_wait(now);
         let Averages { pass, decoding, weighted_tokens, .. } = self.usual;
         if decoding == Seconds::ZERO || !self.waste_cap.allows_own_drafts() {
             return None;

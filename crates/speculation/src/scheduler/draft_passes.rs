@@ -7,7 +7,7 @@
 //! that is still prefilling, and leaves the draft model idle when peers serve every stream.
 
 use std::iter::successors;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use model::{DraftWork, Token};
 use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
@@ -16,7 +16,7 @@ use protocol::serving::DraftSource;
 use super::cost::{CostModel, PassShape};
 use super::fairness;
 use super::offers::Offer;
-use crate::constants::passes::{PASSES_OF_USE, PEERS_OVERLAP, SMOOTHING};
+use crate::constants::passes::{PASSES_OF_USE, PEERS_OVERLAP, SMOOTHING, WAIT_FADING};
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::seconds::Seconds;
 use crate::stream::Stream;
@@ -35,6 +35,10 @@ pub(crate) struct DraftPasses {
     after_peers: f32,
     /// What the latest planned pass should spend on text that is new to the draft model.
     reading: Seconds,
+    /// How long the model has lately waited for each of them to be handed over, and the next to be planned.
+    wait: Seconds,
+    /// When the latest one would have ended with no such wait, until the next is asked for.
+    ends: Option<Instant>,
 }
 
 /// Time that the draft model has taken.
@@ -104,6 +108,7 @@ impl DraftPasses {
 
     /// Learns from a draft pass, which has delayed the next pass of the target model.
     pub(crate) fn learn(&mut self, work: DraftWork, elapsed: Duration) {
+        self.ends = self.ends.map(|planned| planned + elapsed);
         let (shape, elapsed) = (PassShape::drafted(work), Seconds::from(elapsed).nonzero());
         self.cost.observe(shape, elapsed);
         self.spent.total += elapsed;
@@ -112,6 +117,16 @@ impl DraftPasses {
         let reading = if reading * 2.0 > elapsed { elapsed } else { reading };
         self.spent.after_peers += elapsed * self.after_peers;
         self.spent.reading += reading * (1.0 - self.after_peers);
+    }
+
+    /// Notes that the next draft pass is about to be planned, which shows how long the model waited for the last.
+    pub(super) fn time_wait(&mut self, now: Instant) {
+        // The estimate is bounded and fades, so that a stall of the machine cannot end all drafting.
+        let wait = match self.ends.replace(now).filter(|_| self.spent.total > Seconds::ZERO) {
+            Some(ends) => Seconds::from(now.saturating_duration_since(ends)),
+            None => self.wait * (1.0 - WAIT_FADING),
+        };
+        self.wait += (wait.min(self.cost.time(PassShape::ONE_TOKEN)) - self.wait) * SMOOTHING;
     }
 
     /// The next draft pass, if there is one that pays.
@@ -130,7 +145,8 @@ impl DraftPasses {
         // to repay its fixed cost by themselves, a busy anchor could never take up drafting.
         let gain: f32 = bids.iter().map(|bid| bid.gain).sum();
         let chosen = self.affordable(bids, token, prices, own);
-        if chosen.is_empty() || gain <= prices.of(self.cost.time(PassShape::ONE_TOKEN)) {
+        if chosen.is_empty() || gain <= prices.of(self.cost.time(PassShape::ONE_TOKEN) + self.wait)
+        {
             self.end_round(needs, own);
             return None;
         }

@@ -68,6 +68,26 @@ fn a_draft_pass_runs_only_while_the_token_that_it_gains_is_worth_the_delay() {
 }
 
 #[test]
+fn a_draft_pass_must_also_repay_the_models_wait_for_it_but_old_stalls_are_forgotten() {
+    let (stream, mut rig, mut now) = (stream(0, 20), Rig::new(), Instant::now());
+    let rate = |rig: &mut Rig| highest_rate(|it| !rig.plan(&[need(&stream)], it).is_empty());
+    rate(&mut rig);
+    let with_no_wait = rate(&mut rig);
+    let mut after_waits_of = |wait: Seconds, drafting| {
+        rig.passes.spent.total = drafting;
+        for _ in 0..2_000 {
+            now += wait.duration();
+            rig.passes.time_wait(now);
+        }
+        rate(&mut rig) / with_no_wait
+    };
+    // The pass and the verifying take about 2.3 ms by themselves.
+    assert!((0.6..0.8).contains(&after_waits_of(ms(1.0), ms(2.0))));
+    assert!(after_waits_of(Seconds(1.0), ms(2.0)) > 0.45);
+    assert!(after_waits_of(Seconds(1.0), Seconds::ZERO) > 0.95);
+}
+
+#[test]
 fn streams_share_a_draft_passes_fixed_cost() {
     let streams: Vec<_> = (0..10).map(|id| stream(id, 20)).collect();
     let needs: Vec<_> = streams.iter().map(need).collect();
