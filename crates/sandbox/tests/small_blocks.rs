@@ -1,5 +1,9 @@
 //! The choice of allocator holds for a whole process, so this test has one to itself.
 
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+mod churn;
+
 use std::thread;
 
 #[derive(Clone)]
@@ -7,7 +11,7 @@ use std::thread;
 struct Aligned(u8);
 
 #[test]
-fn blocks_keep_their_contents_as_they_move_between_allocators_and_threads() {
+fn blocks_keep_their_contents_between_allocators_and_go_back_to_the_system_when_freed() {
     let older = vec![0_u32];
     draftmesh_sandbox::use_quick_allocator();
     for mut block in [older, vec![0]] {
@@ -28,4 +32,5 @@ fn blocks_keep_their_contents_as_they_move_between_allocators_and_threads() {
         let aligned = std::hint::black_box(vec![Aligned(7); length]);
         assert!(aligned.as_ptr().is_aligned() && aligned[length - 1].0 == 7);
     }
+    churn::assert_freed_memory_is_returned();
 }

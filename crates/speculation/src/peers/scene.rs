@@ -144,7 +144,7 @@ impl Scene {
     }
 
     /// A round of assignment, in which the streams have these weights and about 2 s to go.
-    pub(super) fn assign(&mut self, weights: &[f32]) {
+    pub(crate) fn assign(&mut self, weights: &[f32]) {
         let demand = |&weight| Demand { weight, starts_in: Seconds::ZERO, horizon: Seconds(2.0) };
         self.assign_for(weights.iter().map(demand));
     }
@@ -155,7 +155,7 @@ impl Scene {
     }
 
     /// The peers that have jobs on a stream.
-    pub(super) fn drafters(&self, stream: u128) -> Vec<PeerId> {
+    pub(crate) fn drafters(&self, stream: u128) -> Vec<PeerId> {
         self.peers.drafters[&StreamId(stream)].jobs.iter().map(|job| job.author.peer).collect()
     }
 
