@@ -21,8 +21,12 @@ pub(crate) mod passes {
     /// Chosen. No one knows when a reply will end, so each is treated as if it had this many tokens
     /// to go. A small figure protects short replies, whose TPOT suffers most from a delay.
     pub(crate) const HORIZON_TOKENS: f32 = 64.0;
-    /// Chosen. A stream is behind if its TPOT is more than this many times the typical one.
-    pub(crate) const TAIL_TPOT: f32 = 1.1;
+    /// Chosen in rehearsals. A stream is behind if its TPOT is more than that of this share of the streams.
+    pub(crate) const TAIL_QUANTILE: f32 = 0.9;
+    /// Chosen in rehearsals. That TPOT is taken to be at least this many times the typical one.
+    pub(crate) const NEAREST_TAIL: f32 = 1.03;
+    /// Chosen. It is taken to be at most this many times the typical one.
+    pub(crate) const FURTHEST_TAIL: f32 = 1.1;
     /// Chosen. A stream's urgency grows e-fold for every this many tokens that it falls behind.
     pub(crate) const TOKENS_BEHIND: f32 = 10.0;
     /// Chosen. No stream's weight is greater, so that one which cannot catch up does not take every draft.

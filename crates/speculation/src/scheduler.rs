@@ -43,8 +43,8 @@ use self::sampling::SamplingQueue;
 use self::slack::{Limits, Terms};
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
-    JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, SAMPLED_STREAMS,
-    SAMPLED_WEIGHT, SMOOTHING, STREAMS_TO_A_DRAFT,
+    FURTHEST_TAIL, JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR,
+    SAMPLED_STREAMS, SAMPLED_WEIGHT, SMOOTHING, STREAMS_TO_A_DRAFT,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
@@ -69,6 +69,8 @@ pub(crate) struct Scheduler {
     pub(crate) draft_passes: DraftPasses,
     /// What the streams' TPOTs are compared with, to give them their weights.
     typical_tpot: Seconds,
+    /// A stream is behind if its TPOT is more than this many times that.
+    tail: f32,
     /// What all streams together lose to the prefill that one more token brings sooner.
     prefill_weight: f32,
     /// The tokens a pass that peers have lately added to each of the [`sampled`] streams.
@@ -92,6 +94,7 @@ impl Scheduler {
             usual,
             draft_passes,
             typical_tpot,
+            tail: FURTHEST_TAIL,
             prefill_weight: 0.0,
             peers_tokens: 0.0,
             is_pass_disturbed: false,
@@ -290,7 +293,7 @@ impl Scheduler {
         if stream.sampling.bars_drafts() || stream.sampler.has_missed() {
             return 1.0;
         }
-        fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)
+        fairness::weight(&stream.timing, self.typical_tpot, self.tail, self.policy.fairness, now)
     }
 
     /// What a draft token for a stream is worth, once the prefill that it brings has been paid for. Where
@@ -378,6 +381,7 @@ impl Scheduler {
     /// Notes how fast the streams are going, for their weights.
     pub(crate) fn compare_streams(&mut self, streams: &Streams, now: Instant) {
         self.typical_tpot = fairness::typical_tpot(streams, now).unwrap_or(self.usual.tpot());
+        self.tail += SMOOTHING * (fairness::tail(streams, self.typical_tpot, now) - self.tail);
         let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
         self.prefill_weight = mean_weight * self.usual.prefill_share();
         let tokens: f32 = sampled(streams).map(|stream| stream.timing.from_peers).sum();

@@ -9,7 +9,9 @@ use std::time::Instant;
 
 use protocol::AccountId;
 
-use crate::constants::passes::{HORIZON_TOKENS, MAX_WEIGHT, TAIL_TPOT, TOKENS_BEHIND};
+use crate::constants::passes::{
+    FURTHEST_TAIL, HORIZON_TOKENS, MAX_WEIGHT, NEAREST_TAIL, TAIL_QUANTILE, TOKENS_BEHIND,
+};
 use crate::seconds::Seconds;
 use crate::stream::{Streams, Timing};
 
@@ -34,15 +36,36 @@ pub(super) fn typical_tpot(streams: &Streams, now: Instant) -> Option<Seconds> {
     tpots.get(tpots.len() / 2).copied()
 }
 
+/// How many times the typical TPOT it takes to be among the slowest streams. The anchor's own drafts keep
+/// streams much closer together than peers do, so by a fixed ratio none of them would ever be behind.
+pub(super) fn tail(streams: &Streams, typical_tpot: Seconds, now: Instant) -> f32 {
+    let timings = streams.values().map(|stream| &stream.timing);
+    // A young stream's TPOT is mostly noise.
+    let settled = timings.filter(|timing| timing.tokens as f32 >= HORIZON_TOKENS);
+    let mut tpots =
+        Vec::from_iter(settled.map(|timing| timing.elapsed(now) / timing.tokens as f32));
+    tpots.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+    let slow = tpots.get((tpots.len() as f32 * TAIL_QUANTILE) as usize);
+    slow.map_or(FURTHEST_TAIL, |&tpot| {
+        (tpot / typical_tpot.nonzero()).clamp(NEAREST_TAIL, FURTHEST_TAIL)
+    })
+}
+
 /// What one more token is worth to a stream. It has two parts.
 ///
 /// The first serves the mean TPOT, since one token shortens a slow stream by more than a fast one. The
 /// second serves the p99. It grows exponentially with the number of tokens by which the stream trails one
-/// whose TPOT is [`TAIL_TPOT`] times the typical.
-pub(super) fn weight(timing: &Timing, typical_tpot: Seconds, fairness: f32, now: Instant) -> f32 {
+/// whose TPOT is [`tail`] times the typical.
+pub(super) fn weight(
+    timing: &Timing,
+    typical_tpot: Seconds,
+    tail: f32,
+    fairness: f32,
+    now: Instant,
+) -> f32 {
     let typical_tokens = timing.elapsed(now) / typical_tpot.nonzero();
     let slowness = (typical_tokens + HORIZON_TOKENS) / horizon_tokens(timing);
-    let behind = typical_tokens / TAIL_TPOT - timing.tokens as f32;
+    let behind = typical_tokens / tail - timing.tokens as f32;
     (slowness.powi(2) * (1.0 + fairness * (behind / TOKENS_BEHIND).exp())).min(MAX_WEIGHT)
 }
 
@@ -63,7 +86,7 @@ mod tests {
 
     fn weight_of(tokens: usize, pace: f32, fairness: f32) -> f32 {
         let now = Instant::now() + Seconds(3600.0).duration();
-        weight(&timing(tokens, pace, now), TYPICAL, fairness, now)
+        weight(&timing(tokens, pace, now), TYPICAL, FURTHEST_TAIL, fairness, now)
     }
 
     #[test]
@@ -84,13 +107,29 @@ mod tests {
     fn fairness_adds_weight_only_to_streams_that_risk_ending_in_the_tail() {
         let added = |pace| weight_of(300, pace, 2.0) / weight_of(300, pace, 0.0);
         assert_near(added(0.8), 1.0);
-        assert_near(added(TAIL_TPOT), 3.0);
+        assert_near(added(FURTHEST_TAIL), 3.0);
         assert!((1.01..1.5).contains(&added(1.0)));
     }
 
     #[test]
     fn a_stream_that_can_never_catch_up_does_not_outweigh_all_others() {
         assert_eq!(weight_of(100, 1_000.0, 2.0), MAX_WEIGHT);
+    }
+
+    #[test]
+    fn the_tail_is_nearer_the_closer_the_streams_are_but_only_within_bounds() {
+        let now = Instant::now() + Seconds(3600.0).duration();
+        let tail_of = |slow_pace| {
+            let streams = (0..20).map(|id| {
+                let mut stream = decoding(owned(id, 20), now);
+                stream.timing = timing(300, if id < 14 { 1.0 } else { slow_pace }, now);
+                (stream.id, stream)
+            });
+            tail(&streams.collect(), TYPICAL, now)
+        };
+        for (pace, expected) in [(1.0, NEAREST_TAIL), (1.06, 1.06), (9.0, FURTHEST_TAIL)] {
+            assert_near(tail_of(pace), expected);
+        }
     }
 
     #[test]
