@@ -13,7 +13,7 @@ pub struct Policy {
     pub privacy: Privacy,
     // Fewer desktops then read each chat. It is off because it costs speed: with peers alone, TPOT
     // at the peak's p99 was 36.0 ms with no limit, 44.7 with 4 and 52.4 with 1. Turn it on if that
-    // is a fair price for fewer readers. See journal/metering.md, and docs/results.md for the
+    // is a fair price for fewer readers. See journal/metering.md, and journal/results.md for the
     // figures.
     /// The most peers that may ever be shown one reply and its prompt. There is no limit by default.
     pub peers_per_reply: Option<u16>,
