@@ -381,7 +381,12 @@ impl Scheduler {
     /// Notes how fast the streams are going, for their weights.
     pub(crate) fn compare_streams(&mut self, streams: &Streams, now: Instant) {
         self.typical_tpot = fairness::typical_tpot(streams, now).unwrap_or(self.usual.tpot());
-        self.tail += SMOOTHING * (fairness::tail(streams, self.typical_tpot, now) - self.tail);
+        // More weight gets a stream more of the anchor's own drafts, but cannot make its peer any quicker.
+        let tail = match self.usual.are_drafts_mostly_own() {
+            true => fairness::tail(streams, self.typical_tpot, now),
+            false => FURTHEST_TAIL,
+        };
+        self.tail += SMOOTHING * (tail - self.tail);
         let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
         self.prefill_weight = mean_weight * self.usual.prefill_share();
         let tokens: f32 = sampled(streams).map(|stream| stream.timing.from_peers).sum();

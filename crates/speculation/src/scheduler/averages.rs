@@ -48,6 +48,12 @@ impl Averages {
         (self.pass - self.decoding) / self.pass.nonzero()
     }
 
+    /// Whether most of the accepted draft tokens owe nothing to peers.
+    pub(super) fn are_drafts_mostly_own(&self) -> bool {
+        let streams = self.tokens_in_all / self.tokens_each.max(1.0);
+        self.own_tokens * 2.0 > self.tokens_in_all - streams
+    }
+
     pub(super) fn add(&mut self, counts: &TokenCounts, weighted_tokens: f32, time: &PassTime) {
         let decoding = time.plain + time.drafts_expected + time.own_drafts;
         // Peers are valued by how much they can draft during a usual pass. One long prompt must not
