@@ -39,7 +39,7 @@ since changed; [a table below](#old-words) translates them.
 - [templates.md](templates.md): following a model's chat template, and keeping callers from forging control tokens.
 - [waiting.md](waiting.md): why a pass never waits for a draft.
 - [rests.md](rests.md): why streams that are ahead sit passes out.
-- [between-passes.md](between-passes.md): why the model waits between passes, the pass loop's own thread, and why little more can be saved.
+- [between-passes.md](between-passes.md): why the model waits between passes, what each remedy gained, and which streams count as behind.
 - [prompts.md](prompts.md): the order in which prompts are prefilled, and reusing a chat's earlier turns.
 - [trust.md](trust.md): probing and quarantining peers, and what it costs to turn each defence off.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.

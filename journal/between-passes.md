@@ -32,6 +32,58 @@ On its own thread the loop's work took a fifth to a half less time. Its wait to 
 With 12 cores of an otherwise idle Zen 3, d5a60263, which has neither change, was in passes for 88 to 92% of the time with peers, and 91 to 93% without. Exporting KV blocks takes about 4% more in both arms.
 A comparison with the changes on that machine was spoiled, because only their runs had three other clusters beside them. Those gave 84 to 89% and 89 to 92%.
 
+## A second look, with the anchor's own drafts too
+At the fast cost, peers alone still gave 0.93 at p99, and the default was 14% behind own drafts. The loop was timed again on a Zen 3 VM, with three clusters side by side on ten cores each.
+The branches `planning-trial1` and `planning-trial2` have the timers and every variant. Each figure is one run of `peak --cost fast` with seed 11, so 1% at p50 and 3% at p99 are noise.
+
+**The floor** is the export of KV blocks, which runs on the model's thread while the loop plans. At 3 µs a token, that is about 0.9 ms a pass with peers alone, and 1.8 with own drafts, whose passes hold more tokens.
+
+| ms a pass, at first | no drafts | peers | own drafts | both |
+|---|---|---|---|---|
+| advancing the streams, and the append | 0.6 | 0.9 | 1.3 | 1.4 |
+| events that arrived meanwhile | 0.0 | 0.8 | 0.0 | 0.4 |
+| planning three draft passes, and declining a fourth | | 0.1 | 3.2 | 3.6 |
+| planning the pass | 0.6 | 0.9 | 1.0 | 1.2 |
+| handing over between the threads, and what is left of the exports | 0.4 | 2.1 | 1.4 | 3.0 |
+| all the time between passes | 1.6 | 4.8 | 6.9 | 9.7 |
+| a whole round | 16.5 | 22.0 | 38.7 | 40.0 |
+
+| change | arm | p50 before, ms | p50 after | p99 before | p99 after | wait before | wait after | kept |
+|---|---|---|---|---|---|---|---|---|
+| keep offers between draft passes, queue only those that could pay, and ask no grammar of streams that have none | own | 13.8 | 13.5 | 15.2 | 15.1 | 6.9 | 6.1 | yes |
+| the same | both | 15.2 | 14.8 | 16.3 | 15.8 | 9.7 | 8.8 | yes |
+| the same | peers | 16.4 | 16.4 | 18.1 | 18.2 | 4.8 | 4.8 | yes |
+| mimalloc for an anchor's small blocks | peers | 15.8 | 15.1 | 17.4 | 16.6 | 4.0 | 3.0 | yes |
+| the same, with 9% steal time | own | 13.4 | 13.1 | 14.4 | 13.9 | 5.2 | 4.4 | yes |
+| mimalloc and two worker threads for the simulated clients and peers | peers | 15.1 | 14.6 | 16.6 | 16.2 | 3.0 | 2.5 | only mimalloc |
+| no teams while own drafts outrun peers, with that state forced | both | 14.8 | 14.0 | 15.8 | 15.0 | 8.8 | 6.9 | yes |
+| that, and at most 8 trials | both | 14.0 | 14.0 | 15.0 | 15.2 | 6.9 | 6.7 | no |
+| add 1 ms to a draft pass's price, which leaves two a round | own | 13.1 | 12.9 | 13.9 | 13.7 | 4.4 | 3.4 | yes, as the measured wait |
+| two worker threads for an anchor | peers | 15.1 | 14.9 | 16.6 | 16.3 | 3.0 | 2.7 | no |
+| the model's thread spins, and does not yield | peers | 15.1 | 14.8 | 16.6 | 16.3 | 3.0 | 2.9 | no |
+| a time slice of 0.5 ms for the loop | peers | 15.1 | 15.3 | 16.6 | 16.8 | 3.0 | 3.0 | no |
+| sixteen cores, and not ten | peers | 16.4 | 14.2 | 18.2 | 15.7 | 4.8 | 2.1 | |
+| the same | both | 14.8 | 13.7 | 15.8 | 14.8 | 8.8 | 6.3 | |
+
+- **The allocator took about two fifths of the loop's work.** Drafts, plans and outcomes are small blocks that one thread makes and another frees, and an anchor has only four of glibc's arenas, to bound its memory. Blocks over 64 KiB stay with glibc.
+  So does all of a gateway's memory, since its limits were checked with that allocator. At the reference cost, mimalloc in every process took the p99 with peers from 35.6 to 34.9 ms.
+- **Shedding peers had shed almost nothing.** Only twelve streams were served, but 126 jobs were renewed in each pass, because those streams took the idle peers as teams. It is now 50 to 60, with the trials.
+- **Most of the loss with peers alone was the benchmark's own.** Simulated peers all answer near the end of a pass, on the cores that the loop must then wake on. Taking in their messages was a sixth of the wait, so they were not batched.
+
+## A nearer tail
+A stream counted as behind from 1.1 times the typical TPOT. With own drafts the p99 is only 1.06 times the median, so no stream was ever favoured. The tail is now the TPOT of the slowest tenth, between 1.03 and 1.1 times the typical one.
+These are rehearsals with one anchor, as means of two or three seeds.
+
+| load | p50 before, ms | p50 after | p99 before | p99 after | kept |
+|---|---|---|---|---|---|
+| `peak`, own drafts | 35.7 | 35.8 | 37.8 | 37.3 | yes |
+| `peak`, peers | 31.2 | 31.6 | 34.3 | 33.8 | no: timed from the request, the p99 rose from 34.6 to 35.4 |
+| `full-pool`, peers | 30.0 | 30.4 | 32.1 | 32.3 | no |
+| a tenth private, both | 34.2 | 34.5 | 37.9 | 37.3 | only where own drafts give most tokens |
+
+0213dbc1 uses it for every load. For `peak` and `full-pool` with peers, twelve other settings of the weights, the prefill's chunks, the price of messages and the time that peers hold a draft each gained under 1%.
+With no time at all for planning, a rehearsal of `peak` gains only 1%, so the loop cannot give `full-pool` the 5% that it lacks.
+
 ## Not built
 - **Planning on the model's thread** would save the wake-up. But exports could then no longer run during the planning, and they take as long.
 - **Planning before the pass has ended** would gain only with the stand-in, whose logits are ready before its cost has been paid. A real model has no such time.
