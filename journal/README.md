@@ -22,7 +22,8 @@ since changed; [a table below](#old-words) translates them.
 - [relief.md](relief.md): how replies that end early pay for more drafts beside new streams, and the targets that are still missed.
 - [bounding-own-drafts.md](bounding-own-drafts.md): holding the anchor's own drafts to every stream's slack, without starving them.
 - [noisy-passes.md](noisy-passes.md): why a busy CPU anchor verified almost no drafts.
-- [private-bursts.md](private-bursts.md): how gathering private streams broke promise 4 for short replies.
+- [private-bursts.md](private-bursts.md): how private streams seemed to break promise 4 for short replies, and the bug in the rehearsal behind that.
+- [costly-drafts.md](costly-drafts.md): promise 4 when drafts suddenly cost ten times more, and what no scheduler can do about it.
 - [one-rule.md](one-rule.md): how one price for each draft token replaced the scheduler's guards, and what each change gained.
 - [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
   which stream.

@@ -1,7 +1,7 @@
 # Bug 245 (open): an anchor's own drafts keep too small a reserve against wrong costs
 
-The anchor's own drafts must now [fit in every stream's slack](../bounding-own-drafts.md). One case is left, at 1.21 times the time with no drafts, in which noise hides part of a draft's cost. Its test is
-`own_drafts_that_turn_costly_in_a_long_and_noisy_pass_keep_that_limit_too`. What follows was written before that.
+The anchor's own drafts must now [fit in every stream's slack](../bounding-own-drafts.md). The last failing test [now passes](../costly-drafts.md). What is left is a cost that cannot be told from noise,
+in a batch far larger than any that the anchor has run. What follows was written before that.
 
 No token is wrong. It needs a pass whose drafts suddenly cost far more than the anchor expected, as [bug 71](bug-71-short-replies.md) does.
 

@@ -1,6 +1,6 @@
 # Bug 71: short replies took more than 1.2 times as long with bad peers
 
-Since [the scheduler has one rule](../one-rule.md), there is one loan of 32 tokens. Verifying peers' drafts still gets none of it, and the open part is unchanged. What follows was written before that.
+Since [the scheduler has one rule](../one-rule.md), there is one loan of 32 tokens. Verifying peers' drafts still gets none of it, and the open part is unchanged. [No scheduler can close it](../costly-drafts.md#what-no-scheduler-can-do-and-still-draft) and keep most of the gain. What follows was written before that.
 
 This is fixed for a reply that is short because of its `max_tokens`. For one that ends early by itself, it is fixed while drafts cost what was expected,
 and still open if they suddenly cost far more.
