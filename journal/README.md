@@ -22,7 +22,8 @@ since changed; [a table below](#old-words) translates them.
 - [relief.md](relief.md): how replies that end early pay for more drafts beside new streams, and the targets that are still missed.
 - [bounding-own-drafts.md](bounding-own-drafts.md): holding the anchor's own drafts to every stream's slack, without starving them.
 - [noisy-passes.md](noisy-passes.md): why a busy CPU anchor verified almost no drafts.
-- [private-bursts.md](private-bursts.md): how gathering private streams broke promise 4 for short replies.
+- [private-bursts.md](private-bursts.md): how private streams seemed to break promise 4 for short replies, and the bug in the rehearsal behind that.
+- [costly-drafts.md](costly-drafts.md): promise 4 when drafts suddenly cost ten times more, and what no scheduler can do about it.
 - [one-rule.md](one-rule.md): how one price for each draft token replaced the scheduler's guards, and what each change gained.
 - [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
   which stream.
@@ -39,7 +40,7 @@ since changed; [a table below](#old-words) translates them.
 - [templates.md](templates.md): following a model's chat template, and keeping callers from forging control tokens.
 - [waiting.md](waiting.md): why a pass never waits for a draft.
 - [rests.md](rests.md): why streams that are ahead sit passes out.
-- [between-passes.md](between-passes.md): why the model waits between passes, the pass loop's own thread, and why little more can be saved.
+- [between-passes.md](between-passes.md): why the model waits between passes, what each remedy gained, and which streams count as behind.
 - [prompts.md](prompts.md): the order in which prompts are prefilled, and reusing a chat's earlier turns.
 - [trust.md](trust.md): probing and quarantining peers, and what it costs to turn each defence off.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.

@@ -21,8 +21,12 @@ pub(crate) mod passes {
     /// Chosen. No one knows when a reply will end, so each is treated as if it had this many tokens
     /// to go. A small figure protects short replies, whose TPOT suffers most from a delay.
     pub(crate) const HORIZON_TOKENS: f32 = 64.0;
-    /// Chosen. A stream is behind if its TPOT is more than this many times the typical one.
-    pub(crate) const TAIL_TPOT: f32 = 1.1;
+    /// Chosen in rehearsals. A stream is behind if its TPOT is more than that of this share of the streams.
+    pub(crate) const TAIL_QUANTILE: f32 = 0.9;
+    /// Chosen in rehearsals. That TPOT is taken to be at least this many times the typical one.
+    pub(crate) const NEAREST_TAIL: f32 = 1.03;
+    /// Chosen. It is taken to be at most this many times the typical one.
+    pub(crate) const FURTHEST_TAIL: f32 = 1.1;
     /// Chosen. A stream's urgency grows e-fold for every this many tokens that it falls behind.
     pub(crate) const TOKENS_BEHIND: f32 = 10.0;
     /// Chosen. No stream's weight is greater, so that one which cannot catch up does not take every draft.
@@ -52,6 +56,12 @@ pub(crate) mod passes {
     pub(crate) const SAMPLED_STREAMS: usize = 12;
     /// Chosen. A pass says nothing about the price of a draft token unless it has one for this many streams.
     pub(crate) const STREAMS_TO_A_DRAFT: usize = 20;
+    /// Chosen. The share of its weight with which such a stream bids. It is too small to pay for a second
+    /// peer's messages. Otherwise these few streams would take all the peers as teams, and nothing would be saved.
+    pub(crate) const SAMPLED_WEIGHT: f32 = 1e-4;
+    /// Chosen. Each pass of the target model draws the estimate of a draft pass's wait towards one that is
+    /// smaller by this share.
+    pub(crate) const WAIT_FADING: f32 = 0.1;
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
     pub(crate) const PASSES_OF_USE: f32 = 3.0;
