@@ -212,7 +212,7 @@ mod tests {
         ] {
             match is_own {
                 true => own.add_step(&scene.streams[&StreamId(0)], path, &[(token, 0.5)]),
-                false => _ = scene.draft(peer, &[(path, &token.to_string())]),
+                false => scene.draft(peer, &[(path, &token.to_string())]),
             }
             let stream = &scene.streams[&StreamId(0)];
             let mut cached = cache.take(stream, &scene.peers, &own);
