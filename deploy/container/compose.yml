@@ -28,6 +28,8 @@ services:
       # Copies of KV blocks are kept here, so that they outlive a crash. A container's own /dev/shm
       # would not do: it holds only 64 MB, and is emptied at every restart.
       - /dev/shm/draftmesh:/kv-copies
+      # The daily totals begin a new day at the host's midnight.
+      - /etc/localtime:/etc/localtime:ro
 
   gateway:
     <<: *node
