@@ -1,4 +1,4 @@
-//! The choice of allocator holds for a whole process, so this test has one to itself.
+//! The choice of allocator holds for a whole process, so these tests have one to themselves.
 
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
@@ -33,4 +33,13 @@ fn blocks_keep_their_contents_between_allocators_and_go_back_to_the_system_when_
         assert!(aligned.as_ptr().is_aligned() && aligned[length - 1].0 == 7);
     }
     churn::assert_freed_memory_is_returned();
+}
+
+#[test]
+fn the_allocator_does_not_deny_a_model_its_huge_pages() {
+    let setting = |process: u32| {
+        let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
+        status.lines().find(|line| line.starts_with("THP_enabled")).map(str::to_owned)
+    };
+    assert_eq!(setting(std::process::id()), setting(std::os::unix::process::parent_id()));
 }
