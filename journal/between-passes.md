@@ -67,7 +67,7 @@ The branches `planning-trial1` and `planning-trial2` have the timers and every v
 
 - **The allocator took about two fifths of the loop's work.** Drafts, plans and outcomes are small blocks that one thread makes and another frees, and an anchor has only four of glibc's arenas, to bound its memory. Blocks over 64 KiB stay with glibc.
   So does all of a gateway's memory, since its limits were checked with that allocator. At the reference cost, mimalloc in every process took the p99 with peers from 35.6 to 34.9 ms.
-  It was first built with `no_thp`, to keep anchors small. That turns huge pages off for the whole process, a real model's weights included, so a test now forbids it.
+  It was first built with `no_thp`, to keep anchors small. That turns huge pages off for the whole process, a real model's weights included, so a test now forbids it. With huge pages, though, mimalloc did not return freed memory, so the option is set after it has started.
 - **Shedding peers had shed almost nothing.** Only twelve streams were served, but 126 jobs were renewed in each pass, because those streams took the idle peers as teams. It is now 50 to 60, with the trials.
 - **Most of the loss with peers alone was the benchmark's own.** Simulated peers all answer near the end of a pass, on the cores that the loop must then wake on. Taking in their messages was a sixth of the wait, so they were not batched.
 

@@ -4,34 +4,42 @@
 //! are freed on another thread than the one that made them. glibc takes a lock for that, and mimalloc does not.
 //! Large blocks stay with the system's allocator, which [returns](crate::resident) them promptly.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 pub(crate) use self::platform::Heap;
 
-static IS_IN_USE: AtomicBool = AtomicBool::new(false);
-
 /// From now on this process takes its small blocks from mimalloc, if it would otherwise take them from glibc.
+/// Call it once, before any other thread starts.
 pub fn use_quick_allocator() {
-    IS_IN_USE.store(true, Relaxed);
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    Heap::use_mimalloc();
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 mod platform {
     use std::alloc::{GlobalAlloc, Layout, System};
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::Relaxed;
 
     use libmimalloc_sys::{
-        mi_any_heap_contains, mi_collect, mi_free, mi_malloc_aligned, mi_zalloc_aligned,
+        mi_any_heap_contains, mi_collect, mi_free, mi_malloc_aligned, mi_option_allow_thp,
+        mi_option_set, mi_zalloc_aligned,
     };
 
-    use super::{IS_IN_USE, Relaxed};
-
     const LARGEST_SMALL_BYTES: usize = 64 << 10;
+
+    static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
     pub(crate) struct Heap;
 
     impl Heap {
+        pub(super) fn use_mimalloc() {
+            // One small block would keep a whole huge page from being returned. Now that mimalloc has
+            // started, this option no longer affects the rest of the process.
+            // SAFETY: it takes no pointer, and no thread is using mimalloc yet.
+            unsafe { mi_option_set(mi_option_allow_thp, 0) };
+            IS_IN_USE.store(true, Relaxed);
+        }
+
         /// Returns to the system the pages that small blocks no longer use.
         pub(crate) fn trim() {
             if IS_IN_USE.load(Relaxed) {
