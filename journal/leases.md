@@ -43,3 +43,14 @@ Gateways send a key with 32 places or fewer to its preferred cells first.
 - The 128 streams of an address's patrons are counted by each cell. Leasing them would put patrons' addresses in the directory, and let anyone create leases without bound.
 
 Once a second the leader looks at every account in every cell. That has not been timed with thousands of join tokens.
+
+## Twenty cells
+`scripts/check-quotas` ran against 60 sleeping anchors with two models, on one machine whose load average was over 250. Moving a place took about a second there.
+
+**Requests went unanswered for up to 44 s.** A busy key frees a place in nearly every round, so it was seldom counted as at its limit twice in a row. Its surplus requests waited 2.5 s in one cell, and the gateway then tried each of the others.
+
+The first remedy was for the directory to say when the free places have gone to the key's other requests. A request that hears that twice, and then runs out of time, is refused as over its limit. That gave most refusals the right reason,
+but waits of 49 s remained, since slow rounds do not always give two answers in time. So a gateway now also ends the search after 4 s. Two simulated cells did not reproduce the fault, and only the parts of these remedies have tests.
+
+The check at first reported 35 replies under a limit of 32. It counted each reply until half a second before its client heard of the end, and that machine could be slower than that. Its clients now hang up on endless replies,
+which needs no allowance, and no limit was exceeded. Three of 717 requests within their limits were refused on that machine, as they may be when a cell takes over a second to answer the directory. [The run at 120 anchors](cells-at-scale-again.md) repeats the check.
