@@ -22,7 +22,8 @@ since changed; [a table below](#old-words) translates them.
 - [relief.md](relief.md): how replies that end early pay for more drafts beside new streams, and the targets that are still missed.
 - [bounding-own-drafts.md](bounding-own-drafts.md): holding the anchor's own drafts to every stream's slack, without starving them.
 - [noisy-passes.md](noisy-passes.md): why a busy CPU anchor verified almost no drafts.
-- [private-bursts.md](private-bursts.md): how gathering private streams broke promise 4 for short replies.
+- [private-bursts.md](private-bursts.md): how private streams seemed to break promise 4 for short replies, and the bug in the rehearsal behind that.
+- [costly-drafts.md](costly-drafts.md): promise 4 when drafts suddenly cost ten times more, and what no scheduler can do about it.
 - [one-rule.md](one-rule.md): how one price for each draft token replaced the scheduler's guards, and what each change gained.
 - [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
   which stream.
@@ -39,7 +40,7 @@ since changed; [a table below](#old-words) translates them.
 - [templates.md](templates.md): following a model's chat template, and keeping callers from forging control tokens.
 - [waiting.md](waiting.md): why a pass never waits for a draft.
 - [rests.md](rests.md): why streams that are ahead sit passes out.
-- [between-passes.md](between-passes.md): why the model waits between passes, the pass loop's own thread, and why little more can be saved.
+- [between-passes.md](between-passes.md): why the model waits between passes, what each remedy gained, and which streams count as behind.
 - [prompts.md](prompts.md): the order in which prompts are prefilled, and reusing a chat's earlier turns.
 - [trust.md](trust.md): probing and quarantining peers, and what it costs to turn each defence off.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
@@ -59,6 +60,7 @@ since changed; [a table below](#old-words) translates them.
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
 - [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
 - [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
+- [tracing-real-peers.md](tracing-real-peers.md): why drafts stopped at 128 streams, three causes of wrong quarantines, and the cures for preempted threads that failed.
 - [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
@@ -121,13 +123,16 @@ since changed; [a table below](#old-words) translates them.
   followed the README and the operating guide.
 - [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
+- [installing.md](installing.md): the packages, `cargo install`, the Windows peer and an upgrade, tried outside the checkout.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
 - [backups.md](backups.md): what a backup holds, and what a restore asks.
+- [usage-totals.md](usage-totals.md): where a reply is counted, what a day is, and why copying totals never counts one twice.
 - [upgrades.md](upgrades.md): reading the folders of earlier releases, and how that was checked against their own code.
 - [rolling-versions.md](rolling-versions.md): versions of the link and the ledger that can be changed one server at a time.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
+- [terminal-list.md](terminal-list.md): where missing terminals are remembered, how the list is bounded, and what it costs.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.

@@ -35,6 +35,7 @@ use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
 use self::draft_budget::{DraftBudget, Entrant};
 use self::draft_passes::{DraftPasses, Need, Prices};
+use self::offers::OfferCache;
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::relief::Relief;
@@ -42,8 +43,8 @@ use self::sampling::SamplingQueue;
 use self::slack::{Limits, Terms};
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
-    JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, SAMPLED_STREAMS,
-    SMOOTHING, STREAMS_TO_A_DRAFT,
+    FURTHEST_TAIL, JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR,
+    SAMPLED_STREAMS, SAMPLED_WEIGHT, SMOOTHING, STREAMS_TO_A_DRAFT,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
@@ -63,10 +64,13 @@ pub(crate) struct Scheduler {
     pub(crate) sampling: SamplingQueue,
     waste_cap: WasteCap,
     relief: Relief,
+    offers: OfferCache,
     usual: Averages,
     pub(crate) draft_passes: DraftPasses,
     /// What the streams' TPOTs are compared with, to give them their weights.
     typical_tpot: Seconds,
+    /// A stream is behind if its TPOT is more than this many times that.
+    tail: f32,
     /// What all streams together lose to the prefill that one more token brings sooner.
     prefill_weight: f32,
     /// The tokens a pass that peers have lately added to each of the [`sampled`] streams.
@@ -86,9 +90,11 @@ impl Scheduler {
             sampling,
             waste_cap,
             relief: Relief::default(),
+            offers: OfferCache::default(),
             usual,
             draft_passes,
             typical_tpot,
+            tail: FURTHEST_TAIL,
             prefill_weight: 0.0,
             peers_tokens: 0.0,
             is_pass_disturbed: false,
@@ -128,6 +134,7 @@ impl Scheduler {
         own: &mut OwnDrafts,
         now: Instant,
     ) -> Option<DraftPlan> {
+        self.draft_passes.time_wait(now);
         let Averages { pass, decoding, weighted_tokens, .. } = self.usual;
         if decoding == Seconds::ZERO || !self.waste_cap.allows_own_drafts() {
             return None;
@@ -157,7 +164,10 @@ impl Scheduler {
             let slack = terms.limits(&stream.timing, false).drafting;
             Need { stream, offers, weight, slack, passes_until_peer }
         });
-        self.draft_passes.plan(&Vec::from_iter(needs), &prices, own)
+        let needs = Vec::from_iter(needs);
+        let plan = self.draft_passes.plan(&needs, &prices, own);
+        needs.into_iter().for_each(|need| self.offers.put_back(need.stream, need.offers));
+        plan
     }
 
     pub(crate) fn plan(
@@ -198,7 +208,8 @@ impl Scheduler {
         now: Instant,
     ) -> Entrant<'a> {
         let offers = if stream.is_decoding() {
-            offers::gather(stream, peers, own)
+            let gather = || offers::gather(stream, peers, None);
+            own.map_or_else(gather, |own| self.offers.take(stream, peers, own))
         } else if tokens == stream.unread().len() {
             // No slack covers the pass that ends a stream's prefill, so its peers must wait for the next.
             offers::gather_without_peers(stream, own)
@@ -282,7 +293,7 @@ impl Scheduler {
         if stream.sampling.bars_drafts() || stream.sampler.has_missed() {
             return 1.0;
         }
-        fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)
+        fairness::weight(&stream.timing, self.typical_tpot, self.tail, self.policy.fairness, now)
     }
 
     /// What a draft token for a stream is worth, once the prefill that it brings has been paid for. Where
@@ -357,6 +368,11 @@ impl Scheduler {
         self.relief.reply_ended(stream, now);
     }
 
+    /// Notes that a stream has left this anchor, for whatever reason.
+    pub(crate) fn stream_left(&mut self, stream: &Stream) {
+        self.offers.forget(stream);
+    }
+
     /// Takes in the passes that were run before any stream's.
     pub(crate) fn calibrate(&mut self, passes: &[(usize, Duration)]) {
         self.cost.calibrate(passes);
@@ -365,10 +381,17 @@ impl Scheduler {
     /// Notes how fast the streams are going, for their weights.
     pub(crate) fn compare_streams(&mut self, streams: &Streams, now: Instant) {
         self.typical_tpot = fairness::typical_tpot(streams, now).unwrap_or(self.usual.tpot());
+        // More weight gets a stream more of the anchor's own drafts, but cannot make its peer any quicker.
+        let tail = match self.usual.are_drafts_mostly_own() {
+            true => fairness::tail(streams, self.typical_tpot, now),
+            false => FURTHEST_TAIL,
+        };
+        self.tail += SMOOTHING * (tail - self.tail);
         let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
         self.prefill_weight = mean_weight * self.usual.prefill_share();
         let tokens: f32 = sampled(streams).map(|stream| stream.timing.from_peers).sum();
-        self.peers_tokens += SMOOTHING * (tokens / SAMPLED_STREAMS as f32 - self.peers_tokens);
+        let each = tokens / sampled(streams).count().max(1) as f32;
+        self.peers_tokens += SMOOTHING * (each - self.peers_tokens);
     }
 
     /// The speeds that the ledger needs to know, to admit and place streams.
@@ -416,8 +439,9 @@ impl Scheduler {
             && self.usual.drafting * self.peers_tokens < JOB_PRICE * self.usual.own_tokens;
         let last_to_serve = sampled(streams).last().filter(|_| are_outrun);
         let demand = |stream: &Stream| {
-            let is_served = last_to_serve.is_none_or(|last| stream.id <= last.id);
-            let weight = if is_served { self.weight(stream, now) } else { 0.0 };
+            let share =
+                last_to_serve.map_or(1.0, |last| SAMPLED_WEIGHT * f32::from(stream.id <= last.id));
+            let weight = share * self.weight(stream, now);
             let prefill = self.cost.prefill_token() * stream.unread().len() as f32;
             let first_token = Seconds::from(pass_left) + self.usual.decoding + prefill;
             Demand {

@@ -33,3 +33,4 @@ mod shutdown;
 mod sites;
 mod threads;
 mod tools;
+mod usage;
