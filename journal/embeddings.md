@@ -85,7 +85,7 @@ Each gateway downloads its own model. If two had different models with vectors o
 | The model's name contains a digest of its files | It has no gaps and no messages, but the hub's name, which users expect to work, would get 404. Not built |
 | A request names its model, and gateways compare digests of their files | Chosen. The digest goes in the reports that gateways already exchange, and `default` is refused |
 
-A gateway embeds nothing until it has published its digest and read the others'. Two gateways that never run within a minute of each other, or that have the same host name and port, are not compared.
+A gateway embeds nothing until it has published its digest and read the others'. Two gateways that never run within a minute of each other are not compared. An independent check showed that two with one host name and port were not either, so anchors now keep both of their reports.
 Even then, only different files under one name go unnoticed, and `init` makes those unlikely by recording the hub's commit.
 
 A gateway used to exit if it could not fetch the model, so an outage of the hub could stop chats. It now loads the model in the background. `init` and `up` still try it first, since someone is there to correct a name.

@@ -16,6 +16,8 @@ use crate::ApiError;
 
 /// A request waits this long for a gateway that has just started to load and compare its model.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// A gateway that is running reports several times within this period.
+const REPORTS_WITHIN: Duration = Duration::from_secs(15);
 
 /// What a gateway knows of its embedding model. Chats are served whatever state that is in.
 pub struct EmbeddingModel {
@@ -83,25 +85,34 @@ impl EmbeddingModel {
             return;
         };
         let relayed = reports.iter().flat_map(|report| &report.gateways);
-        let mut others = Vec::from_iter(relayed.filter(|(_, other)| other.name != own.name));
+        let is_own =
+            |it: &GatewayReport| it.name == own.name && it.embedding_model == own.embedding_model;
+        let mut others = Vec::from_iter(relayed.filter(|(_, it)| !is_own(it)));
+        let differs = |it: &GatewayReport| {
+            it.embedding_model.as_ref().is_some_and(|its| its.0 == *name && its.1 != *digest)
+        };
+        // A report under this gateway's name from before it started is either its own last one, or that
+        // of a machine with the same host name. Such a machine will soon report again.
+        let earlier = others.extract_if(.., |(age, it)| it.name == own.name && *age > own.uptime);
+        let doubts = earlier.filter(|(age, it)| *age < REPORTS_WITHIN && differs(it)).count();
         // Anchors may hold several reports of one gateway. The newest comes last, and so decides.
         others.sort_by_key(|(age, _)| Reverse(*age));
         self.state.send_modify(|state| {
             let before = state.differing.clone();
             for (_, other) in others {
-                match &other.embedding_model {
-                    Some((its_name, its_digest)) if its_name == name && its_digest != digest => {
-                        state.differing.insert(other.name.clone());
-                    }
-                    Some(_) => _ = state.differing.remove(&other.name),
-                    // It may be restarting with the same files.
-                    None => {}
+                // One that reports no model may be restarting with the same files.
+                if differs(other) {
+                    state.differing.insert(other.name.clone());
+                } else if other.embedding_model.is_some() {
+                    state.differing.remove(&other.name);
                 }
             }
             for other in state.differing.difference(&before) {
                 tracing::error!("no embeddings are served: {}", self.difference_from(other));
             }
-            if let Stage::Loaded(summary) = state.stage {
+            if doubts == 0
+                && let Stage::Loaded(summary) = state.stage
+            {
                 state.stage = Stage::Compared(summary);
             }
         });

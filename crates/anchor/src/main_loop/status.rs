@@ -80,8 +80,11 @@ impl StatusClient {
     /// Keeps a gateway's report for the other gateways.
     pub(crate) fn publish(&self, report: GatewayReport) {
         let mut gateways = self.gateways.lock().expect("no holder panics");
-        gateways
-            .retain(|(came, it)| it.name != report.name && came.elapsed() < GATEWAY_REPORT_LIFE);
+        // Two gateways may have one name, and each must still learn of the other's embedding model.
+        let is_replaced = |it: &GatewayReport| {
+            it.name == report.name && it.embedding_model == report.embedding_model
+        };
+        gateways.retain(|(came, it)| !is_replaced(it) && came.elapsed() < GATEWAY_REPORT_LIFE);
         gateways.push((Instant::now(), report));
     }
 }

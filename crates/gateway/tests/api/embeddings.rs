@@ -29,7 +29,8 @@ async fn start() -> (Rig, Receiver<EmbeddingJob>) {
 }
 
 pub(crate) fn hear_from_anchor(queue: &EmbeddingQueue, gateways: Vec<(Duration, GatewayReport)>) {
-    let own = GatewayReport { embedding_model: queue.model.identity(), ..GatewayReport::default() };
+    let (uptime, embedding_model) = (Duration::from_secs(2), queue.model.identity());
+    let own = GatewayReport { uptime, embedding_model, ..GatewayReport::default() };
     queue.model.compare(&own, [Report { serving: true, gateways, ..Report::default() }].iter());
 }
 
@@ -165,6 +166,19 @@ async fn other_files_under_the_same_name_stop_embeddings_until_their_gateway_rep
         (vec![other(0, "maxi", 2)], 200),
     ] {
         hear_from_anchor(&queue, reports);
+        assert_eq!(ask(&rig, &[], json!({"input": "a"})).await.unwrap().status, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_of_the_same_name_is_compared_too_unless_it_has_stopped_reporting() {
+    for (age_s, status) in [(1, 503), (4, 503), (20, 200)] {
+        let (rig, queue, jobs) = loading().await;
+        tokio::spawn(answer_all(jobs));
+        queue.model.set_loaded(Some(MINI));
+        let embedding_model = Some(("mini".into(), [2; 32]));
+        let namesake = GatewayReport { embedding_model, ..GatewayReport::default() };
+        hear_from_anchor(&queue, vec![(Duration::from_secs(age_s), namesake)]);
         assert_eq!(ask(&rig, &[], json!({"input": "a"})).await.unwrap().status, status);
     }
 }
