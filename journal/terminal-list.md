@@ -66,5 +66,5 @@ A row has since grown by one byte.
 ## Wrong guesses
 - A removed cell took its rows with it, as the same check showed. It now hands them over. That may happen twice, and to two cells, so its tokens are kept under its own number, and are not added to the taker's.
 - The test of `examples/peer.py` waited for accepted draft tokens, and the list then showed that Python had supplied none. The anchor's own drafts had satisfied it. They are now off in that test.
-- A lone peer's tokens were expected to equal the anchor's count of accepted drafts, and were 61 of 65. The pool scores a pass during the next one, so it never scores a reply's last. That was left as it is.
+- A lone peer's tokens were expected to equal the anchor's count of accepted drafts, and were 61 of 65. The first guess, that a reply's last pass is never scored, was wrong. Authors were looked up after the pass, in trees that had gone with their jobs, or that lacked the anchor's own extension of the path. A plan now carries each token's author.
 - Simulated peers kept their names through churn for the run above, as restarted desktops would. That was undone, since the benchmark's churn is meant to bring strangers. So a local cluster slowly lists more missing terminals.

@@ -270,6 +270,7 @@ impl Engine {
             let accepted = gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
             counts.add(segment, &sources[..accepted]);
             counts.add_unaided(part, &path[..accepted]);
+            self.peers.count_accepted(path[..accepted].iter().filter_map(|&it| part.peers[it]));
             let own = path[..accepted].iter().filter(|&&draft| part.are_own[draft]).count();
             own_tokens.extend(gained.is_some().then_some(own));
             verified.extend(gained);

@@ -121,6 +121,11 @@ impl Peers {
         self.scored_under = conditions;
     }
 
+    /// A pass has accepted one draft token from each of `authors`.
+    pub(crate) fn count_accepted(&mut self, authors: impl IntoIterator<Item = PeerId>) {
+        authors.into_iter().for_each(|peer| self.pool.count_accepted(peer));
+    }
+
     /// Scores all the drafters against what the latest pass verified, unless that has been done.
     pub(crate) fn score(&mut self) {
         self.drafters.values_mut().for_each(|it| it.score(self.scored_under, &mut self.pool));

@@ -10,6 +10,7 @@ use protocol::StreamId;
 use protocol::serving::DraftSource;
 
 use crate::kv_cache::{CacheWork, TableId};
+use crate::peers::PeerId;
 use crate::stream::Stream;
 use crate::stream_sampler::StreamSampler;
 
@@ -39,6 +40,8 @@ pub(crate) struct Part {
     pub(crate) weight: f32,
     /// Who made each of its draft tokens.
     pub(crate) sources: Vec<DraftSource>,
+    /// Which peer that was, if it was one. Its job may be over before the pass is.
+    pub(crate) peers: Vec<Option<PeerId>>,
     /// Whether the anchor would have had each of them with no peers.
     pub(crate) are_own: Vec<bool>,
 }
@@ -155,6 +158,7 @@ impl PassPlan {
             sampler: stream.sampler.clone(),
             weight,
             sources: Vec::new(),
+            peers: Vec::new(),
             are_own: Vec::new(),
         });
         let cached = *stream.cached.verified();
@@ -179,9 +183,11 @@ impl PassPlan {
         segment: usize,
         draft: DraftNode,
         source: DraftSource,
+        peer: Option<PeerId>,
         is_own: bool,
     ) -> usize {
         self.parts[segment].sources.push(source);
+        self.parts[segment].peers.push(peer);
         self.parts[segment].are_own.push(is_own);
         self.batch[segment].drafts.push(draft);
         self.batch[segment].drafts.len() - 1

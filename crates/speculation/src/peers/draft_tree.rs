@@ -1,6 +1,5 @@
 //! One stream's draft tokens that may still be right, merged into one tree.
 
-use std::iter::successors;
 use std::ops::AddAssign;
 use std::time::{Duration, Instant};
 
@@ -51,6 +50,10 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn source(&self) -> DraftSource {
         if self.by.is_some() { DraftSource::Peer } else { DraftSource::Anchor }
+    }
+
+    pub(crate) fn peer(&self) -> Option<PeerId> {
+        self.by.map(|(author, _)| author.peer)
     }
 }
 
@@ -196,14 +199,9 @@ impl DraftTree {
     }
 
     /// Whether the tree held `path` when the running pass was planned.
+    #[cfg(test)]
     pub(crate) fn was_planned(&self, path: &[Token]) -> bool {
         self.tree.find(path).is_some_and(|node| node.index() < self.planned)
-    }
-
-    /// Who drafted each token of `path`.
-    pub(crate) fn authors(&self, path: &[Token]) -> impl Iterator<Item = PeerId> {
-        let nodes = successors(self.tree.find(path), |&node| Some(self.tree.edge(node)?.0));
-        nodes.take(path.len()).filter_map(|node| Some(self.tree[node].by?.0.peer))
     }
 
     /// Called when the text has grown by `tokens`. Reports every draft token that they show to be

@@ -10,7 +10,7 @@ use protocol::serving::DraftSource;
 
 use crate::kv_cache::TableId;
 use crate::own_drafts::OwnDrafts;
-use crate::peers::{Node, Peers};
+use crate::peers::{Node, PeerId, Peers};
 use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
 
@@ -21,6 +21,8 @@ pub(super) struct Offer {
     pub(super) chance: f32,
     /// Who offered it first. A forced token is always the anchor's.
     pub(super) source: Option<DraftSource>,
+    /// Which peer that was, if it was one.
+    pub(super) peer: Option<PeerId>,
     /// The anchor has offered it and all the tokens before it, so it owes nothing to a peer.
     pub(super) is_own: bool,
     /// The anchor's own draft model has drafted the token after it.
@@ -90,6 +92,7 @@ pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) ->
     let offer = |node: &Node| Offer {
         chance: node.chance,
         source: Some(node.source()),
+        peer: node.peer(),
         ..Offer::default()
     };
     let best = peers.of(stream).best_tree();
@@ -108,7 +111,7 @@ fn lay_over(mut tree: Tree<Offer>, stream: &Stream, own: Option<&OwnDrafts>) -> 
         overrule(&mut tree, place, [(token, 1.0)].into_iter());
         place = tree.grow(place, token);
         // Peers' tokens are verified less deeply, so a peer must not make this one its own by echoing it.
-        tree[place].source = Some(DraftSource::Anchor);
+        (tree[place].source, tree[place].peer) = (Some(DraftSource::Anchor), None);
     }
     own.inspect(|own| add_own_steps(&mut tree, own.steps(stream)));
     tree

@@ -6,6 +6,7 @@ use super::*;
 const REPLY_TOKENS: u32 = 200;
 
 /// Serves `streams` replies at once. Returns what the passes held, and the seconds that they all took.
+/// It also checks that the peers are credited with exactly the tokens that they supplied.
 fn serve_at_once(mut anchor: Anchor, streams: u32, privacy: Privacy) -> (TokenCounts, f64) {
     let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &[0; 32]);
     for number in 0..streams {
@@ -26,6 +27,8 @@ fn serve_at_once(mut anchor: Anchor, streams: u32, privacy: Privacy) -> (TokenCo
             .advance(plan.run(&mut *anchor.model, &Clock::stopped()), elapsed, anchor.now)
             .counts;
     }
+    let credited: u64 = anchor.engine.take_accepted_tokens().values().sum();
+    assert_eq!(credited as usize, counts.draft_accepted - counts.own_accepted);
     (counts, (anchor.now - began).as_secs_f64())
 }
 

@@ -47,10 +47,6 @@ impl Drafters {
         // with a schema.
         let was_forced = std::mem::replace(&mut self.was_forced, were_forced.contains(&true));
         let sole_drafter = self.sole_drafter().filter(|_| !was_forced && !self.was_forced);
-        let accepted = &tokens[..tokens.len() - 1];
-        let drafted = self.trees().find(|tree| tree.was_planned(accepted));
-        let authors = drafted.into_iter().flat_map(|tree| tree.authors(accepted));
-        authors.for_each(|peer| pool.count_accepted(peer));
         score_tree(&mut self.team, tokens, &were_forced, conditions, pool);
         // Peers draft for a pass during the one before it, which may have been much shorter than usual.
         let time = match self.pass_ends {

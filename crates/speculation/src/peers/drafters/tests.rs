@@ -376,7 +376,6 @@ fn a_peer_that_is_always_right_and_always_late_fails_if_the_stream_depends_on_it
     assert!(deliveries[0] == 1.0 && deliveries[1] < 1.0, "nothing is due in its first pass");
     assert!(matches!(scene.peer(best).failure, Some((PeerState::Unresponsive, _))));
     assert_eq!(scene.model(spare).reputation.delivery(), 1.0);
-    assert!(scene.peers.join_tokens().values().all(|it| it.accepted_tokens == 0));
 }
 
 #[test]

@@ -150,6 +150,7 @@ fn the_operator_sees_what_a_join_tokens_peers_have_read_and_delivered() {
     let (good, gone) = (scene.hire(0), scene.hire(1));
     scene.draft(good, &[("", "a"), ("a", "b"), ("ab", "x")]);
     scene.pass(0, "abc");
+    scene.peers.count_accepted([good, good]);
     scene.peers.leave(gone);
     let uses: Vec<_> = scene.peers.join_tokens().values().copied().collect();
     assert_eq!(uses, [JoinTokenUse { peers: 1, chats_read: 2, accepted_tokens: 2 }]);
