@@ -68,3 +68,10 @@ Of seeds 0 to 31, this many failed:
 | `admit-everyone` | 2 | 3 | `NoOverbooking` 3 |
 
 Three are caught in under a tenth of the seeds, so the script goes on, to 2,048 seeds, until it sees a failure.
+
+## Keeping them up to date
+Nothing ran the script by itself, and by 0.2 five of its 32 edits were stale. Four no longer matched. The fifth, `revoke-without-cells`, matched another call and did not compile, so a check of the text alone would have passed it.
+`scripts/test` now runs `--check`, which also type-checks the planted code, in about a minute of one core.
+
+Thirty were then caught: `trust-corrupt-snapshot` first at seed 102, and the rest within six seeds. Those seeds pass with no bug planted.
+`revoke-without-cells` and `choose-lost-cell` were not caught in six seeds, and no longer run of them was finished.
