@@ -44,6 +44,7 @@ since changed; [a table below](#old-words) translates them.
 - [prompts.md](prompts.md): the order in which prompts are prefilled, and reusing a chat's earlier turns.
 - [trust.md](trust.md): probing and quarantining peers, and what it costs to turn each defence off.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
+- [attacks-again.md](attacks-again.md): every attack on the present scheduler, two that were mended, and those that still do harm.
 - [peer-sockets.md](peer-sockets.md): the most that a hostile peer can cost an anchor.
 
 ## Real models
