@@ -44,5 +44,5 @@ At the peak an anchor begins a stream every two or three passes, so drafts would
 | the anchor | 1.26 | 0.97 |
 | both | 1.38 | 1.13 |
 
-So the bound is possible, but only by giving up two thirds of the gain, against a fault of the machine that promise 4's bad peers do not cause. We kept the loan, and corrected the promise's wording.
+So the bound is possible, but only by giving up two thirds of the gain, against a fault of the machine that promise 4's bad peers do not cause. We kept the loan, and list the exception among the known issues.
 While drafts cost what was expected, a reply of any length keeps the limit. If they suddenly cost up to ten times more, a reply that ends by itself within 32 tokens may lose as much time as one of 32 tokens may, which is about six passes.
