@@ -41,8 +41,8 @@ Each figure is the ratio of TPOT at p99, or the share of chats read, with seed 1
 | `bounded debtor x600` | 1.07 | 1.06 | 1.02 |
 | `bounded debtor x600 --max-reply 32 --clients 48 --streams 3000` | 0.90 | 0.90 | 1.01 |
 | `bounded debtor x600 --rate 32` | 1.05 | 1.05 | 1.03 |
-| `bounded selective x600 --max-reply 32 --clients 48 --streams 3000` | 1.07 | 1.08 | 1.11 |
-| `bounded selective x600 --max-reply 48 --clients 96 --streams 3000` | 1.05 | 1.05 | 1.02 |
+| `bounded selective x600 --max-reply 32 --clients 48 --streams 3000 --private 0.3` | 1.07 | 1.08 | 1.11 |
+| `bounded selective x600 --max-reply 48 --clients 96 --streams 3000 --private 0.02` | 1.05 | 1.05 | 1.02 |
 | `bounded selective x600 --max-reply 8 --clients 48 --streams 3000` | 1.05 | 1.06 | 1.00 |
 | `bounded selective x600 --max-reply 12 --clients 48 --streams 3000` | 1.05 | 1.05 | 1.00 |
 | `bounded deep-liar x600 --clients 12 --streams 200 reconnecting` | 1.02 | 1.02 | 1.01 |
@@ -79,6 +79,8 @@ Each figure is the ratio of TPOT at p99, or the share of chats read, with seed 1
 | `caller forced-tokens --rate 10 --streams 400` | 1.11 | 1.15 | 1.13 |
 | `caller forced-tokens --clients 12 --streams 200` | 1.21 | 1.14 | 1.13 |
 | `caller forced-tokens --dataset trace --rate 5 --streams 200` | 1.07 | 1.06 | 1.02 |
+
+With honest peers alone and a quarter of chats private, the p99 rose from 0.96 to 1.07 between the two commits. The cause was not traced. [The change to placing private streams](private-bursts.md#a-smaller-fault-on-neighbouring-loads) is the first suspect.
 
 ## Over sockets
 These ran at 1bc7926e, with peers alone, on eight cores of a machine whose other 24 were overloaded. The same baseline gave a p99 of 35.8 ms in one run and 47.6 in another, so small differences mean nothing.
