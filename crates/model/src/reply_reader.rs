@@ -15,7 +15,7 @@ use crate::{ReplyFormat, ReplyParser, ReplyParts, Request};
 /// What it finds does not depend on how the bytes were cut up. Bytes that are not UTF-8 become U+FFFD.
 #[derive(Clone, Serialize)]
 pub struct ReplyReader {
-    /// The start of a character whose other bytes are still to come.
+    /// Bytes that have yet to be parsed, such as the start of a character.
     partial: Vec<u8>,
     parser: ReplyParser,
     stop: Vec<String>,
@@ -23,6 +23,8 @@ pub struct ReplyReader {
     held: String,
     /// Which of `stop` ended the answer.
     stopped_by: Option<usize>,
+    /// Whether [`Self::push_event`] has met a whole stop string, in the answer or not. Until then it need cut nothing.
+    has_met_stop: bool,
 }
 
 impl ReplyReader {
@@ -34,6 +36,7 @@ impl ReplyReader {
             stop: stop.iter().filter(|string| !string.is_empty()).cloned().collect(),
             held: String::new(),
             stopped_by: None,
+            has_met_stop: false,
         }
     }
 
@@ -54,14 +57,14 @@ impl ReplyReader {
     pub fn push_event(&mut self, bytes: &[u8]) -> ReplyParts {
         self.partial.extend_from_slice(bytes);
         let whole = &self.partial[..self.partial.len() - unfinished_bytes(&self.partial)];
-        let may_begin_stop = |tail: &[u8]| {
-            self.stop
-                .iter()
-                .any(|stop| stop.len() > tail.len() && stop.as_bytes().starts_with(tail))
-        };
+        let occurs = |stop: &String| whole.windows(stop.len()).any(|it| it == stop.as_bytes());
+        self.has_met_stop |= self.stop.iter().any(occurs);
+        if self.has_met_stop {
+            return self.push(&[]);
+        }
+        let may_begin_stop = |tail| self.stop.iter().any(|stop| stop.as_bytes().starts_with(tail));
         let certain = (0..whole.len()).find(|&start| may_begin_stop(&whole[start..]));
-        let parts = self.parse(certain.unwrap_or(whole.len()));
-        self.cut(parts, self.has_reached_calls())
+        self.parse(certain.unwrap_or(whole.len()))
     }
 
     /// The reply is over: returns what was held back. An unfinished call is dropped.

@@ -194,6 +194,13 @@ fn events_divide_the_reasoning_where_they_do_at_5c974819() {
     assert!(events[3].contains("and pepper"), "{events:?}");
 }
 
+#[test]
+fn an_event_holds_back_only_what_may_still_begin_a_stop_string() {
+    let mut reader = plain_reader(&["ry.".to_owned(), " and the".to_owned()]);
+    let events = [" for", " an", " idea"].map(|token| reader.push_event(token.as_bytes()).content);
+    assert_eq!(events, [" fo", "r", " an idea"]);
+}
+
 proptest! {
     #[test]
     fn a_replys_events_add_up_to_its_parts(
