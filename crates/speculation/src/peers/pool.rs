@@ -165,13 +165,13 @@ impl Pool {
 
     /// A stream has arrived. Says whether newcomers may be tried on it.
     pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> bool {
-        // Only newcomers that are waiting for a trial need a chat. Those in reserve or already on trial
-        // must not enlarge the share that the others read. If there are no other peers yet, any that
-        // come will be newcomers.
+        // Leave out peers in reserve: they get no trials, so they must not enlarge the share of
+        // chats that other newcomers read. If there are no other peers yet, any that come will be
+        // newcomers.
         let PeerCounts { idle, drafting, .. } = self.index.counts;
         let share = match idle + drafting - self.index.in_reserve.len() {
             0 => 1.0,
-            pool => (self.index.newcomers() - self.index.on_trial) as f32 / pool as f32,
+            pool => self.index.newcomers() as f32 / pool as f32,
         };
         self.newcomers.opens_to_trials(share, privacy != Privacy::Private)
     }

@@ -163,16 +163,6 @@ mod tests {
     }
 
     #[test]
-    fn newcomers_that_are_already_on_trial_open_no_further_chats_to_others() {
-        let mut scene = Scene::new(1);
-        let newcomer = scene.add_newcomer(FAST);
-        scene.add_proven(FAST);
-        scene.assign(&[1.0]);
-        assert!(scene.peer(newcomer).is_on_trial());
-        assert!((0..100).all(|_| !scene.peers.pool.opens_to_trials(Privacy::Open)));
-    }
-
-    #[test]
     fn newcomers_are_tried_in_the_order_in_which_they_passed_their_probes() {
         let mut scene = Scene::new(1);
         let [again, first] = [(); 2].map(|()| scene.add_newcomer(FAST));
