@@ -63,3 +63,39 @@ The second was ended before its third round, because of what it had shown:
 - One anchor with no peers aborted, on a time that was not a number. A rehearsal hit the same error in the cost model, which was then mended.
 - At 128 streams hardly any draft was verified. Between the two clusters the scheduler's margin for promise 4 had been widened, which is the likely cause.
 - Honest peers on idle VMs were quarantined for sending no usable drafts, 176 times in the first cluster and at least 87 in the second. That is not mended.
+
+## The release's run
+It had 44 minutes on an idle machine, and was planned for a Zen 5. The machine was a Zen 3, on which OpenVINO is three times slower. So only two of three rounds ran, and OpenVINO's trial at 128 clients was cut off.
+The 135M could not be downloaded there, so no arm with drafts ran, and no time was left for `predict` or the 8B. [The manual](../docs/real-benchmark.md#without-drafts) has what was measured.
+In one round at 32 clients OpenVINO's int4 took 481 ms, and its int8 457. At 8 clients the two were within 3%. With prompt lookup, one client of int4 took 77 and 81 ms.
+No request was refused at any load, so the 429 at 32 clients has not come back since admission was changed.
+
+On the busy Zen 5, a development build of c5090a8e took 17.4 and 30.6 ms for one client with no drafts, and 14.2 and 14.9 with its own. Each of those is a single reply.
+
+## Figures that the manual no longer has
+They are from earlier commits. These are the 1.7B on the busy Zen 5, in three short rounds. In two of our rounds at 32 clients, one request got 429.
+
+| | TPOT at 1 client, ms | at 32, ms | at 128, ms | TTFT at 32, ms | at 128, ms | prefill, tokens a second | memory at 128, GiB |
+|---|---|---|---|---|---|---|---|
+| draftmesh | 26 | 76 | 255 | 328 | 556 | 1,000 | 10.9 |
+| OpenVINO, int8 | 35 | 137 | 473 | 408 | 655 | 710 | 9.6 |
+| OpenVINO, int4 | 28 | 132 | | 400 | | 640 | |
+
+These are Llama 3.1 8B's shape with random weights, on the same machine. Its passes were timed once, at 440 tokens of context, and it prefilled 330 tokens a second.
+The rest is from `predict`, for a 1B that is right 68% of the time, and one peer of four threads for each stream.
+
+| streams | 1 | 8 | 16 | 32 | 128 |
+|---|---|---|---|---|---|
+| a pass of decoding, ms | 67 | 90 | 90 | 134 | |
+| TPOT with no drafts, ms | 68 | 100 | 115 | 184 | 608 |
+| speed-up from own drafts | 1.79 | 1.36 | 1.00 | 0.95 | 0.94 |
+| speed-up from both | 1.79 | 1.66 | 1.21 | 1.08 | 1.04 |
+
+These are each round's TPOT in ms for the 360M at 2a14e3d3, with peers on other VMs. That commit's evening took 114 ms with drafts, and 134 and 120 without.
+
+| clients | no drafts | own drafts | peers alone | both |
+|---|---|---|---|---|
+| 1 | 7.7, 7.7, 9.3 | 7.9, 8.2, 8.3 | 6.5, 7.0, 7.1 | 6.5, 7.0, 6.3 |
+| 8 | 11.5, 13.1, 12.8 | 11.9, 11.5, 11.3 | 10.5, 10.4, 10.5 | 11.4, 10.2, 10.2 |
+| 32 | 23.6, 21.9, 21.4 | 23.3 | 24.1 | 23.2, 22.8, 23.0 |
+| 128 | 104, 102, 76 | | 110, 74 | 89, 88 |

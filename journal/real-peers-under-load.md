@@ -57,7 +57,7 @@ Neither was kept.
 2. **Does a whole evening hold together with a real model?** That is three anchors, 400 streams, real peers of which a fifth lie and a tenth leave each minute, and one anchor killed.
    It takes three such anchors, one VM for the gateway and the clients, and a core for each of 400 peers.
 
-Only 1 GiB could be copied to the VMs, so the target was the 360M. Two clusters took 300 core-hours. [The manual](../docs/real-benchmark.md#with-drafts) has the second's figures, from 2a14e3d3.
+Only 1 GiB could be copied to the VMs, so the target was the 360M. Two clusters took 300 core-hours. [Another entry](real-benchmark.md#figures-that-the-manual-no-longer-has) has the second's figures, from 2a14e3d3.
 Peers gained 1.1 to 1.25 at 8 streams and nothing at 32. The evening held together, and gained 1.05 to 1.18.
 
 Five runs at 128 streams, one of them on seven threads, accepted 63, 44, 188, 134 and 0 draft tokens in a mean pass. The two best made 1.4 times as many tokens a second as the run with no drafts between them.
@@ -68,7 +68,6 @@ After those runs, two of their changes were taken back, as the first table says.
 ## The questions for two more clusters
 3. **What bars drafts at 128 streams, and what do honest peers do just before they are quarantined?** Neither shows in a replay, and one machine has no room for 128 real peers.
    It takes an anchor for each of 32 and 128 streams, which logs every pass and job, and two cores for each of their 176 peers.
-4. **On the release's programs, what do peers gain at 1, 8, 32 and 128 streams, and does the evening still hold together?** This takes the machines of the first two questions. The evening's peers run on
-   the same VMs as the table's, after those have ended.
+4. **On the release's programs, what do peers gain at 1, 8, 32 and 128 streams, and does the evening still hold together?** This takes the machines of the first two questions.
 
 [The answers to the third](tracing-real-peers.md) have a file of their own.
