@@ -140,6 +140,7 @@ since changed; [a table below](#old-words) translates them.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
 
 ## Checking
+- [release-check.md](release-check.md): the independent check before 0.2, and why a reply must have the same events in every release.
 - [chaos.md](chaos.md): faults injected into real processes, and what their clients saw.
 - [simulation.md](simulation.md): simulating a whole cluster on one thread, so that a seed replays any failure.
 - [fault-coverage.md](fault-coverage.md): partial failures, dead anchors, retired machines and mixed versions.

@@ -20,9 +20,11 @@ The last rule costs honest peers nothing at p99: 34.2 ms at the peak, and 9.8 ag
 
 ## Slow newcomers opened chats to hostile ones
 Twelve `reader` peers beside 300 `too-slow` ones read 4.6% of the chats, where the limit is 2.6%. Chats were opened to trials by the share of the pool that was waiting for a trial or on one, and a slow peer
-can stay on trial for long. Only waiting newcomers now count.
+can stay on trial for long. At ac0a4699, only waiting newcomers counted.
 
 The readers then got 2.0% and 1.8% on two seeds, in runs of 1,000 streams, and `peak` kept its p99 of 34.5 ms. With the anchors' own drafts they got **2.7%**, down from 5.6%, which is still just over the limit.
+**That change was undone**, because `peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others` then gave 1.245 against a limit of 1.2. How the one led to the other was not traced.
+That test rests on the slowest four of 400 replies, so it may have little margin.
 
 ## Rehearsals
 Each figure is the ratio of TPOT at p99, or the share of chats read, with seed 1. Bold ones break their limits. The later commit has the rule for dawdlers, but not yet that for trials.
