@@ -15,7 +15,7 @@ Clients that ask again at once fill that room, so their very short replies can n
 | relief, and a greatest weight of 40 | 34.3 | not run | no |
 
 ## The targets
-The host disturbed several runs of [the final comparison](../docs/results.md). An earlier build that had relief, but no rests and the old placement, had run undisturbed with seed 301.
+The host disturbed several runs of the final comparison, at 3fe7aa1f. An earlier build that had relief, but no rests and the old placement, had run undisturbed with seed 301.
 Its speed-ups here use the final comparison's runs with no drafts, and its first tokens were not checked.
 
 | speed-up at p99 | earlier build | final build | target |
