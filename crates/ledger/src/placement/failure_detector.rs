@@ -41,9 +41,9 @@ const SLOW_LEASE: Duration = Duration::from_millis(1_400);
 /// it does not lengthen later leases.
 pub(crate) const LONGEST_LEASE: Duration = Duration::from_secs(2);
 /// The ledger's clock stands still during an election. So when an election ends, this much and the
-/// allowance are added to the previous leader's silence. It is about the least time in which a silent leader
+/// allowance are added to the previous leader's silence. It is the least time in which a silent leader
 /// is replaced. One that has only handed over is storing entries, and so has a longer lease.
-pub(crate) const ELECTION: Duration = Duration::from_millis(350);
+pub(crate) const ELECTION: Duration = Duration::from_millis(300);
 /// A wrong eviction copies an anchor's KV cache this many times: to the new owners, to their new
 /// standbys, and back when the anchor rejoins.
 const COPIES_PER_EVICTION: f64 = 3.0;
