@@ -72,8 +72,9 @@ async fn bare_servers_give_real_answers_and_terminals_follow_the_draft_model() {
     let bytes = [fs::read(model).unwrap(), vec![0; 32]].concat();
     fs::write(&other, &bytes).unwrap();
     servers[1].run(&choose).await;
-    until(async || !first[0].exists() && sum(&servers, PEERS).await == 1.0).await;
-    assert!(fs::read(&cached()[0]).unwrap() == bytes);
+    let is_new = |file: &std::path::PathBuf| fs::read(file).is_ok_and(|held| held == bytes);
+    until(async || !first[0].exists() && cached().first().is_some_and(is_new)).await;
+    until(async || sum(&servers, PEERS).await == 1.0).await;
     assert!(servers[0].run("doctor").await.contains("the draft model fits it"));
 }
 
