@@ -21,7 +21,7 @@ Now only the first stage acts, until a whole stop string has been met. With the 
 
 ## What the test suite found
 - **A silent leader of a cluster across sites paused replies for 1.09 s** (seed 10000010). The election took 0.6 s, but counted as 250 ms of that leader's silence, so its successor waited another 0.18 s to evict it.
-  An election now counts as 350 ms; 300 was not enough for that test. By itself, 350 let the successor's first round evict a leader that had just been heard, so such a leader gets one more round. The limit of 1 s still has little margin across sites.
+  The election and the first commit now count as 350 ms; 300 left a pause of 1.02 s. By itself, 350 let the successor's first round evict a leader that had just been heard, so it applies from the second round. The limit of 1 s still has little margin across sites.
 - **In a fresh clone, several tests made the small draft model at once**, under one temporary name. Each now has its own.
 - **A test read a terminal's new draft model while it was being downloaded**, since the count of peers that it waited for was a moment old. It now waits for the file.
 

@@ -41,9 +41,11 @@ const SLOW_LEASE: Duration = Duration::from_millis(1_400);
 /// it does not lengthen later leases.
 pub(crate) const LONGEST_LEASE: Duration = Duration::from_secs(2);
 /// The ledger's clock stands still during an election. So when an election ends, this much and the
-/// allowance are added to the previous leader's silence. It is about the least time in which a silent leader
+/// allowance are added to the previous leader's silence. It is the least time in which a silent leader
 /// is replaced. One that has only handed over is storing entries, and so has a longer lease.
-pub(crate) const ELECTION: Duration = Duration::from_millis(350);
+pub(crate) const ELECTION: Duration = Duration::from_millis(300);
+/// The clock also misses the new leader's first commit, so this is added too.
+const FIRST_COMMIT: Duration = Duration::from_millis(50);
 /// A wrong eviction copies an anchor's KV cache this many times: to the new owners, to their new
 /// standbys, and back when the anchor rejoins.
 const COPIES_PER_EVICTION: f64 = 3.0;
@@ -88,18 +90,9 @@ impl FailureDetector {
         now: Duration,
         round: Round<'_>,
     ) -> Vec<Decision> {
-        // A heartbeat that came with this leader's first commit may be from before its election or after.
-        // Its sender is given one more round.
-        let previous = state.anchors().leader().filter(|&previous| previous != leader);
-        let has_news =
-            |it: &&Anchor| self.seen.get(&it.member.id).is_some_and(|seen| seen.1 != it.heartbeats);
-        let is_spared =
-            state.anchors().iter().filter(has_news).any(|it| Some(it.member.id) == previous);
-        let deposed = previous.map(|previous| (previous, state.now())).or(self.deposed);
         self.observe(state);
         self.allowance = round.allowance;
         self.observe_stored(round.stored_entries, now);
-        self.deposed = deposed.filter(|_| !is_spared);
         let alive = || state.anchors().iter().filter(|anchor| anchor.member.alive);
         let overdue = alive().filter(|anchor| self.silence(anchor, now) >= LEASE / 2).count();
         // If more anchors are silent than the cluster is built to lose, the network is the likelier
@@ -118,7 +111,10 @@ impl FailureDetector {
         let evict =
             |it: &Anchor| Decision::Evict { anchor: it.member.id, heartbeats: it.heartbeats };
         let evictions = alive().filter(is_dead).map(evict).collect();
-        self.deposed = deposed;
+        // This comes last, so that the previous leader has one round in which to be heard.
+        if let Some(previous) = state.anchors().leader().filter(|&previous| previous != leader) {
+            self.deposed = Some((previous, state.now()));
+        }
         evictions
     }
 
@@ -150,7 +146,7 @@ impl FailureDetector {
         let unheard = |(id, at)| id == anchor.member.id && anchor.heard <= at;
         now - anchor.heard
             + if self.deposed.is_some_and(unheard) {
-                ELECTION + self.allowance
+                ELECTION + FIRST_COMMIT + self.allowance
             } else {
                 Duration::ZERO
             }
