@@ -56,3 +56,19 @@ Nothing simpler helped either. These are TPOTs at 32 streams with real peers, in
 | 26.0, 25.4 | 26.5, 23.6 | 25.3 | 26.0, 25.9 | 25.7, 25.1 | 26.9 | 31.9, 25.5 |
 
 So the model's threads are unchanged. After the fixes above, two rounds gave 28.4 and 27.0 ms with drafts, and 28.7 and 31.0 without.
+
+## The release's programs
+The next cluster's VMs were all Zen 3s, where the earlier ones had been Zen 5s. So [its figures](../docs/real-benchmark.md#with-drafts) do not show what these fixes gained. These are each round's TPOT in ms, at ba307806.
+
+| clients | no drafts | own drafts | peers alone | both | quarantines | in seconds with peers |
+|---|---|---|---|---|---|---|
+| 1 | 9.2, 8.2, 8.3 | 7.6, 8.6, 8.2 | 7.5, 7.5, 7.1 | 7.7, 7.4, 7.7 | 7 | 330 |
+| 8 | 17.2, 19.7, 17.2 | 17.0, 18.3, 17.2 | 17.9, 16.8, 17.9 | 17.8, 18.1, 16.9 | 4 | 330 |
+| 32 | 43.4, 51.2, 44.8 | 44.4, 46.4, 43.7 | 47.8, 45.3, 43.8 | 51.3, 46.3, 49.3 | 18 | 520 |
+| 128 | 150, 183, 187 | 144, 169 | 162, 166 | 159, 190, 184 | 0 | 820 |
+
+Three of the five runs with peers at 128 streams verified almost no draft. That is probably right there: `predict` measured a draft token at the full cost of a decoded one, and the run that accepted 89 a pass was no faster.
+But those runs were not traced. Nor was it tested whether the new belief in cheap drafts causes some of the loss at 32 streams.
+
+The evening ran once, with drafts. Its 400 clients were too many for three Zen 3s, and its 320 honest peers were quarantined at least 56 times in seven minutes.
+The cluster took about 530 core-hours, twice what was planned, because it was left running unattended. The evening's other runs were never started.
