@@ -24,7 +24,7 @@ use crate::policy::Policy;
 use crate::scheduler::Scheduler;
 use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams};
-use crate::verify::{Outcome, Part, PassOutput, PassPlan, TokenCounts};
+use crate::verify::{Outcome, Part, PassOutput, PassPlan, TokenCounts, source_of};
 
 /// What one pass achieved.
 #[derive(Debug, Default)]
@@ -264,7 +264,8 @@ impl Engine {
         for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
             weight += part.weight * f32::from(segment.samples);
             weighted_tokens += part.weight * outcome.tokens.len() as f32;
-            let sources: Vec<_> = outcome.path.iter().map(|&draft| part.sources[draft]).collect();
+            let sources: Vec<_> =
+                outcome.path.iter().map(|&draft| source_of(part.peers[draft])).collect();
             let path = outcome.path.clone();
             let gained = self.advance_stream(part, segment, outcome, &sources, now);
             let accepted = gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));

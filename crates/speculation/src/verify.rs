@@ -38,12 +38,15 @@ pub(crate) struct Part {
     pub(crate) sampler: StreamSampler,
     /// What a token is worth to its stream.
     pub(crate) weight: f32,
-    /// Who made each of its draft tokens.
-    pub(crate) sources: Vec<DraftSource>,
-    /// Which peer that was, if it was one. Its job may be over before the pass is.
+    /// The peer that made each of its draft tokens, if one did. Its job may be over before the pass is.
     pub(crate) peers: Vec<Option<PeerId>>,
     /// Whether the anchor would have had each of them with no peers.
     pub(crate) are_own: Vec<bool>,
+}
+
+/// The source of a draft token that this peer made, or that none did.
+pub(crate) fn source_of(peer: Option<PeerId>) -> DraftSource {
+    if peer.is_some() { DraftSource::Peer } else { DraftSource::Anchor }
 }
 
 /// A pass that has run.
@@ -157,7 +160,6 @@ impl PassPlan {
             table: stream.table().expect("only admitted streams are planned"),
             sampler: stream.sampler.clone(),
             weight,
-            sources: Vec::new(),
             peers: Vec::new(),
             are_own: Vec::new(),
         });
@@ -182,11 +184,9 @@ impl PassPlan {
         &mut self,
         segment: usize,
         draft: DraftNode,
-        source: DraftSource,
         peer: Option<PeerId>,
         is_own: bool,
     ) -> usize {
-        self.parts[segment].sources.push(source);
         self.parts[segment].peers.push(peer);
         self.parts[segment].are_own.push(is_own);
         self.batch[segment].drafts.push(draft);

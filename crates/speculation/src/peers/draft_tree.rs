@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use model::Token;
 use protocol::drafting::{Draft, MAX_CHOICES, MAX_DEPTH, Step};
-use protocol::serving::DraftSource;
 
 use super::id::{Author, PeerId};
 use crate::peers::constants::jobs::{MAX_TREE_NODES, MIN_LEAF_CHANCE};
@@ -48,10 +47,6 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub(crate) fn source(&self) -> DraftSource {
-        if self.by.is_some() { DraftSource::Peer } else { DraftSource::Anchor }
-    }
-
     pub(crate) fn peer(&self) -> Option<PeerId> {
         self.by.map(|(author, _)| author.peer)
     }

@@ -133,8 +133,8 @@ impl Purchase {
     /// Adds the tokens to a plan that has one segment for each of `entrants`.
     pub(super) fn add_to(self, plan: &mut PassPlan, entrants: &[Entrant]) {
         for Candidate { entrant, node, draft, .. } in self.tokens {
-            let Offer { source, peer, is_own, .. } = entrants[entrant].offers[node];
-            plan.add_draft(entrant, draft, source.expect("only the root has none"), peer, is_own);
+            let Offer { peer, is_own, .. } = entrants[entrant].offers[node];
+            plan.add_draft(entrant, draft, peer, is_own);
         }
     }
 }

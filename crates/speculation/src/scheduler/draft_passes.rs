@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 
 use model::{DraftWork, Token};
 use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
-use protocol::serving::DraftSource;
 
 use super::cost::{CostModel, PassShape};
 use super::fairness;
@@ -305,11 +304,7 @@ impl Need<'_> {
         let paying = gains.filter(|&(_, gain)| gain > 0.0).filter_map(|(node, gain)| {
             // To go on from a peer's draft, the draft model must first run all of it.
             let depth = tree.depth(node);
-            let on_the_way = if tree[node].source == Some(DraftSource::Peer) {
-                depth.saturating_sub(1)
-            } else {
-                0
-            };
+            let on_the_way = if tree[node].peer.is_some() { depth.saturating_sub(1) } else { 0 };
             let gain = gain - prices.of(token * on_the_way as f32);
             (gain > 0.0 && depth < room).then_some((node, gain))
         });

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use model::Token;
 use protocol::StreamId;
 use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
-use protocol::serving::DraftSource;
 
 use crate::kv_cache::TableId;
 use crate::own_drafts::OwnDrafts;
@@ -19,9 +18,7 @@ use crate::tree::{NodeId, Tree};
 pub(super) struct Offer {
     /// The chance that it is right, if its parent is.
     pub(super) chance: f32,
-    /// Who offered it first. A forced token is always the anchor's.
-    pub(super) source: Option<DraftSource>,
-    /// Which peer that was, if it was one.
+    /// The peer that offered it first, or `None` if the anchor did. A forced token is always the anchor's.
     pub(super) peer: Option<PeerId>,
     /// The anchor has offered it and all the tokens before it, so it owes nothing to a peer.
     pub(super) is_own: bool,
@@ -89,12 +86,7 @@ impl OfferCache {
 
 /// The peers' best tree, with the anchor's own drafts and the tokens that a grammar forces laid over it.
 pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) -> Tree<Offer> {
-    let offer = |node: &Node| Offer {
-        chance: node.chance,
-        source: Some(node.source()),
-        peer: node.peer(),
-        ..Offer::default()
-    };
+    let offer = |node: &Node| Offer { chance: node.chance, peer: node.peer(), ..Offer::default() };
     let best = peers.of(stream).best_tree();
     lay_over(best.map(|(tree, end)| tree.subtree(end, offer)).unwrap_or_default(), stream, own)
 }
@@ -111,7 +103,7 @@ fn lay_over(mut tree: Tree<Offer>, stream: &Stream, own: Option<&OwnDrafts>) -> 
         overrule(&mut tree, place, [(token, 1.0)].into_iter());
         place = tree.grow(place, token);
         // Peers' tokens are verified less deeply, so a peer must not make this one its own by echoing it.
-        (tree[place].source, tree[place].peer) = (Some(DraftSource::Anchor), None);
+        tree[place].peer = None;
     }
     own.inspect(|own| add_own_steps(&mut tree, own.steps(stream)));
     tree
@@ -137,7 +129,6 @@ fn overrule(tree: &mut Tree<Offer>, place: NodeId, children: impl Iterator<Item 
     for (token, chance) in children {
         let child = tree.grow(place, token);
         others.retain(|&other| other != child);
-        tree[child].source.get_or_insert(DraftSource::Anchor);
         tree[child].is_own = tree[place].is_own;
         tree[child].chance = chance.min(unclaimed);
         unclaimed -= tree[child].chance;
@@ -149,9 +140,12 @@ fn overrule(tree: &mut Tree<Offer>, place: NodeId, children: impl Iterator<Item 
 mod tests {
     use std::sync::Arc;
 
+    use protocol::serving::DraftSource;
+
     use super::*;
     use crate::fixtures::{assert_near, owned, spell, tokens};
     use crate::peers::scene::Scene;
+    use crate::verify::source_of;
 
     /// A peer offers "a" or "b", and then "c" after "a". The anchor has drafted `choices` after `path`.
     fn offers(path: &str, choices: &[(char, f32)]) -> impl Fn(&str) -> Option<Offer> + use<> {
@@ -167,7 +161,7 @@ mod tests {
     #[test]
     fn the_anchor_can_go_on_from_a_peers_draft_and_each_token_keeps_its_first_source() {
         let offer = offers("a", &[('c', 0.8), ('d', 0.2)]);
-        let sources = ["a", "ac", "ad"].map(|path| offer(path).unwrap().source.unwrap());
+        let sources = ["a", "ac", "ad"].map(|path| source_of(offer(path).unwrap().peer));
         assert_eq!(sources, [DraftSource::Peer, DraftSource::Peer, DraftSource::Anchor]);
         assert_eq!(["", "a"].map(|path| offer(path).unwrap().is_extended_by_anchor), [false, true]);
     }
@@ -198,7 +192,7 @@ mod tests {
         assert!(stream.sampler.lend(|sampler| sampler.can_sample()));
         assert!(spell(&stream.sampler.forced()).starts_with("~^"));
         let tree = gather(stream, &scene.peers, None);
-        let source = |path| tree[tree.find(&tokens(path)).unwrap()].source;
+        let source = |path| tree.find(&tokens(path)).map(|node| source_of(tree[node].peer));
         assert_eq!(["~", "~^"].map(source), [Some(DraftSource::Anchor); 2]);
     }
 

@@ -20,8 +20,7 @@ pub(super) fn offers(paths: &[(&str, f32)]) -> Tree<offers::Offer> {
     for &(path, chance) in paths {
         let root = crate::tree::NodeId::ROOT;
         let node = tokens(path).into_iter().fold(root, |node, token| tree.grow(node, token));
-        (tree[node].chance, tree[node].source) =
-            (chance, Some(protocol::serving::DraftSource::Peer));
+        (tree[node].chance, tree[node].peer) = (chance, Some(crate::peers::PeerId(0)));
     }
     tree
 }
