@@ -13,6 +13,7 @@ mod maintenance;
 mod models;
 mod offer;
 mod operator_api;
+mod output;
 mod page;
 mod secrets;
 mod self_draft;

@@ -1,7 +1,5 @@
 //! `draftmesh terminals`: lists the terminals, and says why any is not being used.
 
-use std::io::Write;
-
 use anyhow::{Context, Result, ensure};
 use gateway::terminal_list::{List, State, Terminal};
 use hyper::Method;
@@ -11,6 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde_json::Value;
 
 use crate::operator_api::OperatorApi;
+use crate::output::Output;
 use crate::status::table::{Row, or_dash, table};
 
 const STATES: [&str; 8] =
@@ -37,14 +36,8 @@ pub(crate) struct Flags {
     /// Take the missing terminals that match off the list. --name must then be the whole name
     #[arg(long, requires = "filter", conflicts_with_all = ["csv", "json"])]
     forget: bool,
-    // Programs and spreadsheets can read these two forms. They are off because people run this command
-    // most. Turn one on in scripts. There is no gain to measure, and no journal entry covers them.
-    /// Print CSV
-    #[arg(long, conflicts_with = "json")]
-    csv: bool,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
     #[command(flatten)]
     api: OperatorApi,
 }
@@ -63,13 +56,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     }
     let list: List = api.get("terminals", &query).await?;
     let (warnings, is_complete) = (list.warnings.clone(), list.is_complete);
-    let page = match (flags.csv, flags.json) {
-        (true, _) => list.to_csv(),
-        (_, true) => serde_json::to_string_pretty(&list)? + "\n",
-        _ => text(list, &TimeZone::system()),
-    };
-    // A reader such as `head` may leave early.
-    std::io::stdout().write_all(page.as_bytes()).ok();
+    flags.output.print(list, List::to_csv, |list| text(list, &TimeZone::system()))?;
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     ensure!(is_complete, "the list is not complete");
     Ok(())

@@ -1,12 +1,11 @@
 //! `draftmesh usage`: the daily totals, as a table, CSV or JSON.
 
-use std::io::{ErrorKind, Write};
-
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use gateway::usage::{Report, Row};
 use protocol::keys::check_name;
 
 use crate::operator_api::OperatorApi;
+use crate::output::Output;
 use crate::status::table::table;
 
 /// The flags of `draftmesh usage`.
@@ -24,35 +23,19 @@ pub(crate) struct Flags {
     /// Give each key, branch or model its own rows
     #[arg(long, value_name = "key|branch|model")]
     by: Option<String>,
-    // Spreadsheets and programs can read these two forms. They are off because a table is easier to read
-    // on a terminal. There is no gain to measure. See journal/usage-totals.md.
-    /// Print CSV
-    #[arg(long, conflicts_with = "json")]
-    csv: bool,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
     #[command(flatten)]
     api: OperatorApi,
 }
 
 /// Prints the totals. Fails afterwards if a cell's are missing, so that a script can tell.
-pub(crate) async fn run(Flags { from, to, per, by, csv, json, api }: Flags) -> Result<()> {
+pub(crate) async fn run(Flags { from, to, per, by, output, api }: Flags) -> Result<()> {
     let query = [("from", from), ("to", to), ("per", per), ("by", by)];
     let report: Report = api.get("usage", &query).await?;
     let warning = report.warning();
-    let page = match (csv, json) {
-        (true, _) => report.to_csv(),
-        (_, true) => serde_json::to_string_pretty(&report)? + "\n",
-        _ => page(report),
-    };
-    match std::io::stdout().write_all(page.as_bytes()) {
-        // A reader such as `head` may leave early.
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => {
-            Err(error).context("cannot write the totals")
-        }
-        _ => warning.map_or(Ok(()), |warning| Err(anyhow!(warning))),
-    }
+    output.print(report, Report::to_csv, page)?;
+    warning.map_or(Ok(()), |warning| Err(anyhow!(warning)))
 }
 
 fn page(mut report: Report) -> String {
