@@ -96,3 +96,6 @@ All times are in ms.
 | `failover` | 7227 | 8 | ba307806 | mesh | 35.60 | 41.58 | 150 | 221 | 846 | longest gap 493 ms |
 | `failover` | 7227 | 8 | ba307806 | self-draft | 40.94 | 54.05 | 128 | 214 | 823 | longest gap 420 ms |
 | `failover` | 7227 | 8 | ba307806 | both | 35.96 | 42.17 | 150 | 223 | 1303 | longest gap 624 ms |
+
+## Against earlier versions
+Timed alternately, `peak` with peers took 33.9 to 34.6 ms a token at p99, against 36.5 to 36.8 at 5c974819, and 43.3 to 46.6 in the first version, a3610f1. That version's median was about 9% lower than this release's.

@@ -101,8 +101,8 @@ enum New {
         /// What to call it
         name: String,
         // A stricter level keeps this key's chats from some peers or from all. It is off because it
-        // costs speed: with a tenth of chats private, the peak's speed-up at p99 fell from 1.34 to
-        // 1.27. Turn it on for an application with confidential text. See
+        // costs speed: with a tenth of chats private, the peak's speed-up at p99 fell from 1.39 to
+        // as little as 1.25. Turn it on for an application with confidential text. See
         // journal/placing-by-tpot.md, and docs/results.md for the figures.
         /// Which peers may see its streams: open (any), trusted, or private (none)
         #[arg(long, default_value_t, value_name = "LEVEL")]

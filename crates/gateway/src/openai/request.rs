@@ -72,7 +72,7 @@ pub(crate) struct CommonParams {
     #[serde(default)]
     ignore_eos: bool,
     // This and `privacy` keep the chat from peers. They are off because they cost speed: with a
-    // tenth of chats private, the peak's speed-up at p99 fell from 1.34 to 1.27. Turn one on for
+    // tenth of chats private, the peak's speed-up at p99 fell from 1.39 to as little as 1.25. Turn one on for
     // confidential text. See journal/placing-by-tpot.md, and docs/results.md for the figures.
     /// Show this chat to no peer. Otherwise other computers read it.
     #[serde(default)]

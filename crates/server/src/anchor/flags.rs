@@ -138,7 +138,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "FINGERPRINT")]
     pub(super) same_model_as: Option<Fingerprint>,
     // A stricter level keeps chats from some peers or from all. It is off because those peers then
-    // cannot draft: at the peak the speed-up at p99 was 1.16 with the anchors' own drafts, and 1.34
+    // cannot draft: at the peak the speed-up at p99 was 1.27 with the anchors' own drafts, and 1.39
     // with peers too. `trusted` was not measured. Turn it on if chats must not be read on the
     // desktops. See journal/own-drafts.md, and docs/results.md for the figures.
     /// Which peers may see any stream: open (any), trusted, or private (none). Set it on every anchor
