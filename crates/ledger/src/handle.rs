@@ -109,6 +109,11 @@ impl Ledger {
         self.local.full.subscribe()
     }
 
+    /// The ledger version that is in force. A command must not be proposed before the version that added it.
+    pub fn version(&self) -> u32 {
+        self.local.state().version()
+    }
+
     /// Whether this anchor has joined at any time since it started.
     pub fn has_joined(&self) -> bool {
         *self.local.has_joined.borrow()

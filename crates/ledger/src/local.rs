@@ -1,5 +1,6 @@
 //! This anchor's copy of the state, shared between the replica that writes it and those who read.
 
+use std::io::{self, Write};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -11,6 +12,7 @@ use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::keys::Grants;
 use protocol::page::Page;
+use serde::Deserializer;
 use tokio::sync::{Notify, watch};
 
 use crate::Settings;
@@ -200,6 +202,10 @@ impl replication::Machine for Applier {
         outcome
     }
 
+    fn set_version(&mut self, version: u32) {
+        self.0.change(|state| state.set_version(version));
+    }
+
     fn may_vote(&self, anchor: AnchorId) -> bool {
         self.0.may_vote(anchor)
     }
@@ -221,6 +227,17 @@ impl replication::Machine for Applier {
         let snapshot = snapshot.counted_in_blocks(block_tokens);
         // Freeing the old state takes a while, and readers need not wait for that.
         drop(self.0.change(|state| std::mem::replace(state, snapshot)));
+    }
+
+    fn write_snapshot(snapshot: &State, version: u32, sink: impl Write) -> io::Result<()> {
+        snapshot.write(version, sink)
+    }
+
+    fn read_snapshot<'de, D: Deserializer<'de>>(
+        source: D,
+        version: u32,
+    ) -> Result<State, D::Error> {
+        State::read(source, version)
     }
 
     fn twin(&self) -> impl replication::Machine<Command = Command, Snapshot = State> {
@@ -247,12 +264,27 @@ impl replication::Machine for Replay {
         self.0.apply(command, &mut Vec::new())
     }
 
+    fn set_version(&mut self, version: u32) {
+        self.0.set_version(version);
+    }
+
     fn snapshot(&self) -> State {
         self.0.clone()
     }
 
     fn restore(&mut self, snapshot: State) {
         self.0 = snapshot.counted_in_blocks(self.0.streams().totals().block_tokens);
+    }
+
+    fn write_snapshot(snapshot: &State, version: u32, sink: impl Write) -> io::Result<()> {
+        snapshot.write(version, sink)
+    }
+
+    fn read_snapshot<'de, D: Deserializer<'de>>(
+        source: D,
+        version: u32,
+    ) -> Result<State, D::Error> {
+        State::read(source, version)
     }
 
     fn twin(&self) -> impl replication::Machine<Command = Command, Snapshot = State> {

@@ -30,13 +30,15 @@ mod settings;
 mod streams;
 mod terminal_list;
 
+use std::io::{self, Write};
 use std::ops::Deref;
 use std::time::Duration;
 
 use protocol::integrity::checksum;
 use protocol::serving::{End, Opened, Refusal};
+use protocol::versioned::encoded_as;
 use protocol::{AnchorId, StreamId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::anchors::Member;
 pub(crate) use self::anchors::{Anchor, Anchors};
@@ -67,6 +69,8 @@ pub(crate) struct State(Guarded<Parts>);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Parts {
+    #[serde(skip)]
+    version: InForce,
     clocks: Clocks,
     anchors: Anchors,
     streams: Streams,
@@ -75,6 +79,16 @@ pub(crate) struct Parts {
     terminal_list: TerminalList,
     enrolment: Option<Enrolment>,
     directory: Option<Directory>,
+}
+
+/// The version under which commands are applied. The log's membership records it, and a snapshot does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct InForce(u32);
+
+impl Default for InForce {
+    fn default() -> Self {
+        Self(crate::VERSION)
+    }
 }
 
 /// Something that an operator would want to know of.
@@ -97,6 +111,26 @@ impl State {
     pub(crate) fn counted_in_blocks(mut self, block_tokens: u64) -> Self {
         self.0.edit().streams.recount(block_tokens);
         self
+    }
+
+    /// Has the commands that follow applied under `version`.
+    pub(crate) fn set_version(&mut self, version: u32) {
+        self.0.edit().version = InForce(version);
+    }
+
+    /// Writes a snapshot in the form that `version` gives it.
+    pub(crate) fn write(&self, version: u32, sink: impl Write) -> io::Result<()> {
+        encoded_as(version, || postcard::to_io(self, sink)).map(drop).map_err(io::Error::other)
+    }
+
+    /// Reads what [`write`](Self::write) wrote under `version`.
+    pub(crate) fn read<'de, D: Deserializer<'de>>(
+        source: D,
+        version: u32,
+    ) -> Result<Self, D::Error> {
+        let mut state = encoded_as(version, || Self::deserialize(source))?;
+        state.set_version(version);
+        Ok(state)
     }
 
     /// Takes out most of a state that is about to be replaced, for the caller to free. No command may be
@@ -129,6 +163,11 @@ impl Deref for State {
 }
 
 impl Parts {
+    /// The ledger version that is in force.
+    pub(crate) fn version(&self) -> u32 {
+        self.version.0
+    }
+
     pub(crate) fn clocks(&self) -> &Clocks {
         &self.clocks
     }
@@ -255,6 +294,7 @@ impl Parts {
 impl Checksummed for Parts {
     fn checksum(&self) -> u64 {
         let Self {
+            version,
             clocks,
             anchors,
             streams,
@@ -270,6 +310,6 @@ impl Checksummed for Parts {
         );
         let parts =
             [anchors.checksum(), streams.checksum(), settings.checksum(), daily_totals.checksum()];
-        checksum(&(clocks, parts, service))
+        checksum(&(version.0, clocks, parts, service))
     }
 }

@@ -14,6 +14,8 @@ use std::panic::panic_any;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::versioned::{NEWEST, encoded_as};
+
 const DAMAGE: &str = "a record has gone bad in this node's memory; have the memory tested";
 
 /// Stops this node unless `is_intact`.
@@ -31,7 +33,9 @@ pub fn is_damage(payload: &(dyn Any + Send)) -> bool {
 
 /// A fast checksum of a value's encoding. It is no defence against someone who chooses the damage.
 pub fn checksum(value: &impl Serialize) -> u64 {
-    postcard::serialize_with_flavor(value, Hasher(1)).expect("every value can be encoded")
+    // A value is verified while a snapshot is written, and must have the same checksum under any version.
+    encoded_as(NEWEST, || postcard::serialize_with_flavor(value, Hasher(1)))
+        .expect("every value can be encoded")
 }
 
 struct Hasher(u64);

@@ -22,6 +22,7 @@ pub mod serving;
 mod site;
 pub mod terminals;
 pub mod usage;
+pub mod versioned;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
