@@ -51,6 +51,7 @@ pub use extensions::Extensions;
 pub use lookahead::Lookahead;
 pub use machine::{Machine, Portable};
 pub use membership::policy::{Listing, Member};
+pub use membership::spread::sites_defeat_witness;
 pub use preview::Preview;
 pub use replica::Replica;
 pub use rpc::messages::Removal;

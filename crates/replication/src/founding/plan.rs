@@ -8,7 +8,7 @@ use protocol::{Address, AnchorId, ClusterId};
 
 use crate::ancestry::{Ancestor, Ancestry, Replacement};
 use crate::membership::policy::{Member, has_witness};
-use crate::membership::spread::Spread;
+use crate::membership::spread::{Candidate, Spread};
 use crate::raft::{Ballot, Command, LogId};
 use crate::rpc::messages::{Founding, Report};
 
@@ -41,15 +41,9 @@ pub(crate) fn with_voters(
     mut members: BTreeMap<AnchorId, Member>,
     candidates: Vec<AnchorId>,
 ) -> Membership<AnchorId, Member> {
-    let site = |id: &AnchorId| &members[id].site;
-    let spread = Spread::among(candidates.iter().map(site), has_witness(members.values()));
-    let mut voters = BTreeSet::new();
-    for id in candidates {
-        let beside_it = voters.iter().filter(|voter| site(voter) == site(&id)).count();
-        if voters.len() < spread.voters && beside_it < spread.most_on_a_site {
-            voters.insert(id);
-        }
-    }
+    let spread = Spread::new(members.values().map(|it| &it.site), has_witness(members.values()));
+    let ranked = |(rank, id)| Candidate { id, site: &members[&id].site, rank };
+    let voters = spread.choose(candidates.into_iter().enumerate().map(ranked).collect());
     for (id, member) in &mut members {
         member.consulted = voters.contains(id);
         member.ever_consulted |= member.consulted;

@@ -10,6 +10,7 @@
 //! beside a quorum of any other list of voters. So they are locked only once their list is committed,
 //! and an entry that unlocks them is committed before the list changes again.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::Membership;
@@ -17,12 +18,7 @@ use protocol::{Address, AnchorId, Site, vital_sites};
 use serde::{Deserialize, Serialize};
 
 use crate::extensions::Extensions;
-use crate::membership::spread::{Spread, fewest_voters};
-
-/// Whether any two quorums of this many voters share two, although a quorum is not all of them.
-fn can_be_locked(voters: usize) -> bool {
-    voters > 2 && voters.is_multiple_of(2)
-}
+use crate::membership::spread::{Candidate, Spread, can_be_locked, fewest_voters};
 
 pub(crate) fn has_witness<'a>(mut members: impl Iterator<Item = &'a Member>) -> bool {
     members.any(|member| member.witness && !member.leaving)
@@ -37,11 +33,12 @@ pub(crate) fn is_locked(members: &Membership<AnchorId, Member>) -> bool {
 pub(crate) fn awaits_vote(members: &Membership<AnchorId, Member>, id: AnchorId) -> bool {
     let Some(own) = members.get_node(&id).filter(|own| !own.leaving) else { return false };
     let voters = Vec::from_iter(members.voter_ids());
+    let sites = || voters.iter().filter_map(|id| members.get_node(id)).map(|voter| &voter.site);
+    let has_witness = has_witness(members.nodes().map(|it| it.1));
+    let spread = Spread::new(members.nodes().map(|(_, it)| &it.site), has_witness);
     // Voters that survive the loss of any site are enough, since one more might not.
-    let sites = voters.iter().filter_map(|id| members.get_node(id)).map(|voter| &voter.site);
-    let are_too_few = voters.len() < fewest_voters(has_witness(members.nodes().map(|it| it.1)))
-        && !vital_sites(sites).is_empty();
-    (are_too_few && !voters.contains(&id))
+    let are_too_few = voters.len() < fewest_voters(has_witness) && !vital_sites(sites()).is_empty();
+    (are_too_few && !voters.contains(&id) && spread.allows(sites(), sites().chain([&own.site])))
         || (own.witness && can_be_locked(voters.len()) && !is_locked(members))
 }
 
@@ -142,46 +139,72 @@ pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<
     }
 }
 
+/// The replicas that should vote, as far as their present health allows.
+fn wanted_voters(
+    replicas: &BTreeMap<AnchorId, MemberState>,
+    spread: Spread,
+    has_witness: bool,
+) -> BTreeSet<AnchorId> {
+    let those = |are: fn(&MemberState) -> bool| replicas.iter().filter(move |(_, it)| are(it));
+    let without = |gone: &[AnchorId]| {
+        let spares = those(|it| !it.voter && it.health >= Health::Following);
+        // Among equals, the lowest id is the first to gain a vote and the first to lose one.
+        let able = those(|it| it.voter).rev().chain(spares);
+        let candidates = able.filter(|(id, it)| !it.leaving && !gone.contains(id));
+        spread.choose(Vec::from_iter(candidates.map(|(&id, it)| {
+            let rank = (!it.voter, Reverse(it.health), !it.consulted);
+            Candidate { id, site: &it.site, rank }
+        })))
+    };
+    let voters = those(|it| it.voter).count();
+    let silent = those(|it| it.voter && it.health < Health::Behind);
+    let mut gone = Vec::from_iter(silent.map(|(id, _)| *id));
+    if !has_witness || !can_be_locked(voters) {
+        // A voter that is only away keeps its vote if just two voters would be left, since once it is
+        // back it can stand in for either.
+        let is_lost = |id: &AnchorId| replicas[id].health == Health::Lost;
+        gone.retain(|id| is_lost(id) || voters > 3 || without(&[*id]).len() > 2);
+    } else if let needed = without(&[]).len().min(voters)
+        && without(&gone).len() < needed
+    {
+        // Locked voters block no restart, so one of those loses its vote only to a replacement.
+        gone = Vec::from_iter(gone.into_iter().find(|id| without(&[*id]).len() >= needed));
+    }
+    without(&gone)
+}
+
 fn change_of_members(
     replicas: &BTreeMap<AnchorId, MemberState>,
     has_witness: bool,
 ) -> Option<Change> {
     let those = |are: fn(&MemberState) -> bool| replicas.iter().filter(move |(_, it)| are(it));
-    let voters = those(|it| it.voter).count();
-    let stays: fn(&MemberState) -> bool = |it| it.voter && !it.leaving;
-    let staying = those(stays).count();
-    let spares = || those(|it| !it.voter && !it.leaving && it.health >= Health::Following);
-    let candidates = those(stays).chain(spares()).map(|(_, it)| &it.site);
-    let Spread { voters: wanted, most_on_a_site } = Spread::among(candidates, has_witness);
-    let on = |site: &Site, are| those(are).filter(|(_, it)| it.site == *site).count();
-    let spare = spares()
-        .filter(|(_, it)| on(&it.site, stays) < most_on_a_site)
-        .min_by_key(|(_, it)| (!it.consulted, on(&it.site, |it| it.voter)));
-    // A vote that has to move to another site is given there before it is taken away.
-    let sites = BTreeSet::from_iter(those(stays).map(|(_, it)| &it.site));
-    let well_placed: usize = sites.iter().map(|site| on(site, stays).min(most_on_a_site)).sum();
-
-    // A voter that is gone makes a quorum harder to reach, and blocks every other voter's restart.
-    // So it is demoted first, whether or not there is a replacement. One that is only away keeps
-    // its vote if just two voters would be left, since once it is back it can stand in for either.
-    // Locked voters block no restart, so one of those loses its vote only to a replacement.
-    let has_spare = spares().next().is_some();
-    let is_gone = |health| match health {
-        Health::Lost | Health::Away if has_witness && can_be_locked(voters) => has_spare,
-        Health::Away => voters > 3 || has_spare,
-        health => health == Health::Lost,
+    let spread = Spread::new(replicas.values().map(|it| &it.site), has_witness);
+    let wanted = wanted_voters(replicas, spread, has_witness);
+    // Every promotion and demotion is taken from these.
+    let movable = |are| {
+        those(are).filter(|(id, it)| it.voter != wanted.contains(id)).filter(|(id, _)| {
+            let after = replicas.iter().filter(|(other, it)| it.voter != (other == id));
+            spread.allows(those(|it| it.voter).map(|it| &it.1.site), after.map(|it| &it.1.site))
+        })
     };
-    let absent = those(|it| it.voter && it.health < Health::Following)
-        .find(|(_, it)| it.leaving || is_gone(it.health));
-    let replacement = spare.filter(|_| well_placed < wanted);
+    let replacement = movable(|it| !it.voter).min_by_key(|(_, it)| !it.consulted);
+
+    // A voter that is gone makes a quorum harder to reach, and blocks every other voter's restart. So it
+    // is demoted first, unless that would leave two sites of which neither could gain a vote.
+    let is_tied = spread.is_tied(wanted.iter().map(|id| &replicas[id].site));
+    let mut absent = movable(|it| it.voter && it.health < Health::Following)
+        .filter(|(_, it)| it.leaving || it.health < Health::Behind)
+        .filter(|_| !is_tied || replacement.is_none());
     // Fewer voters survive fewer failures, so a living voter that is leaving waits for a replacement
     // that is still catching up.
+    let staying = those(|it| it.voter && !it.leaving).count();
     let is_replacement_coming = staying < fewest_voters(has_witness)
         && those(|it| !it.voter && !it.leaving && it.health == Health::Behind).next().is_some();
-    let surplus = those(|it| it.voter)
-        .filter(|(_, it)| (it.leaving && !is_replacement_coming) || staying > wanted)
-        .min_by_key(|(_, it)| (!it.leaving, on(&it.site, stays) <= most_on_a_site, it.health));
+    let surplus = movable(|it| it.voter).filter(|(_, it)| !(it.leaving && is_replacement_coming));
+    let mut surplus = Vec::from_iter(surplus);
+    surplus.sort_by_key(|(_, it)| (!it.leaving, it.health));
 
+    let voters = those(|it| it.voter).count();
     let demotion = |(&id, it): (&AnchorId, &MemberState)| {
         let healthy = those(|it| it.voter && it.health >= Health::Following);
         let keeps_quorum = 2 * healthy.filter(|(other, _)| **other != id).count() > voters - 1;
@@ -200,165 +223,12 @@ fn change_of_members(
         .map(|(&id, it)| if it.consulted { Change::StopConsulting(id) } else { Change::Remove(id) })
         .find(|change| replacement.is_none_or(|(&id, _)| *change != Change::StopConsulting(id)));
     tidying
-        .or_else(|| absent.and_then(demotion))
+        .or_else(|| absent.find_map(demotion))
         .or_else(|| replacement.map(promotion))
-        .or_else(|| surplus.and_then(demotion))
+        .or_else(|| surplus.into_iter().find_map(demotion))
 }
 
 #[cfg(test)]
-mod tests {
-    use super::Change::*;
-    use super::*;
-
-    /// The changes that are made to a cluster which is written with one word for each replica: `L`
-    /// for the leader, `V` for a voter or `-` for a learner, followed by `x` if it is leaving, `?`
-    /// if it is behind, `~` if it is away or `!` if it is lost. A witness has a `w`, and a locked voter a `#`.
-    /// A digit names its site.
-    fn changes(cluster: &str) -> Vec<Change> {
-        settle(cluster).0
-    }
-
-    /// Those changes, and the sites of the voters after them, in the order of the words.
-    fn settle(cluster: &str) -> (Vec<Change>, String) {
-        let state = |word: &str| {
-            let voter = !word.starts_with('-');
-            let healths = [
-                ('L', Health::Leading),
-                ('?', Health::Behind),
-                ('~', Health::Away),
-                ('!', Health::Lost),
-            ];
-            let health = healths.into_iter().find(|(sign, _)| word.contains(*sign));
-            let health = health.map_or(Health::Following, |(_, health)| health);
-            let [leaving, witness, locked] = ['x', 'w', '#'].map(|sign| word.contains(sign));
-            let site =
-                word.replace(|it: char| !it.is_ascii_digit(), "").parse().unwrap_or_default();
-            MemberState { site, voter, consulted: voter, leaving, witness, locked, health }
-        };
-        let mut replicas: BTreeMap<_, _> =
-            (0..).map(AnchorId).zip(cluster.split(' ').map(state)).collect();
-        let mut changes = Vec::new();
-        while let Some(change) = next_change(&replicas) {
-            changes.push(change);
-            assert!(changes.len() < 20, "it never settles: {changes:?}");
-            match change {
-                Consult(id) | StopConsulting(id) => {
-                    replicas.get_mut(&id).unwrap().consulted ^= true
-                }
-                Promote(id) | Demote(id) => replicas.get_mut(&id).unwrap().voter ^= true,
-                Remove(id) => drop(replicas.remove(&id)),
-                Lock | Unlock => {
-                    replicas.values_mut().for_each(|it| it.locked = it.voter && change == Lock)
-                }
-                TransferLeadership => break,
-            }
-            assert!(replicas.values().all(|it| it.consulted || !it.voter));
-        }
-        (changes, replicas.values().filter(|it| it.voter).map(|it| it.site.as_str()).collect())
-    }
-
-    const IDS: [AnchorId; 5] = [AnchorId(0), AnchorId(1), AnchorId(2), AnchorId(3), AnchorId(4)];
-
-    #[test]
-    fn three_vote_until_five_can() {
-        let [.., d, e] = IDS;
-        assert_eq!(changes("L V V -"), []);
-        assert_eq!(changes("L V V - -?"), []);
-        assert_eq!(changes("L V V - - -"), [Consult(d), Promote(d), Consult(e), Promote(e)]);
-    }
-
-    #[test]
-    fn a_living_voter_leaves_only_after_its_replacement_votes() {
-        let [a, b, _, d, _] = IDS;
-        let replacement = [Consult(d), Promote(d)];
-        let departure = [Demote(b), StopConsulting(b), Remove(b)];
-        assert_eq!(changes("L Vx V -"), [&replacement[..], &departure].concat());
-        assert_eq!(changes("Lx V V -"), [&replacement[..], &[TransferLeadership]].concat());
-        assert_eq!(changes("-x L V V"), [Remove(a)]);
-    }
-
-    #[test]
-    fn a_living_voter_waits_for_a_replacement_that_is_catching_up_but_not_for_a_lost_one() {
-        let b = IDS[1];
-        let departure = [Demote(b), StopConsulting(b), Remove(b)];
-        assert_eq!(changes("L Vx V -?"), []);
-        assert_eq!(changes("L Vx V -!"), departure);
-        assert_eq!(changes("L Vx? V -?"), departure);
-        assert_eq!(changes("L Vx V V -?"), departure);
-    }
-
-    #[test]
-    fn a_lost_voter_loses_its_vote_to_a_spare_if_there_is_one() {
-        let [_, b, _, d, _] = IDS;
-        assert_eq!(changes("L V! V"), [Demote(b), StopConsulting(b)]);
-        assert_eq!(changes("L V? V -"), []);
-        assert_eq!(changes("L V! V -"), [Demote(b), StopConsulting(b), Consult(d), Promote(d)]);
-    }
-
-    #[test]
-    fn a_voter_that_is_away_keeps_its_vote_unless_three_can_vote_without_it() {
-        let [_, b, _, d, _] = IDS;
-        assert_eq!(changes("L V~ V"), []);
-        assert_eq!(changes("L V~ V -"), [Demote(b), StopConsulting(b), Consult(d), Promote(d)]);
-        assert_eq!(changes("L V~ V V V")[..2], [Demote(b), StopConsulting(b)]);
-    }
-
-    #[test]
-    fn a_witness_makes_the_voters_four_or_six_which_are_then_locked() {
-        let [.., d, e] = IDS;
-        assert_eq!(changes("L V Vw"), []);
-        assert_eq!(changes("L V V -w"), [Consult(d), Promote(d), Lock]);
-        assert_eq!(changes("L# V# V# Vw# -"), []);
-        let f = AnchorId(5);
-        let growth = [Unlock, Consult(e), Promote(e), Consult(f), Promote(f), Lock];
-        assert_eq!(changes("L# V# V# Vw# - -"), growth);
-    }
-
-    #[test]
-    fn a_locked_voter_loses_its_vote_only_to_a_spare_or_by_an_order() {
-        let [_, b, _, d, e] = IDS;
-        assert_eq!(changes("L# V!# V# Vw#"), []);
-        assert_eq!(changes("L# V# V# Vw~# -?"), []);
-        let replacement = [Unlock, Demote(b), StopConsulting(b), Consult(e), Promote(e), Lock];
-        assert_eq!(changes("L# V!# V# Vw# -"), replacement);
-        assert_eq!(changes("L# V# V# Vwx#"), [Unlock, Demote(d), StopConsulting(d), Remove(d)]);
-    }
-
-    #[test]
-    fn a_vote_is_given_on_a_third_site_before_it_is_taken_from_a_site_with_too_many() {
-        let (b, f) = (IDS[1], AnchorId(5));
-        let moves = [Consult(f), Promote(f), Demote(b), StopConsulting(b)];
-        assert_eq!(changes("L1 V1 V1 V2 V2 -3 -3 -2"), moves);
-        assert_eq!(changes("L1 V1 V1 V2 V2 -2 -3?"), []);
-    }
-
-    #[test]
-    fn a_dead_voter_is_replaced_so_that_any_site_may_still_be_lost() {
-        assert_eq!(settle("L1 V1 V2 V2 V3! -1 -2 -3").1, "11223");
-        assert_eq!(settle("L1# V1# V2# V2# V3!# V3w# -1 -3").1, "112233");
-        assert_eq!(settle("L1 V1! V2 V2 V3").1, "123");
-        assert_eq!(settle("V1! V1! L2 V2 V3 -1! -2 -3 -3").1, "22323");
-    }
-
-    #[test]
-    fn on_three_or_more_sites_of_any_sizes_the_voters_come_to_survive_the_loss_of_each() {
-        for (sizes, witness) in (0..4usize.pow(4)).flat_map(|it| [(it, ""), (it, "w")]) {
-            let sizes = [1 + sizes % 4, 1 + sizes / 4 % 4, 1 + sizes / 16 % 4, sizes / 64];
-            let sites = Vec::from_iter((0..4).flat_map(|site| vec![site; sizes[site]]));
-            let role = |place| ["L", "V", "V", "V", "V"].get(place).unwrap_or(&"-");
-            let words =
-                sites.iter().enumerate().map(|(place, site)| format!("{}{site}", role(place)));
-            let (_, voters) = settle(&(Vec::from_iter(words).join(" ") + witness));
-            let most = voters.chars().map(|site| voters.matches(site).count()).max();
-            assert!(2 * most.unwrap() < voters.len(), "{sizes:?}{witness}: {voters}");
-        }
-    }
-
-    #[test]
-    fn no_demotion_costs_the_quorum_or_leaves_a_lone_voter() {
-        assert_eq!(changes("L Vx V?"), []);
-        assert_eq!(changes("L Vx"), []);
-        assert_eq!(changes("L V!"), []);
-        assert_eq!(changes("L V! V?"), []);
-    }
-}
+mod every_layout;
+#[cfg(test)]
+mod tests;

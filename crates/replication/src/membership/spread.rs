@@ -1,35 +1,104 @@
-//! How many replicas should vote, and how many of those may be on one site. No I/O.
+//! Which replicas should vote, given their sites. No I/O.
 //!
 //! A quorum survives the loss of a site if that site has under half the votes. Where the usual number of
 //! voters cannot be spread so, fewer may: three anchors on one site and one on each of two others get
 //! three votes, and not five.
+//!
+//! While only two of three or more sites are up, those two get the same number of votes. The loss of
+//! either then stops the service, but it loses nothing, because every commit has reached both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::Site;
+use protocol::{AnchorId, Site};
 
-/// The voters that a cluster should have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What the choice of voters depends on, of all the members of a cluster, whether they are up or down.
+#[derive(Clone, Copy)]
 pub(crate) struct Spread {
-    pub(crate) voters: usize,
-    pub(crate) most_on_a_site: usize,
+    has_three_sites: bool,
+    has_witness: bool,
+}
+
+/// A replica that could vote. Those of lower rank are chosen first.
+pub(crate) struct Candidate<'a, Rank> {
+    pub(crate) id: AnchorId,
+    pub(crate) site: &'a Site,
+    pub(crate) rank: Rank,
+}
+
+#[derive(Clone, Copy)]
+struct Limits {
+    voters: usize,
+    most_on_a_site: usize,
 }
 
 impl Spread {
-    /// The best spread, given the site of each replica that could vote.
-    pub(crate) fn among<'a>(sites: impl Iterator<Item = &'a Site>, has_witness: bool) -> Self {
-        let mut sizes = BTreeMap::<_, usize>::new();
-        sites.for_each(|site| *sizes.entry(site).or_default() += 1);
-        let usual = usual_voters(sizes.values().sum(), has_witness);
-        let can_be_filled = |spread: &Self| {
-            let votes = sizes.values().map(|&size| size.min(spread.most_on_a_site));
-            votes.sum::<usize>() >= spread.voters
-        };
-        let counts = (3..=usual).rev().filter(|voters| has_witness || voters % 2 == 1);
-        let under_half = |voters| Self { voters, most_on_a_site: (voters - 1) / 2 };
-        let surviving = counts.map(under_half).find(can_be_filled);
-        surviving.unwrap_or(Self { voters: usual, most_on_a_site: usize::MAX })
+    /// `sites` has the site of every member.
+    pub(crate) fn new<'a>(sites: impl Iterator<Item = &'a Site>, has_witness: bool) -> Self {
+        Self { has_three_sites: BTreeSet::from_iter(sites).len() >= 3, has_witness }
     }
+
+    /// The candidates that should vote. Among those of equal rank, one whose site has the fewest votes
+    /// so far is chosen, and then the one that is listed first.
+    pub(crate) fn choose<Rank: Ord + Copy>(
+        self,
+        mut candidates: Vec<Candidate<Rank>>,
+    ) -> BTreeSet<AnchorId> {
+        let limits = self.limits(&count(candidates.iter().map(|it| it.site)));
+        let (mut voters, mut votes) = (BTreeSet::new(), BTreeMap::new());
+        while voters.len() < limits.voters {
+            let on = |site| votes.get(site).copied().unwrap_or(0);
+            candidates.retain(|it| !voters.contains(&it.id) && on(it.site) < limits.most_on_a_site);
+            let next = candidates.iter().min_by_key(|it| (it.rank, on(it.site)));
+            let next = next.expect("the limits fit the candidates");
+            voters.insert(next.id);
+            *votes.entry(next.site).or_default() += 1;
+        }
+        voters
+    }
+
+    /// Whether the voters may change from those on the sites `before` to those on the sites `after`.
+    /// No change may give one site a majority. A site can have one already, after a forced recovery or
+    /// when the third site is new, and it may take several changes to end that.
+    pub(crate) fn allows<'a>(
+        self,
+        before: impl Iterator<Item = &'a Site>,
+        after: impl Iterator<Item = &'a Site>,
+    ) -> bool {
+        let has_majority =
+            |votes: Vec<usize>| votes.iter().any(|it| 2 * it > votes.iter().sum::<usize>());
+        !self.has_three_sites || has_majority(count(before)) || !has_majority(count(after))
+    }
+
+    /// Whether [`Self::allows`] would let none of these voters' sites have another vote.
+    pub(crate) fn is_tied<'a>(self, voters: impl Iterator<Item = &'a Site>) -> bool {
+        self.has_three_sites && matches!(count(voters)[..], [first, second] if first == second)
+    }
+
+    /// `sizes` has the number of candidates on each site.
+    fn limits(self, sizes: &[usize]) -> Limits {
+        let usual = usual_voters(sizes.iter().sum(), self.has_witness);
+        let can_be_filled = |limits: &Limits| {
+            let votes = sizes.iter().map(|&size| size.min(limits.most_on_a_site));
+            limits.voters <= usual.min(votes.sum())
+        };
+        // A witness helps only an even number of voters.
+        let counts: &[usize] = if self.has_witness { &[6, 4, 5, 3] } else { &[5, 3] };
+        let under_half = |&voters: &usize| Limits { voters, most_on_a_site: (voters - 1) / 2 };
+        counts.iter().map(under_half).find(can_be_filled).unwrap_or(match *sizes {
+            [first, second] if self.has_three_sites => {
+                let half = first.min(second).min(usual.max(4) / 2);
+                Limits { voters: 2 * half, most_on_a_site: half }
+            }
+            _ => Limits { voters: usual, most_on_a_site: usize::MAX },
+        })
+    }
+}
+
+/// How many times each site occurs.
+fn count<'a>(sites: impl Iterator<Item = &'a Site>) -> Vec<usize> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    sites.for_each(|site| *counts.entry(site).or_default() += 1);
+    counts.into_values().collect()
 }
 
 /// How many of `replicas` should vote. An even number survives no more failures than the odd number
@@ -42,4 +111,16 @@ fn usual_voters(replicas: usize, has_witness: bool) -> usize {
 /// How many voters it takes to keep a cluster's promises through one failure.
 pub(crate) fn fewest_voters(has_witness: bool) -> usize {
     if has_witness { 4 } else { 3 }
+}
+
+/// Whether any two quorums of this many voters share two, although a quorum is not all of them.
+pub(crate) fn can_be_locked(voters: usize) -> bool {
+    voters > 2 && voters.is_multiple_of(2)
+}
+
+/// Whether members on these `sites`, one of them a witness, are enough for four votes, and yet get an
+/// odd number so that no site has half. A voter that restarts must then hear from all the others.
+pub fn sites_defeat_witness(sites: &[Site]) -> bool {
+    let limits = Spread::new(sites.iter(), true).limits(&count(sites.iter()));
+    sites.len() >= fewest_voters(true) && !can_be_locked(limits.voters)
 }
