@@ -107,9 +107,7 @@ fn check_members(found: &Inspection, flags: &anchor::Flags, findings: &Findings)
             let fix = "add two servers with `draftmesh invite`";
             findings.warn_if(true, "anchor", crate::setup::NO_STANDBY, fix);
         }
-        (4.., 1..) => {
-            findings.ok("voters", "with a witness, one machine may stay down after a power cut")
-        }
+        (4.., 1..) => sites::check_witness(found, findings),
         (3.., witnesses) if !flags.trust_disk && !flags.directory => {
             let finding =
                 "after a power cut, nothing is served until every voter is back or you act";

@@ -1,4 +1,4 @@
-//! Whether a ledger that spans sites would survive the loss of each.
+//! Whether a ledger that spans sites would survive the loss of each, and what that costs its witness.
 
 use std::collections::BTreeSet;
 
@@ -31,4 +31,16 @@ pub(super) fn check(subject: &str, found: &Inspection, findings: &Findings) {
     let fix =
         "keep machines of it running on three sites or more; `draftmesh invite NAME@SITE` adds one";
     findings.warn_if(!vital.is_empty(), "sites", finding, fix);
+}
+
+/// Says whether a cluster of four or more has what its witness is there for.
+pub(super) fn check_witness(found: &Inspection, findings: &Findings) {
+    if !replication::sites_defeat_witness(&Vec::from_iter(found.sites.values().cloned())) {
+        return findings
+            .ok("voters", "with a witness, one machine may stay down after a power cut");
+    }
+    let finding = "on these sites an odd number must vote, so despite the witness, nothing is served \
+        after a power cut until every voter is back or you act";
+    let fix = "use four sites, or at least two machines on each of three; `draftmesh invite NAME@SITE` adds one";
+    findings.warn_if(true, "voters", finding, fix);
 }
