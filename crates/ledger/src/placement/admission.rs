@@ -137,6 +137,7 @@ impl Plan<'_> {
                 pass: self.plain_pass(anchor.holding.with(stream), all_prefill),
                 streams: holding.streams,
                 speed_up: anchor.report.speed_up,
+                is_owed: self.is_owed_a_stream(id),
             })
         });
         let best = best_offer(offers.collect(), hosts.as_deref());

@@ -24,9 +24,17 @@ pub(super) struct Arrivals {
     /// Each anchor's prompt tokens as of `now`, with older ones counting less.
     fresh: BTreeMap<AnchorId, f64>,
     by_account: BTreeMap<(AnchorId, AccountId), u64>,
+    /// How many streams have arrived in all, and how many had when each anchor last got one.
+    streams: u64,
+    latest: BTreeMap<AnchorId, u64>,
 }
 
 impl Arrivals {
+    /// How many new streams in a row have gone to other anchors.
+    pub(super) fn streams_missed(&self, anchor: AnchorId) -> u64 {
+        self.streams - self.latest.get(&anchor).unwrap_or(&0)
+    }
+
     pub(super) fn fresh(&self) -> impl Iterator<Item = (AnchorId, f64)> {
         self.fresh.iter().map(|(&anchor, &tokens)| (anchor, tokens))
     }
@@ -38,6 +46,8 @@ impl Arrivals {
 
     pub(super) fn add(&mut self, arrival: Arrival) {
         let Arrival { at, anchor, account, tokens } = arrival;
+        self.streams += 1;
+        self.latest.insert(anchor, self.streams);
         if tokens > 0 && at + ARRIVAL_WINDOW >= self.now {
             *self.fresh.entry(anchor).or_default() += tokens as f64 * decay(at, self.now);
             *self.by_account.entry((anchor, account)).or_default() += tokens;

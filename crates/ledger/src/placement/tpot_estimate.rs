@@ -8,6 +8,8 @@
 //!
 //! Times are in units of what one new token adds to a pass of the fastest anchor.
 
+use std::time::Duration;
+
 use protocol::{AnchorId, SpeedUp};
 
 use super::Plan;
@@ -35,6 +37,9 @@ const GREATEST_EXTRA_ON_A_HOST: f64 = 0.065;
 /// speed-up is under this share of the mean. Among short replies that measurement is noisy, so by itself it
 /// would often rule out the one anchor that has time for a prompt.
 const BEHIND_SPEED_UP: f64 = 0.97;
+/// How long an anchor that has returned is given streams even if it has no peers. Those streams are slower
+/// than they could be, so this does not last for ever.
+const SHARE_ASSURED_FOR: Duration = Duration::from_secs(600);
 
 /// What a new stream would find on one anchor.
 pub(super) struct Offer {
@@ -47,6 +52,8 @@ pub(super) struct Offer {
     pub streams: u32,
     /// What the anchor has lately measured.
     pub speed_up: SpeedUp,
+    /// See [`Plan::is_owed_a_stream`].
+    pub is_owed: bool,
 }
 
 /// What a pass costs with no drafts, and how much of that is prefill.
@@ -91,7 +98,8 @@ pub(super) fn best_offer(
     let is_busy =
         |Offer { pass, .. }: &Offer| (pass.whole - whole).min(pass.prefill - prefill) > allowed;
     let is_no_host = |offer: &Offer| hosts.is_some_and(|hosts| !hosts.contains(&offer.anchor));
-    let rank = |offer: &Offer| (is_behind(offer), is_busy(offer), is_no_host(offer));
+    let is_owed = |it: &Offer| it.is_owed && hosts.is_none() && f64::from(it.streams) <= streams;
+    let rank = |it: &Offer| (is_behind(it), is_busy(it), is_no_host(it), !is_owed(it));
     let best = offers
         .iter()
         .min_by(|one, other| rank(one).cmp(&rank(other)).then(one.tpot.total_cmp(&other.tpot)));
@@ -174,6 +182,17 @@ fn mean_supply(anchor: &AnchorLoad, holding: Holding) -> f64 {
 }
 
 impl Plan<'_> {
+    /// Whether an anchor that has lately returned would otherwise get under half of an even share of the new
+    /// streams, because the others have the peers.
+    pub(super) fn is_owed_a_stream(&self, id: AnchorId) -> bool {
+        let returned = self.state.anchors().get(id).and_then(|anchor| anchor.returned);
+        let (available, power) =
+            (self.loads.available(), self.loads.anchors[&id].peers.drafting_power);
+        returned.is_some_and(|at| self.state.now() < at + SHARE_ASSURED_FOR)
+            && self.prefixes.arrivals.streams_missed(id) + 2 >= 2 * available.clone().count() as u64
+            && available.into_iter().any(|(_, other)| other.peers.drafting_power > 2.0 * power)
+    }
+
     /// The TPOT of an anchor's slowest streams, if it ran `holding` and had `prefill` tokens to prefill.
     pub(super) fn tpot(&self, anchor: &AnchorLoad, holding: Holding, prefill: f64) -> f64 {
         let speed_up = self.gains.on(anchor, holding);

@@ -114,9 +114,7 @@ fn an_anchor_with_no_peers_runs_fewer_streams_at_the_peak_and_none_when_it_is_qu
     assert!((70..120).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
 }
 
-/// Bug 168.
 #[test]
-#[should_panic(expected = "less than half of an even share")]
 fn an_anchor_that_returns_to_a_quiet_cluster_with_one_peer_gets_its_share_of_new_streams() {
     let mut cluster = Cluster::measured();
     cluster.report(1, ONE_PEER, (1.0, 2.0));
