@@ -74,6 +74,11 @@ impl Voter {
             parts.spawn(async { match work.await {} });
             directory
         });
+        let former = ledger.clone();
+        parts.spawn(async move {
+            former.forget_former_anchor().await;
+            std::future::pending().await
+        });
         parts.spawn(take_links(incoming, Arc::new(maintenance), directory));
         if let Some(folder) = secrets {
             let configured = settings.anchors.into_values().collect();
@@ -87,13 +92,17 @@ impl Voter {
         &self.ledger
     }
 
-    /// Votes until it is removed, or until `stop` resolves.
+    /// Votes until it is removed, or until `stop` resolves and it has prepared the others for that.
     pub async fn run(mut self, stop: impl Future) -> Result<(), Error> {
+        let leaving = async {
+            stop.await;
+            self.ledger.leave().await;
+        };
         tokio::select! {
             biased;
             ended = member::until_removed(&self.ledger) => Ok(ended?),
             _ = self.parts.join_next() => Err(Error::Broken),
-            _ = stop => Ok(()),
+            () = leaving => Ok(()),
         }
     }
 }

@@ -1,4 +1,5 @@
-//! The task that runs the planner in rounds while this anchor leads, and logs its decisions.
+//! The task that runs the planner in rounds while this anchor leads, or is the deputy of a witness that
+//! does, and logs its decisions.
 //!
 //! Only one round is in flight at a time, so each is planned from a state that includes the last. A
 //! round also decides the requests that are logged ahead of it, so that they are committed together.
@@ -24,11 +25,13 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica, today: fn() -> Toda
     let (mut last_round, mut next_reading) = (Instant::now(), Instant::now());
     let mut submissions = None;
     loop {
-        let Status { leader, term, serving, .. } = *status.borrow_and_update();
-        let leads = serving && leader == Some(local.anchor);
+        let Status { leader, term, serving, is_deputy } = *status.borrow_and_update();
+        let leads = serving && (leader == Some(local.anchor) || is_deputy);
         submissions = leads.then(|| submissions.unwrap_or_else(|| Submissions::new(&replica)));
         let elapsed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
-        let dead = crashed.borrow_and_update().clone();
+        let mut dead = crashed.borrow_and_update().clone();
+        // An anchor that refuses a deputy's connections may still reach the witness.
+        dead.retain(|_| !is_deputy);
         let stored_entries = &replica.stored_entries();
         let can_all_restart = replica.can_all_restart();
         let allowance = replica.delays().allowance();

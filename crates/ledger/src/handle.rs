@@ -251,7 +251,9 @@ impl Ledger {
 
     /// Stops serving, and hands over this anchor's streams and any leadership. Takes a bounded time.
     pub async fn leave(&self) {
-        self.depart(Departure::HandingOver);
+        // Only an anchor has a session to end.
+        let is_anchor = self.role() == Role::Anchor;
+        self.depart(if is_anchor { Departure::HandingOver } else { Departure::Left });
         let handed_over = timeout(HANDOVER_TIME, self.until_handed_over());
         _ = tokio::join!(handed_over, self.replica.prepare_to_stop());
         self.depart(Departure::Leaving);

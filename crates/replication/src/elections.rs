@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 use crate::applier::Raft;
 use crate::lock;
 use crate::node::Node;
-use crate::raft::{HEARTBEAT, LEASE, TICK, Types, Vote, contact, instant};
+use crate::raft::{HEARTBEAT, LEASE, TICK, Types, Vote, instant};
 
 /// A refused connection counts as a crash only once a heartbeat has been missed too, since a
 /// firewall can refuse connections while the leader's heartbeats still arrive.
@@ -93,7 +93,7 @@ async fn end_lease(node: &Node, raft: &Raft, vote: Vote) {
 fn lapsed_vote(node: &Node, raft: &Raft) -> Option<Vote> {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
-    let is_leased = contact(&metrics).is_some_and(|at| node.delays().uptime_since(at) < LEASE);
+    let is_leased = node.contact(&metrics).is_some_and(|at| node.delays().uptime_since(at) < LEASE);
     (!is_leased).then_some(metrics.vote)
 }
 

@@ -33,7 +33,7 @@ pub enum Error {
     OtherCluster,
     /// The operator has removed this replica.
     #[error(
-        "this anchor has been removed; to bring it back, start it with --join and a new --data folder"
+        "this anchor has been removed; to bring it back, invite it again, or start it with --join, a new --id and a new --data folder"
     )]
     Removed,
     /// A replica at another address has this one's id.

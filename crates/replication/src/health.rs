@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::applier::Raft;
 use crate::membership::{description, policy, rejoin};
 use crate::node::Node;
-use crate::raft::{LEASE, MAX_LAG, TICK, Types, contact, instant, is_following};
+use crate::raft::{LEASE, MAX_LAG, TICK, Types};
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
 use crate::{Error, Status, lock};
@@ -58,7 +58,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         if let Err(fatal) = &metrics.running_state {
             return Error::Stopped(fatal.to_string());
         }
-        heard = heard.max(contact(&metrics));
+        heard = heard.max(node.contact(&metrics));
         if replace(&mut committed, metrics.cluster_committed.next_index()) < committed {
             last_commit = last_look;
         }
@@ -69,7 +69,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             || confirmed.is_some_and(|at| at.elapsed() < MAX_STALENESS);
         let current =
             !lagging && advances && within(LEASE, heard) && within(MAX_STALENESS, confirmed);
-        let leader = metrics.current_leader.filter(|_| within(LEASE, contact(&metrics)));
+        let leader = metrics.current_leader.filter(|_| within(LEASE, node.contact(&metrics)));
         minority.review(node, &metrics);
         let stalled = leadership.review(node, &metrics, leader == Some(metrics.id));
         node.stalled.store(stalled, Ordering::Relaxed);
@@ -91,6 +91,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             leader,
             term,
             serving: old.serving && current && !node.applier.checkpoints.is_in_doubt(),
+            ..old
         });
         let serving = node.status.borrow().serving;
         let veto = node.is_vetoed.load(Ordering::Relaxed).then_some(Awaited::Keys);
@@ -110,9 +111,9 @@ struct Minority {
 impl Minority {
     fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>) {
         let is_recent = |at| node.delays().is_within(LEASE, at);
-        let others = metrics.heartbeat.iter().flatten().filter(|(id, _)| **id != metrics.id);
-        let answered = others.filter_map(|(_, at)| at.as_deref().map(instant)).max();
-        let quorum = contact(metrics);
+        let others = metrics.membership_config.nodes().filter(|(id, _)| **id != metrics.id);
+        let answered = others.filter_map(|(id, _)| node.last_answer(metrics, *id)).max();
+        let quorum = node.contact(metrics);
         if !answered.is_some_and(is_recent) || node.connections.is_muted() {
             self.since = Instant::now();
         } else if let since = quorum.map_or(self.since, |at| at.max(self.since))
@@ -161,7 +162,9 @@ impl Leadership {
         let calls =
             |id: &AnchorId| *id == metrics.id || node.callers.last_call(*id).is_some_and(is_recent);
         let unreached = !is_recent(self.since) && !most(&calls);
-        if (stuck || unreached) && most(&|id| *id != metrics.id && is_following(metrics, *id)) {
+        if (stuck || unreached)
+            && most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id))
+        {
             let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
             tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
             node.connections.mute_for(STEP_ASIDE_FOR);

@@ -22,7 +22,7 @@ use crate::founding::orders::{self, Orders};
 use crate::founding::rivals;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
-use crate::membership::{controller, description, rejoin, silence, witness};
+use crate::membership::{controller, deputy, description, handover, rejoin, silence};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::preview::Stored;
@@ -96,6 +96,7 @@ pub(crate) async fn start(
         is_founding: Default::default(),
         awaits_choice: Default::default(),
         is_vetoed: Default::default(),
+        appointment: Default::default(),
         stale_candidate: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
@@ -181,7 +182,8 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         never = silence::listen(node, raft) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
         never = description::announce(node) => Ok(never),
-        never = witness::hand_over(node, raft) => Ok(never),
+        never = handover::pass_on(node, raft) => Ok(never),
+        never = deputy::volunteer(node) => Ok(never),
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }

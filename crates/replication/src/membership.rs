@@ -1,20 +1,22 @@
 //! Who belongs to the cluster, who votes, and how a replica takes part again after a restart.
 //!
-//! `spread` says how many should vote on each site, `policy` says who, and `controller` has the leader bring that about. `rejoin` adds a
+//! `spread` says who should vote, `policy` says which change comes next, and `controller` has the leader bring that about. `rejoin` adds a
 //! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `lost_disks`
 //! keeps it from serving again after it was retired and erased. `requests` answers those who ask to
-//! join or to leave, and `silence` decides when a voter is gone. `witness` has what a replica with no
-//! model does differently, and `description` has the log record what a replica says of itself.
+//! join or to leave, `removals` remembers who has left, and `silence` decides when a voter is gone. `handover` passes the leadership on,
+//! `deputy` covers for a witness that cannot, and `description` has the log record what a replica says of itself.
 
 pub(crate) mod controller;
+pub(crate) mod deputy;
 pub(crate) mod description;
 pub(crate) mod floor;
+pub(crate) mod handover;
 pub(crate) mod hearing;
 pub(crate) mod lost_disks;
 pub(crate) mod policy;
 pub(crate) mod rejoin;
+pub(crate) mod removals;
 pub(crate) mod requests;
 pub(crate) mod silence;
 pub(crate) mod spread;
 mod survey;
-pub(crate) mod witness;

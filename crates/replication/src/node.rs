@@ -7,30 +7,29 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use link::Delays;
-use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, Membership};
+use openraft::{LogIdOptionExt, Membership, RaftMetrics};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::ancestry::LogSummary;
 use crate::applier::{Applier, Raft};
 use crate::error::FatalError;
+use crate::membership::deputy::Appointment;
 use crate::membership::floor::Floor;
 use crate::membership::hearing::Hearing;
 use crate::membership::policy::Member;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
+use crate::raft::{LEASE, MAX_LAG, Types, instant};
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
 use crate::rpc::messages::{Order, Report};
 use crate::storage::Log;
 use crate::storage::pledges::Pledges;
 use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft};
-
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
@@ -61,6 +60,8 @@ pub(crate) struct Node {
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(crate) is_cut_back: watch::Sender<bool>,
     pub(crate) status: watch::Sender<Status>,
+    /// The latest deputy of this replica, if it is a witness.
+    pub(crate) appointment: Mutex<Option<Appointment>>,
     /// The vote last asked of this replica by a candidate whose log was behind its own.
     pub(crate) stale_candidate: Mutex<Option<raft::Vote>>,
     /// The latest time as of which this replica is known to have all that the leader had applied.
@@ -156,40 +157,51 @@ impl Node {
             if let Some(leader) = status.leader.filter(|_| status.leader != old.leader) {
                 tracing::info!(term = status.term, "{leader} leads the ledger");
             }
+            if status.is_deputy && !old.is_deputy {
+                tracing::warn!("the witness still leads, so this anchor places the streams for it");
+            }
             self.metrics.leader.set((status.leader == Some(self.settings.id)).into());
             self.metrics.term.set(status.term as i64);
             *status != old
         });
     }
 
-    pub(crate) async fn transfer_leadership(&self) {
-        let Some((raft, successor)) = self.raft.get().zip(self.successor()) else { return };
-        _ = raft.trigger().transfer_leader(successor).await;
-        let succeeded = |now: &Status| now.leader.is_some_and(|id| id != self.settings.id);
-        _ = timeout(TRANSFER_TIMEOUT, self.status.subscribe().wait_for(succeeded)).await;
+    pub(crate) fn leads(&self) -> bool {
+        self.status.borrow().leader == Some(self.settings.id)
     }
 
-    /// Whether this replica is a witness, and another voter could lead instead. It then takes no
-    /// proposals, since it cannot tell whether their senders have the same model.
-    pub(crate) fn must_hand_over(&self) -> bool {
-        let members = self.members.borrow();
-        let has_model = |id| members.get_node(&id).is_some_and(|it| !it.witness);
-        self.settings.is_witness() && members.voter_ids().any(has_model)
+    /// When a replica was last known to answer this leader's heartbeats.
+    pub(crate) fn last_answer(
+        &self,
+        metrics: &RaftMetrics<Types>,
+        id: AnchorId,
+    ) -> Option<Instant> {
+        let sent = (*metrics.heartbeat.as_ref()?.get(&id)?)?;
+        Some(allow_for(self.connections.round_trip(id), instant(&sent)))
     }
 
-    /// The best voter to hand the leadership to: of those that have a model, answer and are not leaving,
-    /// the one with the most entries.
-    pub(crate) fn successor(&self) -> Option<AnchorId> {
-        let metrics = self.raft.get()?.metrics().borrow_watched().clone();
-        let (matched, heard) = metrics.replication.zip(metrics.heartbeat)?;
-        let answers = |id: &AnchorId| {
-            let heard = heard.get(id).copied().flatten();
-            heard.is_some_and(|at| at.elapsed() < raft::LEASE / 2)
+    /// When the present leader was last known to lead: from its quorum, or from its own messages.
+    pub(crate) fn contact(&self, metrics: &RaftMetrics<Types>) -> Option<Instant> {
+        if !metrics.state.is_leader() {
+            return metrics.last_leader_contact.as_deref().map(instant);
+        }
+        let others = metrics.membership_config.voter_ids().filter(|id| *id != metrics.id);
+        let Some(longest) = others.map(|id| self.connections.round_trip(id)).max() else {
+            return Some(Instant::now());
         };
-        let others = metrics.membership_config.voter_ids().filter(|id| *id != self.settings.id);
-        let stays = |id| metrics.membership_config.get_node(&id).is_some_and(|it| !it.leaving);
-        let has_model =
-            |id: &AnchorId| metrics.membership_config.get_node(id).is_some_and(|it| !it.witness);
-        others.filter(has_model).filter(answers).max_by_key(|id| (stays(*id), matched.get(id)))
+        metrics.last_quorum_acked.as_deref().map(|sent| allow_for(longest, instant(sent)))
     }
+
+    /// Whether a replica answers this leader's heartbeats, and has nearly all its entries.
+    pub(crate) fn is_followed_by(&self, metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
+        let held = raft::last_held(metrics, id).next_index();
+        let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
+        near && self.last_answer(metrics, id).is_some_and(|at| at.elapsed() < LEASE)
+    }
+}
+
+/// The time from which a follower's silence counts. Raft records when the last answered heartbeat was
+/// `sent`, and sends the next only after that answer, so two round trips pass before it has a later one.
+fn allow_for(round_trip: Duration, sent: Instant) -> Instant {
+    Instant::now().min(sent + 2 * round_trip.min(LEASE))
 }

@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias;
-use openraft::{
-    Config, Instant as _, LogIdOptionExt, RaftMetrics, SnapshotPolicy, TokioInstant, TokioRuntime,
-};
+use openraft::{Config, Instant as _, RaftMetrics, SnapshotPolicy, TokioInstant, TokioRuntime};
 use protocol::AnchorId;
 use tokio::time::Instant;
 
@@ -67,23 +65,9 @@ pub(crate) fn instant(at: &TokioInstant) -> Instant {
     Instant::now() - age
 }
 
-/// When the present leader was last known to lead: from its quorum, or from its own messages.
-pub(crate) fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
-    if !metrics.state.is_leader() {
-        return metrics.last_leader_contact.as_deref().map(instant);
-    }
-    if metrics.membership_config.voter_ids().eq([metrics.id]) {
-        return Some(Instant::now());
-    }
-    metrics.last_quorum_acked.as_deref().map(instant)
-}
-
-/// Whether a replica answers this leader's heartbeats, and has nearly all its entries.
-pub(crate) fn is_following(metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
-    let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?);
-    let held = metrics.replication.as_ref().and_then(|held| *held.get(&id)?).next_index();
-    let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
-    near && heard.is_some_and(|at| at.elapsed() < LEASE)
+/// The last entry that a replica is known to have stored for this leader.
+pub(crate) fn last_held(metrics: &RaftMetrics<Types>, id: AnchorId) -> Option<LogId> {
+    *metrics.replication.as_ref()?.get(&id)?
 }
 
 pub(crate) fn config() -> Arc<Config> {

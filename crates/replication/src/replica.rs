@@ -16,9 +16,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::applier::Raft;
 use crate::membership::policy::is_locked;
-use crate::membership::silence;
+use crate::membership::{handover, removals, silence};
 use crate::node::Node;
-use crate::raft::{Command, is_following};
+use crate::raft::Command;
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Removal, Reply, Request};
 use crate::rpc::{reads, server};
@@ -160,7 +160,7 @@ impl<M: Machine> Replica<M> {
         let Some(metrics) = self.node.raft.get().map(Raft::metrics) else { return BTreeMap::new() };
         let metrics = metrics.borrow_watched();
         let stored = metrics.replication.iter().flatten();
-        let following = stored.filter(|(id, _)| is_following(&metrics, **id));
+        let following = stored.filter(|(id, _)| self.node.is_followed_by(&metrics, **id));
         following.map(|(id, last)| (*id, last.next_index())).collect()
     }
 
@@ -170,7 +170,7 @@ impl<M: Machine> Replica<M> {
         let Some(metrics) = self.node.raft.get().map(Raft::metrics) else { return false };
         let (metrics, settings) = (metrics.borrow_watched(), &self.node.settings);
         let mut consulted = metrics.membership_config.nodes().filter(|(_, it)| it.consulted);
-        let is_present = |id| id == settings.id || is_following(&metrics, id);
+        let is_present = |id| id == settings.id || self.node.is_followed_by(&metrics, id);
         metrics.state.is_leader()
             && (settings.trust_disk
                 || is_locked(metrics.membership_config.membership())
@@ -183,14 +183,19 @@ impl<M: Machine> Replica<M> {
         silence::prepare_to_stop(&self.node).await;
     }
 
-    /// If this replica leads, has another take over, and waits up to a second for that.
+    /// If this replica leads, has another take over if one can. It takes up to two seconds.
     pub async fn transfer_leadership(&self) {
-        self.node.transfer_leadership().await;
+        handover::transfer(&self.node).await;
     }
 
     /// Watches the cluster's membership.
     pub fn listings(&self) -> watch::Receiver<BTreeMap<AnchorId, Listing>> {
         self.node.listings.subscribe()
+    }
+
+    /// Whether enough replicas would be left for [`Self::remove`] to accept this one.
+    pub fn can_spare(&self, id: AnchorId) -> bool {
+        removals::can_spare(&self.node.applier.members(), id)
     }
 
     /// Asks for a replica, alive or dead, to be removed.

@@ -11,4 +11,6 @@ pub struct Status {
     pub term: u64,
     /// Whether this replica has caught up, and has lately heard from a leader with a quorum.
     pub serving: bool,
+    /// Whether the leader is a witness, and this replica's owner is to do a leader's work for it.
+    pub is_deputy: bool,
 }

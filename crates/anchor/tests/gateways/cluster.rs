@@ -1,14 +1,16 @@
 //! Three whole anchors on a simulated network, and a gateway that does as a test says.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cost::{Charged, Cost, Pacing, TransferCost};
-use draftmesh_anchor::{Anchor, KvCacheSettings, ModelThread, Models, Settings};
-use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
+use draftmesh_anchor::{
+    Anchor, KvCacheSettings, ModelThread, Models, Settings, Voter, VoterSettings,
+};
+use link::{Identity, Links, Network, Purpose, Receiver, Sender, Simulated};
 use model::{Chat, Message, Model, Role, Segment, SimulatedClock, Token};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
@@ -38,6 +40,7 @@ pub(crate) struct Cluster {
     /// For some anchors, how many times the reference cost their passes take at present.
     pub slowdowns: Arc<Mutex<BTreeMap<AnchorId, f64>>>,
     stops: Vec<Rc<Notify>>,
+    hung: Rc<Cell<Option<u32>>>,
     clients: usize,
 }
 
@@ -80,7 +83,9 @@ impl Cluster {
         let (caches, metrics) = (Caches::default(), Metrics::default());
         let weights = Rc::new(RefCell::new(Weights::built_in()));
         let slowdowns = Arc::<Mutex<BTreeMap<_, _>>>::default();
+        let hung = Rc::new(Cell::new(None));
         for (id, stop) in (0..).zip(stops.clone()) {
+            let hung = hung.clone();
             let (weights, slowdowns) = (weights.clone(), slowdowns.clone());
             let (caches, metrics, adjust) = (caches.clone(), metrics.clone(), adjust.clone());
             let (disk, starts) = (Arc::new(disks[id as usize].clone()), RefCell::new(0..));
@@ -96,10 +101,20 @@ impl Cluster {
                 };
                 let (model, metrics) =
                     (caches.model(id, weights.borrow().clone(), slow_down), metrics.clone());
+                let is_hung = hung.get() == Some(id);
                 async move {
+                    if is_hung {
+                        return hold_connections(address(id)).await;
+                    }
                     let (network, mut registry) = (Arc::new(Simulated), Registry::default());
                     let mut settings = settings(id, seed, clock.clone());
                     let cost = adjust(&mut settings);
+                    if settings.ledger.role == ledger::Role::Witness {
+                        let Settings { ledger, listen, identity, secrets, .. } = settings;
+                        let settings = VoterSettings { ledger, listen, identity, secrets };
+                        let witness = Voter::start(settings, network, disk, &mut registry).await?;
+                        return Ok(witness.run(stop.notified()).await?);
+                    }
                     let charged = |model| Charged::new(model, cost, Pacing::Simulated(clock));
                     let models = Models::new(model, seed).wrapped(charged);
                     let anchor =
@@ -110,7 +125,7 @@ impl Cluster {
             });
         }
         let mut cluster =
-            Self { sim, disks, caches, metrics, weights, slowdowns, stops, clients: 0 };
+            Self { sim, disks, caches, metrics, weights, slowdowns, stops, hung, clients: 0 };
         (0..3).for_each(|id| cluster.with_gateway(id, async |_| {}));
         cluster
     }
@@ -147,6 +162,12 @@ impl Cluster {
         self.sim.crash(host(anchor));
     }
 
+    /// From now on an anchor's port takes connections and answers nothing, as a stopped process's does.
+    pub(crate) fn hang(&mut self, anchor: u32) {
+        self.hung.set(Some(anchor));
+        self.sim.bounce(host(anchor));
+    }
+
     /// Asks an anchor to stop, as SIGTERM would.
     pub(crate) fn ask_to_stop(&self, anchor: u32) {
         self.stops[anchor as usize].notify_one();
@@ -159,6 +180,13 @@ impl Cluster {
             assert!(self.sim.elapsed() < Duration::from_secs(120), "it never exited");
             self.sim.step().unwrap();
         }
+    }
+}
+
+async fn hold_connections(address: Address) -> turmoil::Result {
+    let (mut listener, mut held) = (Simulated.listen(&address).await?, Vec::new());
+    loop {
+        held.push(listener.accept().await?);
     }
 }
 

@@ -20,6 +20,7 @@ mod timing;
 mod unread;
 mod unstored;
 mod upgrade;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -108,6 +108,19 @@ fn without_shared_memory_three_crashes_in_turn_pause_replies_for_under_5_s() {
     assert!(pause < Duration::from_secs(5), "all the text was prefilled again, in {pause:?}");
 }
 
+/// KV blocks never cross sites, so these streams have no standby.
+#[test]
+#[should_panic(expected = "its streams were prefilled again")]
+fn the_crash_of_an_anchor_that_is_alone_on_its_site_pauses_replies_for_under_a_second() {
+    let mut cluster =
+        Cluster::start_with(|it| it.ledger.site = it.ledger.id.to_string().parse().unwrap());
+    let begun = begin(&mut cluster, 424, 470, 10);
+    cluster.cut_power(2);
+    let pause = cluster
+        .with_gateway(0, async |gateway| longest_pause(gateway, begun, Instant::now()).await);
+    assert!(pause < Duration::from_secs(1), "its streams were prefilled again, in {pause:?}");
+}
+
 async fn recover_two() {
     let links = Links::new(Arc::new(Simulated), Identity::unchecked());
     let anchors = [0, 1].map(address);

@@ -32,7 +32,7 @@ fn pilot() -> Cluster {
     cluster
 }
 
-async fn administer(request: AdminRequest) -> Result<Vec<AnchorInfo>, AdminError> {
+pub(crate) async fn administer(request: AdminRequest) -> Result<Vec<AnchorInfo>, AdminError> {
     let links = Links::new(Arc::new(Simulated), Identity::unchecked());
     let link = links.dial(&address(0), Purpose::Operator).await.unwrap();
     let (mut sender, mut receiver) = link.split();

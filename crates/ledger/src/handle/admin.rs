@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::AnchorId;
@@ -12,11 +13,13 @@ use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::Refusal;
 use replication::{Removal, Unavailable};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::Role;
 use crate::command::{AnchorChange, Command, Outcome};
+
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
 
 impl Ledger {
     /// Every anchor of the cluster, by id.
@@ -136,13 +139,10 @@ impl Ledger {
     /// vote and its replica, and last its entry in the state is deleted.
     async fn remove(&self, anchor: AnchorId, anchors: &[AnchorInfo]) -> Result<(), AdminError> {
         let joined = self.members().iter().any(|member| member.id == anchor);
-        let voters = anchors.iter().filter(|info| info.voter).count();
         match anchors.iter().find(|info| info.id == anchor) {
             None if joined => self.change_anchor(anchor, AnchorChange::Forget).await,
-            // Whether a lone voter can do without the other anchor is for the replica to say.
-            Some(info) if anchors.len() <= 2 && (info.voter || voters > 1) => {
-                Err(AdminError::TooFew)
-            }
+            // This comes before the drain, so that a refusal leaves the anchor serving.
+            Some(_) if !self.replica.can_spare(anchor) => Err(AdminError::TooFew),
             Some(info) if joined && (!info.draining || info.streams > 0) => {
                 self.change_anchor(anchor, AnchorChange::Drain).await
             }
@@ -151,6 +151,18 @@ impl Ledger {
                 Removal::TooFew => Err(AdminError::TooFew),
                 Removal::Unknown => Err(AdminError::Unknown(anchor)),
             },
+        }
+    }
+
+    /// Deletes the state's entry for this witness, if it was once an anchor. That succeeds only once its
+    /// streams have moved, so this keeps trying.
+    pub async fn forget_former_anchor(&self) {
+        self.joined().await;
+        let id = self.settings.id;
+        while self.members().iter().any(|member| member.id == id) {
+            if self.change_anchor(id, AnchorChange::Forget).await.is_err() {
+                sleep(BETWEEN_ATTEMPTS).await;
+            }
         }
     }
 

@@ -14,14 +14,14 @@ use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
+use crate::membership::handover;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
+use crate::membership::removals::unlist;
 use crate::membership::silence::absent_voters;
 use crate::node::Node;
-use crate::raft::{LEASE, Members, TICK, Types, is_following};
+use crate::raft::{LEASE, Members, TICK, Types};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
-/// The most removals that one member keeps a record of. The oldest are forgotten first.
-const MAX_REMOVALS: usize = 512;
 
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
@@ -72,7 +72,7 @@ fn inspect(
         let silence = heard.get(id).copied().flatten().map_or(Duration::MAX, |at| at.elapsed());
         match silence.min(listed_since[id].elapsed()) {
             _ if *id == node.settings.id => Health::Leading,
-            _ if is_following(metrics, *id) => Health::Following,
+            _ if node.is_followed_by(metrics, *id) => Health::Following,
             _ if votes(id) => absent.get(id).copied().unwrap_or(Health::Behind),
             silence if silence > node.settings.replace_after => Health::Lost,
             _ => Health::Behind,
@@ -96,7 +96,7 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
     let mut voters: BTreeSet<_> = members.voter_ids().collect();
     match change {
         Change::TransferLeadership => {
-            node.transfer_leadership().await;
+            handover::transfer(node).await;
             return false;
         }
         Change::Consult(id) | Change::StopConsulting(id) => {
@@ -135,19 +135,4 @@ pub(super) async fn set_member(
 
 pub(crate) fn unchanged(members: &Members) -> [Precondition<Types>; 1] {
     [Precondition::LastMembershipLogId { last_membership_log_id: *members.log_id() }]
-}
-
-/// Takes `id` off the list, and has `leader` keep the record of that, and all the records that `id`
-/// kept.
-fn unlist(nodes: &mut BTreeMap<AnchorId, Member>, id: AnchorId, leader: AnchorId, index: u64) {
-    let inherited = nodes.remove(&id).map(|member| member.removals).unwrap_or_default();
-    let Some(Member { removals, .. }) = nodes.get_mut(&leader) else { return };
-    for (id, index) in inherited.into_iter().chain([(id, index)]) {
-        let latest = removals.entry(id).or_default();
-        *latest = index.max(*latest);
-    }
-    while removals.len() > MAX_REMOVALS {
-        let oldest = removals.values().min().copied();
-        removals.retain(|_, index| Some(*index) != oldest);
-    }
 }

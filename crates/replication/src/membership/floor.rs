@@ -16,6 +16,11 @@ impl Floor {
         last >= *lock(&self.0)
     }
 
+    pub(crate) fn lower(&self, to: Option<LogId>) {
+        let mut floor = lock(&self.0);
+        *floor = to.min(*floor);
+    }
+
     pub(crate) fn set(&self, floor: Option<LogId>) {
         *lock(&self.0) = floor;
     }

@@ -32,7 +32,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use protocol::cluster::Awaited;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::ancestry::Ancestry;
 use crate::founding::orders::{self, Orders};
@@ -52,6 +52,8 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a replica with a trusted disk still asks the others before it goes on, in case it has
 /// been removed or a recovery has been forced meanwhile.
 const TRUST_DISK_AFTER: Duration = Duration::from_secs(1);
+/// How long a voter that is below its floor waits for the longest log to win an election.
+const AWAIT_LONGEST_LOG_FOR: Duration = Duration::from_secs(2);
 /// How long a replica that has been refused keeps answering surveys before it stops, since other
 /// voters may be waiting to hear from it.
 const LINGER: Duration = Duration::from_secs(2);
@@ -143,14 +145,28 @@ pub(crate) async fn catch_up(node: &Node) -> Result<(), Unavailable> {
 /// Repeats the survey, and lowers the floor if a later one gives a lower result. Otherwise the
 /// floor could be an entry that was never synced and is now lost everywhere, and no one could ever
 /// be elected. This is safe because every survey's result is valid on its own.
+///
+/// The entry may also be held only by a voter that answers but cannot lead, as when it cannot dial out.
+/// So if no one leads for a while, this takes the floor that it would have had without that answer.
 async fn lower_floor(node: &Node) -> Error {
+    let mut leaderless_since = Instant::now();
     loop {
         sleep(BETWEEN_SURVEYS).await;
-        match next_step(node, &mut Survey::new(node)).await {
-            Ok(Step::TakePart(Admission { floor, .. })) if node.floor.admits(floor) => {}
-            Ok(Step::TakePart(Admission { floor, .. })) => node.floor.set(floor),
+        let mut survey = Survey::new(node);
+        match next_step(node, &mut survey).await {
+            Ok(Step::TakePart(Admission { floor, .. })) => node.floor.lower(floor),
             Ok(_) => return Error::Recovering,
             Err(refusal) => return refusal,
+        }
+        if node.status.borrow().leader.is_some() {
+            leaderless_since = Instant::now();
+        } else if leaderless_since.elapsed() >= AWAIT_LONGEST_LOG_FOR {
+            if node.settings.trust_disk && survey.may_trust_disk() {
+                node.floor.lower(None);
+            } else if let Some(floor) = survey.floor_of_a_quorum() {
+                node.needs_commit.store(true, Ordering::Relaxed);
+                node.floor.lower(Some(floor));
+            }
         }
     }
 }
@@ -289,10 +305,11 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
     };
     let calls = survey.voters().into_iter().map(|(voter, member)| {
         let connection = node.connections.get(voter, &member);
-        timeout(REGISTRATION_TIMEOUT, connection.control.call(Request::Register(asker.clone())))
+        let call = connection.control.call(Request::Register(asker.clone()));
+        node.delays().timeout(REGISTRATION_TIMEOUT, call)
     });
     for reply in join_all(calls).await {
-        let Ok(Ok(Reply::Registered(registered))) = reply else { continue };
+        let Some(Ok(Reply::Registered(registered))) = reply else { continue };
         return match registered {
             Registered::Learner { ballot, floor } => {
                 let (ballot, floor) = (Some(ballot), Some(floor));

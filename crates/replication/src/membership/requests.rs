@@ -1,9 +1,6 @@
 //! How the leader answers requests to join the cluster, to leave it, and to stay after all.
 //!
-//! An anchor with an empty log may be new, may have been emptied by an operator who wants it back, or
-//! may have been removed before it was sent any entry. Only the last must be refused. So before it
-//! asks to be added, it writes on its disk how far the log had come, and the membership records when
-//! each anchor was removed. A request that is older than the removal of its anchor is refused.
+//! `removals` says who may leave, and who may not come back.
 
 use openraft::{LogIdOptionExt, ReadPolicy};
 use protocol::AnchorId;
@@ -11,6 +8,7 @@ use protocol::AnchorId;
 use crate::applier::Raft;
 use crate::membership::controller::set_member;
 use crate::membership::policy::Member;
+use crate::membership::removals::{can_spare, is_barred, removed_at};
 use crate::node::Node;
 use crate::raft::{LogId, Members};
 use crate::rpc::messages::{Description, Registered, Registration, Removal};
@@ -40,6 +38,9 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
         (Some(Member { consulted: true, .. }), _) => None,
         (Some(Member { leaving: true, .. }), _) | (None, None) => Some(Registered::Removed),
         (Some(_), _) => Some(Registered::Learner { ballot: floor.leader_id, floor }),
+        (None, Some(address)) if is_barred(&members, asker.id, &address) => {
+            Some(Registered::Removed)
+        }
         (None, Some(_)) if closed => Some(Registered::Closed),
         (None, Some(_)) if asker.since.is_none() => {
             Some(Registered::Unlisted { as_of: members.log_id().index()? })
@@ -72,16 +73,7 @@ pub(crate) async fn remove(
         Some(member) if !member.leaving => member,
         _ => return Some(Removal::Ordered),
     };
-    // Two must stay, since each anchor needs another as its standby. But a lone voter loses nothing
-    // with a newcomer that never came to be one.
-    let has_other_voters = members.voter_ids().count() > 1;
-    let is_needed = member.ever_consulted || has_other_voters;
-    // Nor can such a newcomer take the place of one that did. The voter's log would look as if it had
-    // never grown, and so would give way to the older log of the replica that was removed.
-    let stays = |it: &Member| !it.leaving && (it.ever_consulted || has_other_voters);
-    // A witness cannot take the place of an anchor either.
-    let counts = |it: &Member| stays(it) && (member.witness || !it.witness);
-    if is_needed && members.nodes().filter(|(_, other)| counts(other)).count() <= 2 {
+    if !can_spare(&members, id) {
         return Some(Removal::TooFew);
     }
     let leaving = Member { leaving: true, ..member.clone() };
@@ -111,8 +103,4 @@ pub(crate) async fn describe(
     let (members, _) = committed_members(node, raft).await?;
     let member = Member { witness, site, ..members.get_node(&id)?.clone() };
     set_member(raft, &members, id, member).await.then_some(())
-}
-
-fn removed_at(members: &Members, id: AnchorId) -> Option<u64> {
-    members.nodes().filter_map(|(_, member)| member.removals.get(&id).copied()).max()
 }

@@ -24,7 +24,7 @@ use crate::applier::Raft;
 use crate::membership::hearing::Heard;
 use crate::membership::policy::{Health, Member, is_locked};
 use crate::node::Node;
-use crate::raft::{HEARTBEAT, LEASE, is_following};
+use crate::raft::{HEARTBEAT, LEASE};
 use crate::rpc::messages::{Reply, Request, Silence};
 use crate::{Settings, lock};
 
@@ -37,7 +37,7 @@ fn attempt_time(settings: &Settings) -> Duration {
     settings.replace_after / 10
 }
 
-fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
+pub(super) fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
     let members = node.members.borrow();
     let others = members.voter_ids().filter(|id| *id != node.settings.id);
     others.filter_map(|id| Some((id, members.get_node(&id)?.clone()))).collect()
@@ -70,7 +70,7 @@ pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
             lock(&node.hearing.0).entry(id).or_insert(Heard::NotSince(Instant::now()));
             // Between a leader and its followers, Raft's heartbeats say as much as a call would.
             let leads = node.status.borrow().leader == Some(id);
-            let follows = is_following(&raft.metrics().borrow_watched(), id);
+            let follows = node.is_followed_by(&raft.metrics().borrow_watched(), id);
             if leads || follows || answers(node, id, member).await {
                 lock(&node.hearing.0).insert(id, Heard::At(Instant::now()));
             }
@@ -90,6 +90,12 @@ async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
         }
     };
     timeout(time, calling).await.is_ok()
+}
+
+/// Whether a voter answers now, and has lately called this one too, as every voter does that can.
+pub(super) async fn is_connected(node: &Node, id: AnchorId, member: &Member) -> bool {
+    let lately = 3 * attempt_time(&node.settings);
+    answers(node, id, member).await && node.callers.called_within(id, lately)
 }
 
 /// Whether the voter's silence would be too short even after one more attempt to reach it.
@@ -151,7 +157,7 @@ pub(crate) async fn prepare_to_stop(node: &Node) {
 pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
     let mut doubted = other_voters(node);
     doubted.retain(|&id, member| {
-        let follows = is_following(&raft.metrics().borrow_watched(), id);
+        let follows = node.is_followed_by(&raft.metrics().borrow_watched(), id);
         !follows && !member.leaving && (may_have_ended(node, id) || !was_heard_lately(node, id))
     });
     let verdicts = doubted.into_keys().map(async |id| Some((id, judge(node, id).await?)));

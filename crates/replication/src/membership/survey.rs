@@ -296,6 +296,13 @@ impl<'a> Survey<'a> {
 
     /// Whether the voters that have answered are enough, although they are not all.
     fn has_heard_enough(&self) -> bool {
+        self.started.elapsed() >= AWAIT_ALL_FOR
+            && 2 * self.missing().len() < self.voters().len()
+            && self.is_quorum_enough()
+    }
+
+    /// Whether a voter may take part on the word of a quorum.
+    fn is_quorum_enough(&self) -> bool {
         let lost_disks = self.lost_disks();
         // The voter that is missing may be the only one that still has the ledger of a recovery.
         let mut memberships =
@@ -303,8 +310,6 @@ impl<'a> Survey<'a> {
         let is_replaced =
             memberships.any(|it| self.best.ledger().is_some_and(|own| it.replaces(own)));
         is_locked(self.best.members.membership())
-            && self.started.elapsed() >= AWAIT_ALL_FOR
-            && 2 * self.missing().len() < self.voters().len()
             && lost_disks.empty_voters() <= 1
             && (self.is_served || !is_replaced)
     }
@@ -357,6 +362,17 @@ impl<'a> Survey<'a> {
         let floor = ours.filter_map(|summary| summary.last).max();
         let has_lost_log = self.lost_disks().is_empty(&self.node.report());
         Some(Admission { ballot, floor, has_lost_log, is_partial: !self.missing().is_empty() })
+    }
+
+    /// The floor of an [`Admission`], had only a quorum answered, and those with the longest logs been
+    /// silent. `None` if such a quorum would not have been enough.
+    pub(super) fn floor_of_a_quorum(&self) -> Option<LogId> {
+        self.admission().filter(|_| self.is_voter() && self.is_quorum_enough())?;
+        let logs = self.reports().map(|it| &it.summary).filter(|it| !self.best.is_rival_of(it));
+        let last = |log: &LogSummary| log.last.filter(|_| log.ledger() == self.best.ledger());
+        let mut lasts = Vec::from_iter(logs.map(last));
+        lasts.sort();
+        *lasts.get(self.voters().len() / 2 - 1)?
     }
 
     /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.

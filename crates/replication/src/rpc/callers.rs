@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use model::Fingerprint;
 use protocol::{Address, AnchorId};
 use tokio::time::Instant;
 
@@ -19,6 +20,8 @@ struct Caller {
     called: Instant,
     /// It had another ledger than this replica.
     is_apart: bool,
+    /// `None` for a witness.
+    model: Option<Fingerprint>,
 }
 
 impl Callers {
@@ -34,6 +37,11 @@ impl Callers {
         self.last_call(id).is_some_and(|at| at.elapsed() < time)
     }
 
+    /// Whether a replica's last call showed that it would vote for an anchor with this model.
+    pub(crate) fn accepts_model(&self, id: AnchorId, model: Fingerprint) -> bool {
+        lock(&self.0).get(&id).is_some_and(|caller| caller.model.is_none_or(|its| its == model))
+    }
+
     /// Those whose last call came from another ledger, within `time`.
     pub(crate) fn of_other_ledgers(&self, time: Duration) -> BTreeMap<AnchorId, Address> {
         let callers = lock(&self.0);
@@ -41,10 +49,16 @@ impl Callers {
         apart.map(|(id, caller)| (*id, caller.address.clone())).collect()
     }
 
-    pub(super) fn record(&self, id: AnchorId, address: Option<Address>, is_apart: bool) {
+    pub(super) fn record(
+        &self,
+        id: AnchorId,
+        address: Option<Address>,
+        is_apart: bool,
+        model: Option<Fingerprint>,
+    ) {
         let mut callers = lock(&self.0);
         let known = callers.remove(&id).map(|caller| caller.address);
         let address = address.or(known).unwrap_or_default();
-        callers.insert(id, Caller { address, called: Instant::now(), is_apart });
+        callers.insert(id, Caller { address, called: Instant::now(), is_apart, model });
     }
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use link::{Link, Links, Purpose, Receiver, Sender};
+use link::{Link, Links, Purpose, Receiver, RoundTrips, Sender};
 use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -49,6 +50,8 @@ pub(super) struct Route {
     pub(super) address: Address,
     /// When the other replica last answered anything.
     pub(super) heard: watch::Sender<Option<Instant>>,
+    /// The latest round trip that one of its links has measured.
+    pub(super) round_trip: Arc<Mutex<Duration>>,
     /// When its port last refused a connection, unless it has been reached since.
     pub(super) refused: Arc<Mutex<Option<Instant>>>,
     /// Whether it has closed a link that was in use, and has not answered since.
@@ -134,18 +137,20 @@ impl Route {
         first: Queued,
         queued: &mut mpsc::Receiver<Queued>,
     ) -> Result<(), link::Error> {
+        let (version, round_trips) = (link.version(), link.round_trips());
         let (mut calls, mut answers) = link.split();
         let unanswered = Unanswered::default();
         tokio::select! {
             biased;
-            Err(error) = self.receive(&mut answers, &unanswered) => Err(error),
-            ended = self.send(&mut calls, first, queued, &unanswered) => ended,
+            Err(error) = self.receive(&mut answers, &round_trips, &unanswered) => Err(error),
+            ended = self.send(&mut calls, version, first, queued, &unanswered) => ended,
         }
     }
 
     async fn send(
         &self,
         calls: &mut Sender<Call>,
+        version: u8,
         first: Queued,
         queued: &mut mpsc::Receiver<Queued>,
         unanswered: &Unanswered,
@@ -155,7 +160,7 @@ impl Route {
             if lock(unanswered).len() >= MAX_CALLS {
                 return Err(link::Error::Silent);
             }
-            if !caller.is_closed() {
+            if let Some(request) = request.for_version(version).filter(|_| !caller.is_closed()) {
                 number += 1;
                 lock(unanswered).insert(number, caller);
                 let (settings, to, ledger) = (&self.settings, self.to, self.log.ledger());
@@ -172,11 +177,13 @@ impl Route {
     async fn receive(
         &self,
         answers: &mut Receiver<Answer>,
+        round_trips: &RoundTrips,
         unanswered: &Unanswered,
     ) -> Result<Infallible, link::Error> {
         loop {
             let Answer { number, reply } = answers.recv().await?;
             self.heard.send_replace(Some(Instant::now()));
+            round_trips.shortest().inspect(|time| *lock(&self.round_trip) = *time);
             *lock(&self.refused) = None;
             self.has_hung_up.store(false, Ordering::Relaxed);
             if let Some((caller, reply)) = lock(unanswered).remove(&number).zip(reply) {

@@ -67,6 +67,7 @@ impl Connections {
             to: id,
             address: address.clone(),
             heard: watch::Sender::new(None),
+            round_trip: Arc::default(),
             refused: Arc::default(),
             has_hung_up: Arc::default(),
             last_error: Arc::default(),
@@ -74,6 +75,11 @@ impl Connections {
         };
         let (control, bulk) = (Channel::open(route.clone()), Channel::open(route.clone()));
         known.entry(id).insert_entry(Connection { control, bulk, route }).get().clone()
+    }
+
+    /// The round trip to a replica, which is zero until it has been measured.
+    pub(crate) fn round_trip(&self, id: AnchorId) -> Duration {
+        lock(&self.known).get(&id).map_or(Duration::ZERO, |it| *lock(&it.route.round_trip))
     }
 
     /// The replicas that have just refused a connection, and so have crashed. A stall can cause

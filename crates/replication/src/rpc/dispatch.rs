@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::{requests, silence};
+use crate::membership::{deputy, handover, requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::reads;
@@ -80,9 +80,21 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         {
             return None;
         }
-        Request::Ping => {
-            let leads = node.status.borrow().leader == Some(node.settings.id);
-            Reply::Applied(leads.then(|| node.applier.count())?)
+        Request::Ping
+        | Request::ReadIndex
+        | Request::SecondedRead(..)
+        | Request::Propose(_)
+        | Request::ProposeBlank
+            if deputy::is_lacking(node) =>
+        {
+            return None;
+        }
+        Request::Ping => Reply::Applied(node.leads().then(|| node.applier.count())?),
+        Request::CouldLead => {
+            handover::could_lead(node).boxed().await.then_some(Reply::Received)?
+        }
+        Request::Deputize(id, model) => {
+            deputy::appoint(node, raft, id, model).then_some(Reply::Received)?
         }
         Request::Register(_) if node.is_vetoed.load(Ordering::Relaxed) => return None,
         Request::Register(asker) => {
@@ -116,7 +128,6 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
             let written = raft.write_blank().boxed().await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: Bytes::new() }
         }
-        Request::Propose(_) if node.must_hand_over() => return None,
         Request::Propose(command) => {
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }

@@ -88,6 +88,22 @@ pub(crate) enum Request {
     ProposeBlank,
     /// As `ReadIndex`, from a replica that had this ballot after its read began.
     SecondedRead(AnchorId, Ballot),
+    /// Is answered only by a voter that could take over from the caller, which leads.
+    CouldLead,
+    /// Asks a witness that leads to make this anchor, which has this model, its deputy.
+    Deputize(AnchorId, Fingerprint),
+}
+
+impl Request {
+    /// What is sent in its place on a link of this version, if anything.
+    pub(super) fn for_version(self, version: u8) -> Option<Self> {
+        match self {
+            // A replica of an earlier release can only show that it takes part.
+            Self::CouldLead if version < 15 => Some(Self::Probe),
+            Self::Deputize(..) if version < 15 => None,
+            request => Some(request),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

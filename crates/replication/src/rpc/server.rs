@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
 use crate::founding::orders;
+use crate::membership::deputy;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
@@ -48,7 +49,7 @@ async fn take_calls<'a>(
         let (id, address) = call.from.take().unzip();
         caller = id.or(caller);
         let is_apart = call.ledger.is_some() && call.ledger != node.log.ledger();
-        caller.inspect(|id| node.callers.record(*id, address, is_apart));
+        caller.inspect(|id| node.callers.record(*id, address, is_apart, call.model));
         let number = call.number;
         let mut answer =
             reply(node, call, transfer).map(move |reply| Answer { number, reply }).boxed();
@@ -66,7 +67,8 @@ fn reply<'a>(
     call: Call,
     transfer: &mut Transfer<'a>,
 ) -> BoxFuture<'a, Option<Reply>> {
-    let is_same_model = call.model.zip(node.settings.model).is_none_or(|(its, own)| its == own);
+    let is_same_model =
+        call.model.zip(deputy::required_model(node)).is_none_or(|(its, own)| its == own);
     let ours = is_same_model && call.ledger == node.log.ledger();
     let at_once = match call.request {
         Request::Introduction => Some(Reply::Report(Box::new(node.report()))),

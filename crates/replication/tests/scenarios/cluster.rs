@@ -296,6 +296,18 @@ impl Cluster {
         }
     }
 
+    /// From now on a message to this anchor and its answer take this long together.
+    pub(crate) fn set_round_trip(&self, anchor: usize, round_trip: Duration) {
+        for other in self.others(anchor) {
+            self.sim.set_link_latency(name(anchor), name(other), round_trip / 2);
+        }
+    }
+
+    /// Lasts until the anchor restarts.
+    pub(crate) fn veto(&self, anchor: usize) {
+        self.world.borrow().hosts[anchor].replica.as_ref().unwrap().set_vetoed(true);
+    }
+
     /// How long the next read that an anchor finishes has taken.
     pub(crate) fn time_read(&mut self, anchor: usize) -> Duration {
         self.world.borrow_mut().read_times.clear();
@@ -306,6 +318,11 @@ impl Cluster {
     /// Loses whatever `from` sends to `to`.
     pub(crate) fn cut(&self, from: usize, to: usize) {
         self.sim.partition_oneway(name(from), name(to));
+    }
+
+    /// Loses all that is sent on the connections that `from` dials to `to`, but not on those that `to` dials.
+    pub(crate) fn block_dialling(&self, from: usize, to: usize) {
+        self.world.borrow().hosts[from].sockets.block(format!("{}:1", name(to)));
     }
 
     pub(crate) fn others(&self, anchor: usize) -> impl Iterator<Item = usize> + use<> {
@@ -332,6 +349,7 @@ impl Cluster {
 
     pub(crate) fn heal(&self) {
         for anchor in self.anchors() {
+            self.world.borrow().hosts[anchor].sockets.unblock();
             for other in 0..anchor {
                 self.sim.release(name(anchor), name(other));
                 self.sim.repair(name(anchor), name(other));
@@ -477,7 +495,7 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         host.settings.found = acknowledged.is_empty() && host.settings.join.is_empty();
         let misapplies = host.notes.misapplies;
         host.notes = Notes { agreed: agreed.clone(), misapplies, ..Notes::default() };
-        host.sockets = Sockets::default();
+        host.sockets = host.sockets.after_restart();
         (host.settings.clone(), host.notes.clone(), host.disk.clone(), host.sockets.clone())
     };
     let links = Links::new(Arc::new(sockets), Identity::unchecked());

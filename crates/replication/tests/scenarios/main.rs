@@ -10,6 +10,7 @@ mod elections;
 mod erasure;
 mod founding;
 mod inheritance;
+mod liveness;
 mod lone_anchors;
 mod long_logs;
 mod membership;

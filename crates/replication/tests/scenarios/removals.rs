@@ -229,7 +229,7 @@ fn add_unreachable(cluster: &mut Cluster, newcomer: usize, leader: usize) {
 }
 
 #[test]
-fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_once_it_is_emptied() {
+fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_under_a_new_id() {
     // One that loses power at once has not even heard that it was added.
     for loses_power in [false, true] {
         let mut cluster = founded(3, 1, 3);
@@ -247,8 +247,30 @@ fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_once_it_is_e
         cluster.always(ms(2_000), is_unlisted);
         assert_eq!(cluster.failure(3), Some(Error::Removed));
 
+        cluster.configure(3, |settings| {
+            settings.id = protocol::AnchorId(4);
+            settings.anchors = [(settings.id, "anchor-3:1".into())].into();
+        });
         cluster.restart_after(3, MemoryDisk::wipe);
         cluster.recovers();
+    }
+}
+
+#[test]
+fn a_removed_anchor_that_is_erased_stays_out_even_after_the_leader_that_removed_it_has_left() {
+    let mut cluster = founded(3, 1, 11);
+    cluster.start(3);
+    cluster.recovers();
+    let [leader] = cluster.roles();
+    let other = (leader + 1) % 3;
+    for leaver in [3, leader] {
+        cluster.tell(other, Action::Remove(leaver));
+        cluster.until(|cluster| !cluster.members(other).concat().contains(&leaver));
+        cluster.restart_after(3, MemoryDisk::wipe);
+        cluster.always(ms(3_000), |cluster| {
+            cluster.state(3).notes.is_empty() || cluster.ledger(3).is_none()
+        });
+        assert_eq!(cluster.failure(3), Some(Error::Removed));
     }
 }
 

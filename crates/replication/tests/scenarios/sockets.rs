@@ -4,7 +4,7 @@
 //! drops a crashed host's tasks in the order of their ids, which it shares with every other test in
 //! the process. Each close draws a latency, so without this a seed would not replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
@@ -24,6 +24,8 @@ struct Table {
     opened: u64,
     crashing: bool,
     firewall: Firewall,
+    /// The addresses to which connections carry nothing.
+    blocked: BTreeSet<Address>,
 }
 
 /// Which packets are dropped. TCP delivers nothing behind a packet that never arrives.
@@ -53,12 +55,26 @@ impl Sockets {
         self.0.lock().unwrap().firewall = firewall;
     }
 
-    fn adopt(&self, io: Box<dyn Io>, inbound: bool) -> Box<dyn Io> {
+    pub(crate) fn block(&self, address: Address) {
+        self.0.lock().unwrap().blocked.insert(address);
+    }
+
+    pub(crate) fn unblock(&self) {
+        self.0.lock().unwrap().blocked.clear();
+    }
+
+    /// The sockets of the host's next process, for which the same addresses are blocked.
+    pub(crate) fn after_restart(&self) -> Self {
+        let blocked = self.0.lock().unwrap().blocked.clone();
+        Self(Arc::new(Mutex::new(Table { blocked, ..Table::default() })))
+    }
+
+    fn adopt(&self, io: Box<dyn Io>, dialled: Option<Address>) -> Box<dyn Io> {
         let table = &mut *self.0.lock().unwrap();
         table.opened += 1;
         table.open.insert(table.opened, io);
         let (sockets, number) = (self.clone(), table.opened);
-        Box::new(Socket { sockets, number, inbound, reads_stuck: false, writes_stuck: false })
+        Box::new(Socket { sockets, number, dialled, reads_stuck: false, writes_stuck: false })
     }
 }
 
@@ -69,7 +85,7 @@ impl Network for Sockets {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
-        Ok(self.adopt(Simulated.connect(address).await?, false))
+        Ok(self.adopt(Simulated.connect(address).await?, Some(address.clone())))
     }
 }
 
@@ -79,7 +95,7 @@ struct TrackedListener(Sockets, Box<dyn Listener>);
 impl Listener for TrackedListener {
     async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
         let io = self.1.accept().await?;
-        Ok(self.0.adopt(io, true))
+        Ok(self.0.adopt(io, None))
     }
 
     fn address(&self) -> io::Result<Address> {
@@ -90,7 +106,8 @@ impl Listener for TrackedListener {
 struct Socket {
     sockets: Sockets,
     number: u64,
-    inbound: bool,
+    /// `None` if the other end dialled.
+    dialled: Option<Address>,
     reads_stuck: bool,
     writes_stuck: bool,
 }
@@ -104,10 +121,12 @@ impl Socket {
     }
 
     fn drops(&self, sent: usize, received: usize) -> bool {
-        match self.sockets.0.lock().unwrap().firewall {
+        let table = self.sockets.0.lock().unwrap();
+        match table.firewall {
+            _ if self.dialled.as_ref().is_some_and(|it| table.blocked.contains(it)) => true,
             Firewall::Open | Firewall::Garbling(_) => false,
-            Firewall::InboundPort => self.inbound,
-            Firewall::OutboundPort => !self.inbound,
+            Firewall::InboundPort => self.dialled.is_none(),
+            Firewall::OutboundPort => self.dialled.is_some(),
             Firewall::AllData => true,
             Firewall::SentOver(bytes) => sent > bytes,
             Firewall::ReceivedOver(bytes) => received > bytes,

@@ -1,0 +1,145 @@
+//! How a leader hands the leadership to another voter.
+//!
+//! A successor campaigns with no pre-vote, so one that cannot win deposes the leader for nothing. That it
+//! answers the leader does not show that it reaches anyone else, so each candidate is asked first.
+//!
+//! A witness and a vetoed replica must be able to win an election, since either may have the longest log
+//! of a quorum. They then lead only until another voter can. See `deputy` for the time until then.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::ready;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use protocol::AnchorId;
+use tokio::time::{sleep, timeout};
+
+use crate::Status;
+use crate::applier::Raft;
+use crate::membership::silence::{is_connected, other_voters};
+use crate::node::Node;
+use crate::raft::{HEARTBEAT, LEASE, TICK, last_held};
+use crate::rpc::dispatch::ask_member;
+use crate::rpc::messages::Request;
+
+/// The time for finding a successor, and then again for its election.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A handover has succeeded once another voter has led for this long. A leader that cannot commit steps
+/// down sooner.
+const SETTLED_AFTER: Duration = Duration::from_secs(2);
+/// How long a voter is passed over after a handover to it has failed. Each further failure doubles that.
+const FIRST_BACKOFF: Duration = Duration::from_secs(1);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
+
+/// If this replica leads, has another voter take over, if one can.
+pub(crate) async fn transfer(node: &Node) {
+    let Some(raft) = node.raft.get().filter(|_| node.leads()) else { return };
+    let (metrics, mut ranked) =
+        (raft.metrics().borrow_watched().clone(), Vec::from_iter(candidates(node)));
+    ranked.sort_by_key(|&id| (node.is_followed_by(&metrics, id), last_held(&metrics, id)));
+    // The voter with the most entries is asked first, but the others do not wait long for its answer.
+    let offers = (0..).zip(ranked.into_iter().rev()).map(async |(place, id)| {
+        sleep(HEARTBEAT * place).await;
+        is_ready(node, raft, id).await.then_some(id)
+    });
+    let mut able = FuturesUnordered::from_iter(offers).filter_map(ready);
+    if let Ok(Some(successor)) = timeout(TRANSFER_TIMEOUT, able.next()).await {
+        transfer_to(node, raft, successor).await;
+    }
+}
+
+/// Hands the leadership on whenever this replica has it and should not keep it.
+pub(crate) async fn pass_on(node: &Node, raft: &Raft) -> Infallible {
+    let (mut status, mut backoffs) = (node.status.subscribe(), BTreeMap::new());
+    loop {
+        let leader = status.borrow_and_update().leader;
+        if !node.leads() {
+            let is_settled = timeout(SETTLED_AFTER, status.changed()).await.is_err();
+            if is_settled && leader.is_some() {
+                backoffs.clear();
+            }
+        } else if is_fit(node) {
+            sleep(LEASE).await;
+        } else if let Some(successor) = await_successor(node, raft, &backoffs).await {
+            let backoff = backoffs.entry(successor).or_default();
+            *backoff = (*backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
+            transfer_to(node, raft, successor).await;
+        }
+    }
+}
+
+/// The first voter that is ready to lead. `None` if the leader or the members change first.
+async fn await_successor(
+    node: &Node,
+    raft: &Raft,
+    backoffs: &BTreeMap<AnchorId, Duration>,
+) -> Option<AnchorId> {
+    let (mut status, mut members) = (node.status.subscribe(), node.members.subscribe());
+    let mut offers = FuturesUnordered::from_iter(candidates(node).map(async |id| {
+        if let Some(backoff) = backoffs.get(&id) {
+            sleep(*backoff).await;
+        }
+        while !is_ready(node, raft, id).await {
+            sleep(LEASE / 6).await;
+        }
+        id
+    }));
+    tokio::select! {
+        biased;
+        _ = status.wait_for(|it| it.leader != Some(node.settings.id)) => None,
+        _ = members.changed() => None,
+        Some(successor) = offers.next() => Some(successor),
+    }
+}
+
+/// Whether this replica could do a leader's work, if it could win an election.
+pub(super) fn is_fit(node: &Node) -> bool {
+    !node.settings.is_witness() && !node.is_vetoed.load(Ordering::Relaxed)
+}
+
+/// Whether this replica is fit to lead, and it and a quorum can call one another.
+pub(crate) async fn could_lead(node: &Node) -> bool {
+    if !is_fit(node) || node.connections.is_muted() {
+        return false;
+    }
+    let others = other_voters(node);
+    let needed = others.len().div_ceil(2);
+    let calls = others.iter().map(|(id, member)| is_connected(node, *id, member));
+    let connected = FuturesUnordered::from_iter(calls).filter(|it| ready(*it));
+    connected.take(needed).count().await == needed
+}
+
+/// The other voters that have a model. Those that are leaving count only if there is no other.
+fn candidates(node: &Node) -> impl Iterator<Item = AnchorId> + use<> {
+    let mut voters = other_voters(node);
+    voters.retain(|_, it| !it.witness);
+    let one_stays = voters.values().any(|it| !it.leaving);
+    voters.retain(|_, it| !(it.leaving && one_stays));
+    voters.into_keys()
+}
+
+/// Whether a voter could win an election. It could not without the whole log, so this waits for that.
+async fn is_ready(node: &Node, raft: &Raft, id: AnchorId) -> bool {
+    let metrics = raft.metrics();
+    let last = metrics.borrow_watched().last_log_index;
+    let held = || last_held(&metrics.borrow_watched(), id);
+    let copying = async {
+        while held().index() < last {
+            sleep(TICK / 5).await;
+        }
+    };
+    let both = join(ask_member(node, id, Request::CouldLead), copying);
+    matches!(timeout(TRANSFER_TIMEOUT, both).await, Ok((Some(_), ())))
+}
+
+async fn transfer_to(node: &Node, raft: &Raft, successor: AnchorId) {
+    _ = raft.trigger().transfer_leader(successor).await;
+    let succeeded = |now: &Status| now.leader.is_some_and(|id| id != node.settings.id);
+    _ = timeout(TRANSFER_TIMEOUT, node.status.subscribe().wait_for(succeeded)).await;
+}
