@@ -63,7 +63,7 @@ pub struct StreamRequest {
     pub(crate) body: BodyDigest,
     /// These two are as in a [`ChatTurn`].
     pub(crate) chat: ChatId,
-    pub(crate) chat_with_instructions: ChatId,
+    pub(crate) former_chat: ChatId,
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
@@ -97,7 +97,7 @@ impl StreamRequest {
     /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
         let OpenStream { stream, resuming, seal, routing, ref label, .. } = *opening;
-        let ChatTurn { chat, chat_with_instructions, privacy } = opening.turn();
+        let ChatTurn { chat, former_chat, privacy } = opening.turn();
         let privacy = privacy.max(routing.and_then(|it| it.chat_privacy).unwrap_or_default());
         let most_bytes = most_bytes(label, &generation);
         Self {
@@ -107,7 +107,7 @@ impl StreamRequest {
             choices: opening.choices.clamp(1, StreamId::MAX_CHOICES),
             body: BodyDigest::of(opening, &callers_chat(opening)),
             chat,
-            chat_with_instructions,
+            former_chat,
             cache_scope: CacheScope { id: Self::scope_of(opening), common_tokens },
             privacy,
             resuming,
@@ -145,8 +145,8 @@ impl StreamRequest {
     }
 
     pub(crate) fn turn(&self) -> ChatTurn {
-        let Self { chat, chat_with_instructions, privacy, .. } = *self;
-        ChatTurn { chat, chat_with_instructions, privacy }
+        let Self { chat, former_chat, privacy, .. } = *self;
+        ChatTurn { chat, former_chat, privacy }
     }
 
     /// The request of each choice, which has its own id, seed and ticket key.

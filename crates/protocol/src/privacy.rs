@@ -27,9 +27,9 @@ pub enum Privacy {
 pub struct ChatTurn {
     /// The chat. A later turn may change its instructions or leave them out, so they do not count.
     pub chat: ChatId,
-    /// The chat's id if its system messages count too. Disk format 5 recorded private chats under that,
-    /// and an upgrade cannot turn one digest into the other.
-    pub chat_with_instructions: ChatId,
+    /// The id under which an earlier release may have recorded the chat, since an upgrade cannot turn one
+    /// digest into another. Disk format 5 counted system messages, and 0.2 joined Anthropic's turns first.
+    pub former_chat: ChatId,
     /// The level that this turn asks for.
     pub privacy: Privacy,
 }

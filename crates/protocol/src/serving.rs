@@ -4,6 +4,7 @@
 //! any anchor. Each message can be repeated without harm.
 
 mod cells;
+mod chat_identity;
 mod delivery;
 mod limit;
 
@@ -13,10 +14,11 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::{Chat, Message, ReplyFormat, Role, Token};
+use model::{Chat, Message, ReplyFormat, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::cells::{CellLoad, Traces};
+pub use self::chat_identity::first_turn;
 pub use self::delivery::{Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs};
 pub use self::limit::Limit;
 use crate::cells::{Layout, RouteRequest, Routing};
@@ -27,8 +29,8 @@ use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
 use crate::terminals::{ListRequest, ListRow, ListSource};
 use crate::{
-    AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, Site,
-    StreamId, digest, usage,
+    AccountId, Address, AnchorId, CallerId, ChatTurn, Epoch, Position, Privacy, Site, StreamId,
+    usage,
 };
 
 /// A message from a gateway to an anchor.
@@ -246,8 +248,7 @@ pub struct OpenStream {
     /// Set if the reply is not to be stored. The ledger seals the reply with this key when it ends, and
     /// then forgets the key.
     pub seal: Option<SealKey>,
-    /// Data that a gateway will need to describe the stream later. The ledger stores it without
-    /// reading it.
+    /// Data that a gateway will need to describe the stream later, or [the chat's id](Self::identify_by).
     pub label: Bytes,
     /// Set by a gateway that knows of a directory. A cell starts no stream without it.
     pub routing: Option<Routing>,
@@ -279,24 +280,6 @@ impl OpenStream {
     pub fn callers_messages(&self) -> &[Message] {
         self.chat.messages.get(self.operator_prompt.into()..).unwrap_or_default()
     }
-
-    /// Which chat this is a turn of.
-    pub fn turn(&self) -> ChatTurn {
-        let first_turn = first_turn(self.callers_messages());
-        let id = |with_instructions: bool| {
-            let counted =
-                first_turn.iter().filter(|it| with_instructions || it.role != Role::System);
-            let opening = (self.caller, Vec::from_iter(counted));
-            ChatId(u64::from_le_bytes(digest("draftmesh chat", &opening)))
-        };
-        ChatTurn { chat: id(false), chat_with_instructions: id(true), privacy: self.privacy }
-    }
-}
-
-/// The messages up to the end of the first question, by which a chat is known.
-pub fn first_turn(messages: &[Message]) -> &[Message] {
-    let first_question = messages.iter().position(|message| message.role == Role::User);
-    &messages[..first_question.map_or(0, |at| at + 1)]
 }
 
 /// A message from an anchor to a gateway.

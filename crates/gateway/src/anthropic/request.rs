@@ -1,5 +1,6 @@
 //! The body of a request to the Messages API.
 
+use protocol::serving::first_turn;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use utoipa::ToSchema;
@@ -124,7 +125,10 @@ pub(super) fn read(mut body: Value, purpose: Purpose) -> Result<ChatRequest, Api
         let rule = "`user`; a reply cannot continue an assistant's message";
         return Err(must_be(&format!("messages[{last}].role"), rule));
     }
-    let mut request = ChatRequest::new(&body, turns::read(params.system, params.messages)?, names)?;
+    let sent = turns::read(params.system, params.messages)?;
+    let first_turn_as_sent = Some(first_turn(&sent).to_vec());
+    let mut request =
+        ChatRequest { first_turn_as_sent, ..ChatRequest::new(&body, turns::join(sent), names)? };
     let chat = &mut request.chat;
     if let Some(sequences) = params.stop_sequences {
         chat.stop = stop_strings("stop_sequences", TextOr::List(sequences))?;

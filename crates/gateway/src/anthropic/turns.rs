@@ -52,7 +52,7 @@ enum BlockKind {
     RedactedThinking,
 }
 
-/// The messages that Chat Completions would have for the same conversation.
+/// The messages that Chat Completions would have for the same conversation, with no turns joined.
 pub(super) fn read(
     system: Option<TextOr<TextPart>>,
     turns: Vec<Turn>,
@@ -67,15 +67,40 @@ pub(super) fn read(
         };
         let blocks =
             content.into_list(|text| InputBlock { text: Some(text), ..InputBlock::default() });
+        let mut said = Vec::new();
         if blocks.is_empty() {
-            current(&mut messages, role);
+            current(&mut said, role);
         }
         for (index, block) in blocks.into_iter().enumerate() {
             let field = |member: &str| format!("messages[{turn}].content[{index}].{member}");
-            block.add_to(&mut messages, role, field)?;
+            block.add_to(&mut said, role, field)?;
         }
+        messages.append(&mut said);
     }
     Ok(messages)
+}
+
+/// Makes one message of consecutive turns of one role, as Anthropic does.
+pub(super) fn join(messages: Vec<Message>) -> Vec<Message> {
+    let mut joined: Vec<Message> = Vec::new();
+    for message in messages {
+        match joined.last_mut().filter(|last| last.role == message.role && last.role != Role::Tool)
+        {
+            Some(last) => {
+                if !message.content.is_empty() {
+                    add_text(last, &message.content);
+                }
+                last.tool_calls.extend(message.tool_calls);
+            }
+            None => joined.push(message),
+        }
+    }
+    joined
+}
+
+fn add_text(Message { content, .. }: &mut Message, text: &str) {
+    content.extend((!content.is_empty()).then_some('\n'));
+    *content += text;
 }
 
 /// The last message, which is begun first if another role has spoken since.
@@ -97,9 +122,7 @@ impl InputBlock {
         let required = |value: Option<String>, member| value.ok_or_else(|| missing(&field(member)));
         match (self.r#type, role) {
             (BlockKind::Text, _) => {
-                let content = &mut current(messages, role).content;
-                content.extend((!content.is_empty()).then_some('\n'));
-                *content += &required(self.text, "text")?;
+                add_text(current(messages, role), &required(self.text, "text")?)
             }
             // As in the other APIs, the model is not shown its earlier reasoning.
             (BlockKind::Thinking | BlockKind::RedactedThinking, Role::Assistant) => {

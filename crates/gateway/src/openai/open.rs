@@ -100,7 +100,15 @@ pub(super) fn opening(
     stream: StreamName,
     repeatable: bool,
 ) -> Result<(Opening, Objection), ApiError> {
-    let ChatRequest { mut chat, model, privacy, earlier_privacy, cache_salt, .. } = request;
+    let ChatRequest {
+        mut chat,
+        model,
+        privacy,
+        earlier_privacy,
+        cache_salt,
+        first_turn_as_sent,
+        ..
+    } = request;
     let prompt = caller.page.as_ref().map(|page| page.system_prompt()).filter(|it| !it.is_empty());
     let objection = match prompt.map(|prompt| add_system_prompt(&mut chat, prompt)) {
         Some(Err(error)) if !repeatable => return Err(error),
@@ -108,7 +116,7 @@ pub(super) fn opening(
         added => added.and_then(Result::err),
     };
     let account = caller.permit.account();
-    let request = OpenStream {
+    let mut request = OpenStream {
         account,
         at_once: caller.permit.at_once(),
         model: model.filter(|name| name != ANY_MODEL),
@@ -118,6 +126,9 @@ pub(super) fn opening(
         resuming: !caller.permit.may_start() || objection.is_some(),
         ..OpenStream::new(stream.id, caller.id, chat)
     };
+    if let Some(sent) = first_turn_as_sent {
+        request.identify_by(&sent);
+    }
     let opening =
         Opening { request, location: stream.location, raises_privacy: privacy > caller.privacy };
     Ok((opening, Objection(objection)))

@@ -111,6 +111,8 @@ pub(crate) struct ChatRequest {
     /// The model that the request names. A gateway requires it, but `draftmesh generate` does not.
     pub(crate) model: Option<String>,
     pub(crate) chat: Chat,
+    /// The messages by which the chat is known, if its API may have joined them to later ones.
+    pub(crate) first_turn_as_sent: Option<Vec<Message>>,
     pub(crate) names: FieldNames,
     pub(crate) privacy: Privacy,
     /// The strictest level at which the responses that it continues have run.
@@ -159,6 +161,7 @@ impl ChatRequest {
             chat,
             names,
             privacy,
+            first_turn_as_sent: None,
             earlier_privacy: Privacy::Open,
             cache_salt: params.cache_salt,
             streamed: params.stream,

@@ -155,7 +155,7 @@ impl Parts {
                     choices,
                     body,
                     chat,
-                    chat_with_instructions: chat,
+                    former_chat: chat,
                     cache_scope,
                     privacy: opened.privacy,
                     resuming: false,

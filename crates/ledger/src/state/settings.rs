@@ -67,7 +67,7 @@ impl Settings {
 
     /// A turn's privacy. A chat stays as private as it has ever been, since later turns repeat it.
     pub(crate) fn level_of(&self, turn: ChatTurn) -> Privacy {
-        let records = [turn.chat, turn.chat_with_instructions].map(|it| self.private_chats.get(it));
+        let records = [turn.chat, turn.former_chat].map(|it| self.private_chats.get(it));
         records.into_iter().flatten().map(|it| *it.verified()).fold(turn.privacy, Ord::max)
     }
 

@@ -1,0 +1,45 @@
+//! Which chat a request is a turn of. A chat's privacy is recorded under that id, so every API must give
+//! the same messages the same one.
+
+use model::{Message, Role};
+
+use super::OpenStream;
+use crate::{CallerId, ChatId, ChatTurn, digest};
+
+/// Begins a label that holds a chat's id. A label carries it so that an anchor of any release can read the request.
+const LABEL_PREFIX: &[u8] = b"chat ";
+
+impl OpenStream {
+    /// Has the chat known by `sent`, the messages as the caller sent them. An API may have joined some of those
+    /// for the prompt, and the first question would then grow when the user wrote twice in a row.
+    pub fn identify_by(&mut self, sent: &[Message]) {
+        if first_turn(sent) != first_turn(self.callers_messages()) {
+            let id = chat_id(self.caller, sent, false);
+            self.label = [LABEL_PREFIX, &id.0.to_le_bytes()].concat().into();
+        }
+    }
+
+    /// Which chat this is a turn of.
+    pub fn turn(&self) -> ChatTurn {
+        let id =
+            |with_instructions| chat_id(self.caller, self.callers_messages(), with_instructions);
+        let labelled = self.label.strip_prefix(LABEL_PREFIX).and_then(|id| id.try_into().ok());
+        let (chat, former_chat) = match labelled {
+            Some(bytes) => (ChatId(u64::from_le_bytes(bytes)), id(false)),
+            None => (id(false), id(true)),
+        };
+        ChatTurn { chat, former_chat, privacy: self.privacy }
+    }
+}
+
+fn chat_id(caller: CallerId, messages: &[Message], with_instructions: bool) -> ChatId {
+    let counted =
+        first_turn(messages).iter().filter(|it| with_instructions || it.role != Role::System);
+    ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, Vec::from_iter(counted)))))
+}
+
+/// The messages up to the end of the first question, by which a chat is known.
+pub fn first_turn(messages: &[Message]) -> &[Message] {
+    let first_question = messages.iter().position(|message| message.role == Role::User);
+    &messages[..first_question.map_or(0, |at| at + 1)]
+}
