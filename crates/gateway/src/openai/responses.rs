@@ -186,8 +186,7 @@ pub(crate) struct Deleted {
 #[utoipa::path(delete, path = "/v1/responses/{id}", params(("id" = String, Path)),
     responses((status = OK, body = Deleted)))]
 pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Deleted>, ApiError> {
-    stored.act(StreamAction::Find).await?;
-    stored.erase().await?;
+    stored.delete().await?;
     Ok(Json(Deleted { id: stored.name.to_string(), object: "response", deleted: true }))
 }
 

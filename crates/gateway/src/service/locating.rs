@@ -79,10 +79,39 @@ impl Service {
             let opened = holder.upstream.act(stream.id, action, caller, seal, None).await?;
             Ok((holder, opened))
         };
-        if let Some(holder) = found_at {
-            return act_at(holder).await;
+        match found_at {
+            Some(holder) => act_at(holder).await,
+            None => self.ask_holder(stream, caller, act_at).await,
         }
-        if let Some(outcome) = self.try_alone(act_at(self.home_as_holder())).await {
+    }
+
+    /// Whether a stream is pending, running or stored, or has left a tombstone.
+    pub(crate) async fn has_record_of(
+        &self,
+        stream: StreamName,
+        caller: CallerId,
+    ) -> Result<bool, Refusal> {
+        let question = |request_id| FromGateway::Search {
+            request_id,
+            stream: Some(stream.id),
+            turn: None,
+            is_exact: true,
+        };
+        let search = |holder: Holder| async move { holder.upstream.ask::<Traces>(question).await };
+        match self.ask_holder(stream, caller, search).await {
+            Err(Refusal::Erased) => Ok(false),
+            traces => Ok(traces?.has_stream),
+        }
+    }
+
+    /// Asks the cluster that has a stream, if any has. Fails with [`Refusal::Erased`] if no cell can have it.
+    async fn ask_holder<T, F: Future<Output = Result<T, Refusal>>>(
+        &self,
+        stream: StreamName,
+        caller: CallerId,
+        ask: impl Fn(Holder) -> F,
+    ) -> Result<T, Refusal> {
+        if let Some(outcome) = self.try_alone(ask(self.home_as_holder())).await {
             return outcome;
         }
         let cell = match stream.location {
@@ -94,7 +123,7 @@ impl Service {
                 route.destination().ok_or(Refusal::Erased)?.0
             }
         };
-        act_at(self.holder(cell).await?).await
+        ask(self.holder(cell).await?).await
     }
 
     /// Erases a completion. That is routed as its opening is, so the two meet in one cell.

@@ -247,3 +247,16 @@ async fn a_turn_can_be_repeated_although_the_conversation_that_it_continues_now_
         assert_eq!(ledger.call(&mut rig, CREATE, &key, &other).await.status, 422);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_may_be_repeated_but_a_response_that_never_was_is_not_found() {
+    let (mut ledger, mut rig) = (Ledger::new(&TEXTS, FINISHED), Rig::start().await);
+    let path = path(&create(&mut ledger, &mut rig, json!({})).await.json().await);
+    for _ in 0..2 {
+        let answer = elsewhere(&mut ledger, &format!("DELETE {path}")).await;
+        assert_eq!(answer.json().await["deleted"], true);
+        assert_eq!(elsewhere(&mut ledger, &format!("GET {path}")).await.status, 404);
+    }
+    let unknown = format!("DELETE /v1/responses/resp_{:032}", 1);
+    assert_eq!(elsewhere(&mut ledger, &unknown).await.status, 404);
+}

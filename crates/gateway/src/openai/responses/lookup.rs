@@ -124,6 +124,16 @@ impl StoredResponse {
         self.holder.get().expect("a response that has a head has been found")
     }
 
+    /// Erases a stored response. A proxy may repeat a deletion whose answer was lost, so this succeeds for as
+    /// long as the response's tombstone lasts.
+    pub(super) async fn delete(&self) -> Result<(), ApiError> {
+        let is_known = match self.fetch(StreamAction::Find, None).await? {
+            Some(opened) => self.head(opened)?.is_some_and(|head| head.label.store),
+            None => self.gateway.service.has_record_of(self.stream, self.caller).await?,
+        };
+        if is_known { self.erase().await } else { Err(not_found()) }
+    }
+
     pub(super) async fn erase(&self) -> Result<(), ApiError> {
         Ok(self.gateway.service.erase(self.stream, self.caller).await?)
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use model::ReplyFormat;
 use protocol::serving::{
     End, FromGateway, OpenStream, Opened, PieceLogprobs, Refusal, SealKey, StreamAction, ToGateway,
+    Traces,
 };
 use protocol::{Position, Privacy, StreamId};
 use serde_json::Value;
@@ -28,7 +29,7 @@ pub(crate) struct Ledger {
     pub(crate) format: ReplyFormat,
     /// The latest request that started a stream.
     pub(crate) latest: Option<OpenStream>,
-    /// The privacy level that was applied to each stream.
+    /// The privacy level that was applied to each stream. It outlasts an erasure, as a tombstone does.
     pub(crate) applied: BTreeMap<StreamId, Privacy>,
     /// The key of each stream that is not stored.
     pub(crate) seals: BTreeMap<StreamId, SealKey>,
@@ -84,7 +85,12 @@ impl Ledger {
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::Terminals { .. } => panic!("there are no terminals"),
-            FromGateway::Route { .. } | FromGateway::Search { .. } => panic!("there are no cells"),
+            FromGateway::Route { .. } => panic!("there are no cells"),
+            FromGateway::Search { request_id, stream, .. } => {
+                let has_stream = stream.is_some_and(|it| self.applied.contains_key(&it));
+                let outcome = Ok(Traces { has_stream, has_privacy: false });
+                rig.say(anchor, ToGateway::Searched { request_id, outcome });
+            }
             FromGateway::CatchUp { .. } => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
             FromGateway::Acknowledge { .. } => {}
