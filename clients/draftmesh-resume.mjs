@@ -21,6 +21,8 @@ const ATTEMPTS = 20;
 const RETRIED_STATUSES = [502, 503, 504];
 // A service of several cells may refuse a request, and offer the start of a key that it would take.
 const KEY_PREFIX = "x-draftmesh-key-prefix";
+// A resume sends this header of the first answer back, so that it can get no other reply.
+const REPLY_TAG = "x-draftmesh-reply";
 // The codes of an attempt that sent nothing.
 const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 // Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
@@ -119,7 +121,7 @@ class Call {
         this.mayHaveActed = true;
       } catch (error) {
         this.mayHaveActed ||= !isUnsent(error);
-        if (!(await this.mayRetry())) throw error;
+        if (!(await this.mayRetry())) throw this.lastError(error);
       }
     }
   }
@@ -170,6 +172,8 @@ class Call {
 
   async *events(response) {
     this.hasBegun = true;
+    const tag = response.headers.get(REPLY_TAG);
+    if (tag) this.headers.set(REPLY_TAG, tag);
     while (isEvents(response)) {
       try {
         return yield* this.newEvents(
@@ -177,7 +181,7 @@ class Call {
         );
       } catch (error) {
         if (this.hasEnded) return;
-        if (!(await this.mayRetry())) throw error;
+        if (!(await this.mayRetry())) throw this.lastError(error);
       }
       this.stepBack();
       response = await this.send();
@@ -223,6 +227,12 @@ class Call {
   unlessSilent(promise) {
     const timer = setTimeout(() => this.attempt.abort(), SILENCE_MS);
     return promise.finally(() => clearTimeout(timer));
+  }
+
+  /** The SDKs end a stream in silence at an AbortError, so only the caller's own abort may give one. */
+  lastError(cause) {
+    if (this.closed.signal.aborted || cause?.name !== "AbortError") return cause;
+    return new Error("the request timed out, since no gateway answered", { cause });
   }
 
   /** Notes a failure. The gateway goes to the back of the list, for later requests too. */

@@ -41,6 +41,8 @@ ATTEMPTS = 20
 RETRIED_STATUSES = (502, 503, 504)
 # A service of several cells may refuse a request, and offer the start of a key that it would take.
 KEY_PREFIX = "x-draftmesh-key-prefix"
+# A resume sends this header of the first answer back, so that it can get no other reply.
+REPLY_TAG = "x-draftmesh-reply"
 # The errors of an attempt that sent nothing.
 UNSENT = (httpx.ConnectError, httpx.ConnectTimeout)
 # The SDK's own limits, which it does not apply to a transport that it is given.
@@ -110,6 +112,8 @@ class _Call:
     def wants_repeat(self, response: httpx.Response) -> bool:
         """Whether to ask again after `response`. It takes a key that is offered, if no one could tell."""
         self.has_begun |= _is_events(response)
+        if _is_events(response) and (tag := response.headers.get(REPLY_TAG)):
+            self.headers.setdefault(REPLY_TAG, tag)
         if self.owns_key and not self.has_begun and (prefix := response.headers.get(KEY_PREFIX)):
             self.headers["idempotency-key"] = f"{prefix}{uuid.uuid4()}"
             return True

@@ -42,6 +42,7 @@ async function outcome(script) {
       cancellations += ` ${method} ${url.host}${url.pathname}`;
     }
     if (url.searchParams.get("starting_after") !== (attempt.after ?? null)) process.exit(1);
+    assert.equal(headers.get("x-draftmesh-reply"), attempt.tagged ?? null);
     now += 1000 * (attempt.seconds ?? 0);
     if (attempt.caller === "interrupted") interruption.abort();
     signal.throwIfAborted();
@@ -54,7 +55,8 @@ async function outcome(script) {
       return new Response(body, { headers: { "content-type": KEEP_ALIVE_TYPE } });
     }
     if ("events" in attempt) {
-      return new Response(events(attempt), { headers: EVENT_HEADERS });
+      const tag = attempt.tags ? { "x-draftmesh-reply": attempt.tags } : {};
+      return new Response(events(attempt), { headers: { ...EVENT_HEADERS, ...tag } });
     }
     failIfAsked(attempt);
     const { status, offers } = attempt;

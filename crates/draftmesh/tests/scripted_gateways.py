@@ -6,6 +6,7 @@ request that was made to cancel the reply.
 A case lists its attempts, of which the last repeats. An attempt takes its `seconds`, and happens so
 many `times`. One that is `kept_alive` sends that text, keep-alives included, as a slow answer.
 One that `offers` a prefix sends it with its status, and the key must begin with an attempt's `prefix`.
+One that `tags` its events sends that reply tag, and one that is `tagged` must be asked with that tag.
 `others` is how many other requests want a connection meanwhile. The first attempt also gives the
 request's `method`, `path`, `fields` and `key`, and its `caller`:
 - One that is `slow` blocks its thread for a minute before it takes each event.
@@ -88,6 +89,7 @@ class Script:
             self.cancellations += f" {request.method} {request.url.host}{request.url.path}"
         self.made += 1
         assert request.url.params.get("starting_after") == attempt.get("after")
+        assert request.headers.get("x-draftmesh-reply") == attempt.get("tagged")
         clock.now += attempt.get("seconds", 0)
         if "kept_alive" in attempt:
             assert KEEP_ALIVE_TYPE in request.headers["accept"]
@@ -100,6 +102,8 @@ class Script:
             return httpx.Response(attempt["status"], text=text, headers=offer)
         headers, events = {"content-type": "text/event-stream"}, attempt["events"].encode()
         chunks = events.splitlines(keepends=True) if self.caller else [events]
+        if "tags" in attempt:
+            headers["x-draftmesh-reply"] = attempt["tags"]
         if attempt.get("compresses"):
             headers["content-encoding"], chunks = "gzip", [gzip.compress(events)]
         may_compress = request.headers["accept-encoding"] != "identity"

@@ -7,6 +7,7 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::openai::error::KEY_PREFIX;
 use crate::openai::headers::{CELL, PRIVACY};
+use crate::openai::reply_tag::REPLY_TAG;
 
 /// In `--allow-origins`, this stands for pages that are served from this machine, on any port.
 const LOCALHOST: &str = "localhost";
@@ -15,7 +16,7 @@ const PREFLIGHT_LIFE: Duration = Duration::from_secs(600);
 /// The CORS rules for these origins. They do not allow credentials, since keys are sent in a header
 /// and never in a cookie.
 pub(crate) fn layer(origins: Vec<String>) -> CorsLayer {
-    let ours = ["x-draftmesh-seed", "x-draftmesh-anchor", CELL, PRIVACY, KEY_PREFIX]
+    let ours = ["x-draftmesh-seed", "x-draftmesh-anchor", CELL, PRIVACY, KEY_PREFIX, REPLY_TAG]
         .map(HeaderName::from_static);
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(move |origin, _| {

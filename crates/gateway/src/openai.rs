@@ -11,6 +11,7 @@ mod memory_estimate;
 pub(crate) mod message;
 pub(crate) mod open;
 pub(crate) mod oracle;
+pub(crate) mod reply_tag;
 pub(crate) mod request;
 pub(crate) mod responses;
 mod schema_numbers;

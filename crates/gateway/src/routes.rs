@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, delete, get, post};
 use crate::health::health;
 use crate::limits::body;
 use crate::metrics::Metrics;
-use crate::openai::{chat, embeddings, responses, tokenize};
+use crate::openai::{chat, embeddings, reply_tag, responses, tokenize};
 use crate::openapi::openapi;
 use crate::state::Gateway;
 use crate::{ApiError, admin, anthropic, cors, keep_alive, models, pages};
@@ -42,6 +42,7 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
     let with_common_layers = |router: Router<_>| {
         router
             .method_not_allowed_fallback(wrong_method)
+            .layer(from_fn(reply_tag::check))
             .layer(from_fn(anthropic::error::reshape))
             .layer(from_fn(body::drain_unread))
             .layer(map_response_with_state(metrics.clone(), count))

@@ -15,9 +15,9 @@ use axum::response::{IntoResponse, Redirect, Response};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use link::{Acceptor, Io, Listener, ResetSwitch};
+use link::{Acceptor, Io, Listener};
+use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
@@ -75,12 +75,10 @@ pub(crate) async fn serve(
         server.gateway.shutdown.begin().await;
     };
     let (mut stop, mut resident_bytes) = (pin!(stop), settings.resident_bytes.clone());
-    let shutdown = GracefulShutdown::new();
     let mut connections = JoinSet::new();
     loop {
         metrics.connections.set(connections.len() as i64);
         let has_room = connections.len() < settings.max_connections + OVERLAP;
-        let reset = ResetSwitch::default();
         tokio::select! {
             biased;
             () = &mut stop => break,
@@ -88,10 +86,9 @@ pub(crate) async fn serve(
                 server.limits.shed_if_crowded(*resident_bytes.borrow());
             }
             Some(ended) = connections.join_next() => ended.expect("no request causes a panic"),
-            accepted = listener.accept_resettable(reset.clone()), if has_room => match accepted {
+            accepted = listener.accept_from(), if has_room => match accepted {
                 Ok((io, from)) => {
-                    let watcher = shutdown.watcher();
-                    connections.spawn(server.clone().serve_connection(io, from, reset, watcher));
+                    connections.spawn(server.clone().serve_connection(io, from));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a client");
@@ -102,7 +99,8 @@ pub(crate) async fn serve(
     }
     drop(listener);
     server.closed.cancel();
-    if !drain(shutdown.shutdown(), settings.drain, &metrics.tokens).await {
+    let replies = async { while connections.join_next().await.is_some() {} };
+    if !drain(replies, settings.drain, &metrics.tokens).await {
         tracing::warn!("stopping with replies that have stalled; raise --drain to wait longer");
     } else if timeout(settings.drain, service.finish_cancelling()).await.is_err() {
         tracing::warn!("stopping with streams not cancelled; raise --drain to wait longer");
@@ -110,13 +108,7 @@ pub(crate) async fn serve(
 }
 
 impl Server {
-    async fn serve_connection(
-        self: Arc<Self>,
-        io: impl Io,
-        from: IpAddr,
-        reset: ResetSwitch,
-        shutdown: Watcher,
-    ) {
+    async fn serve_connection(self: Arc<Self>, io: impl Io, from: IpAddr) {
         let client = ClientConnection::new(self.limits.clone(), from);
         let serving = async {
             let mut io = TimeoutStream::new(io);
@@ -131,7 +123,7 @@ impl Server {
             } else {
                 Router::new().fallback(use_https)
             };
-            serve_http(io, is_tls, router, &self.gateway, &client, &reset, shutdown).await
+            serve_http(io, router, &self.gateway, &client, &self.closed).await
         };
         tokio::select! {
             biased;
@@ -161,36 +153,36 @@ async fn use_https(method: Method, uri: Uri, headers: HeaderMap) -> Response {
     ApiError::new(StatusCode::BAD_REQUEST, "https_required", message).into_response()
 }
 
+/// Serves one connection's requests until the client leaves, or the port is `closed` and the last answer is sent.
+///
+/// A stream is never given `Connection: close`. Node's `fetch` takes the end of such a connection for the end of
+/// the body, even if the last chunk is missing, so a reply that was cut would look whole.
 async fn serve_http(
     io: impl Io,
-    is_tls: bool,
     router: Router,
     gateway: &Gateway,
     client: &ClientConnection,
-    reset: &ResetSwitch,
-    shutdown: Watcher,
+    closed: &CancellationToken,
 ) -> Result<(), Failure> {
     let router = TowerToHyperService::new(router);
+    // A request holds this until the headers of its answer are ready.
+    let answering = &RwLock::new(());
     let service = service_fn(move |mut request: Request<_>| {
-        let has_chunks = request.version() >= Version::HTTP_11;
-        // nginx takes even a reset for the proper end of a connection that has TLS.
-        request.extensions_mut().insert(Framing { shows_a_cut: has_chunks || !is_tls });
+        let shows_a_cut = request.version() >= Version::HTTP_11;
+        request.extensions_mut().insert(Framing { shows_a_cut });
         request.extensions_mut().insert(client.clone());
         let (guard, answer) = (client.begin_request(request.headers()), router.call(request));
+        let held = answering.try_read();
         async move {
             let Ok(mut response) = answer.await;
             guard.pace().await;
             // A client that kept its connection might send a request just as the gateway closes it.
-            if gateway.shutdown.has_begun() {
+            if gateway.shutdown.has_begun() && response.body().size_hint().exact().is_some() {
                 response
                     .headers_mut()
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
-            // With no chunks and no length, a body ends when its connection closes. Only a reset then
-            // shows that it was cut. hyper shuts the connection down only after the whole body.
-            if !has_chunks && response.body().size_hint().exact().is_none() {
-                reset.turn_on();
-            }
+            drop(held);
             Ok::<_, Infallible>(ChargedBody::wrap(response, guard))
         }
     });
@@ -202,5 +194,16 @@ async fn serve_http(
         // simulation cannot control.
         .auto_date_header(false)
         .serve_connection(TokioIo::new(io), service);
-    Ok(shutdown.watch(connection).await?)
+    let mut connection = pin!(connection);
+    // Once hyper is told to finish, it adds `Connection: close` to any headers that it has yet to send.
+    let may_finish = async {
+        closed.cancelled().await;
+        drop(answering.write().await);
+    };
+    tokio::select! {
+        biased;
+        ended = &mut connection => return Ok(ended?),
+        () = may_finish => connection.as_mut().graceful_shutdown(),
+    }
+    Ok(connection.await?)
 }

@@ -1,4 +1,4 @@
-//! A connection that a real listener has accepted. It can be reset, and is patient with a slow reader.
+//! A connection that a real listener has accepted. It is patient with a slow reader.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -7,20 +7,16 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::resets::{Reset, ResetSwitch};
-
 pub(crate) struct Accepted {
     socket: TcpStream,
-    reset: Reset,
     #[cfg(target_os = "linux")]
     retry: crate::slow_readers::WriteRetry,
 }
 
 impl Accepted {
-    pub(crate) fn new(socket: TcpStream, switch: ResetSwitch) -> Self {
+    pub(crate) fn new(socket: TcpStream) -> Self {
         Self {
             socket,
-            reset: Reset::new(switch),
             #[cfg(target_os = "linux")]
             retry: Default::default(),
         }
@@ -44,7 +40,6 @@ impl AsyncWrite for Accepted {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        this.reset.before_write(&this.socket)?;
         match Pin::new(&mut this.socket).poll_write(context, bytes) {
             #[cfg(target_os = "linux")]
             Poll::Pending => this.retry.poll(&this.socket, context, &[IoSlice::new(bytes)]),
@@ -58,7 +53,6 @@ impl AsyncWrite for Accepted {
         bytes: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        this.reset.before_write(&this.socket)?;
         match Pin::new(&mut this.socket).poll_write_vectored(context, bytes) {
             #[cfg(target_os = "linux")]
             Poll::Pending => this.retry.poll(&this.socket, context, bytes),
@@ -74,9 +68,7 @@ impl AsyncWrite for Accepted {
         Pin::new(&mut self.socket).poll_flush(context)
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        this.reset.before_shutdown(&this.socket)?;
-        Pin::new(&mut this.socket).poll_shutdown(context)
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }

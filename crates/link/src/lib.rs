@@ -15,7 +15,6 @@ mod network;
 mod pending_connections;
 mod purpose;
 mod rate_limiter;
-mod resets;
 mod revocation;
 mod round_trips;
 #[cfg(feature = "simulation")]
@@ -32,7 +31,6 @@ pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
 pub use rate_limiter::RateLimiter;
-pub use resets::ResetSwitch;
 pub use revocation::Generation;
 pub use round_trips::RoundTrips;
 #[cfg(feature = "simulation")]

@@ -11,7 +11,6 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::accepted::Accepted;
 use crate::names::Names;
-use crate::resets::ResetSwitch;
 
 /// The usual length of the queue of connections to accept. It is large because every client of a dead
 /// gateway dials the others at once.
@@ -62,12 +61,6 @@ pub trait Listener: Send + Sync {
         Ok((self.accept().await?, Ipv4Addr::LOCALHOST.into()))
     }
 
-    /// Like `accept_from`, for a caller that may want the connection to be reset. Only the real network
-    /// heeds the switch.
-    async fn accept_resettable(&mut self, _: ResetSwitch) -> io::Result<(Box<dyn Io>, IpAddr)> {
-        self.accept_from().await
-    }
-
     /// Where it listens, with the port that was chosen if it was given port 0.
     fn address(&self) -> io::Result<Address>;
 }
@@ -114,13 +107,9 @@ impl Listener for TcpListener {
     }
 
     async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
-        self.accept_resettable(ResetSwitch::default()).await
-    }
-
-    async fn accept_resettable(&mut self, reset: ResetSwitch) -> io::Result<(Box<dyn Io>, IpAddr)> {
         let (connection, from) = TcpListener::accept(self).await?;
         connection.set_nodelay(true)?;
-        Ok((Box::new(Accepted::new(connection, reset)), from.ip().to_canonical()))
+        Ok((Box::new(Accepted::new(connection)), from.ip().to_canonical()))
     }
 
     fn address(&self) -> io::Result<Address> {

@@ -66,7 +66,9 @@ impl Request {
     }
 
     pub(crate) fn by(secret: &str, method_and_path: &str) -> Self {
-        let head = format!("{method_and_path} HTTP/1.0\r\nauthorization: Bearer {secret}\r\n");
+        let head = format!(
+            "{method_and_path} HTTP/1.1\r\nconnection: close\r\nauthorization: Bearer {secret}\r\n"
+        );
         Self { head, body: json!({}) }
     }
 
@@ -130,9 +132,17 @@ impl Answer {
     }
 
     pub(crate) async fn text(mut self) -> String {
-        let mut text = String::new();
-        self.body.read_to_string(&mut text).await.unwrap();
-        text
+        let (mut bytes, mut line) = (Vec::new(), String::new());
+        if !self.headers.contains_key("transfer-encoding") {
+            self.body.read_to_end(&mut bytes).await.unwrap();
+        }
+        while self.body.read_line(&mut line).await.unwrap() > 0 {
+            // A chunk's length is on the line before it, and an empty line follows it.
+            let length = u64::from_str_radix(line.trim(), 16).unwrap_or(0);
+            (&mut self.body).take(length).read_to_end(&mut bytes).await.unwrap();
+            line.clear();
+        }
+        String::from_utf8(bytes).unwrap()
     }
 
     pub(crate) async fn json(self) -> Value {

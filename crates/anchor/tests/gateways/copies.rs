@@ -48,7 +48,7 @@ async fn begin_reply(gateway: &str) -> Box<dyn Io> {
     let body = r#"{"model": "default", "stream": true, "max_tokens": 400, "ignore_eos": true,
         "messages": [{"role": "user", "content": "How do I renew a book?"}]}"#;
     let request = format!(
-        "POST /v1/chat/completions HTTP/1.0\r\nauthorization: Bearer key\r\n\
+        "POST /v1/chat/completions HTTP/1.1\r\nconnection: close\r\nauthorization: Bearer key\r\n\
          content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
     );

@@ -8,6 +8,11 @@ use axum::http::request::Parts;
 use protocol::Position;
 
 use crate::openai::headers::{IDEMPOTENCY_KEY, last_event_id};
+use crate::openai::reply_tag::REPLY_TAG;
+
+/// The paths on which an idempotency key names a stream. On any other, no header changes a request's kind.
+const REPLY_PATHS: [&str; 4] =
+    ["/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages"];
 
 /// The kinds of request. Each has its own allowance, so that a flood of new requests, for example,
 /// cannot block resumes.
@@ -24,10 +29,11 @@ pub(crate) enum RequestKind {
 impl RequestKind {
     pub(crate) fn of(request: &Parts) -> Self {
         let is_keyed = request.headers.contains_key(IDEMPOTENCY_KEY);
-        let has_seen = last_event_id(&request.headers).is_ok_and(|seen| seen > Position(0));
+        let has_seen = last_event_id(&request.headers).is_ok_and(|seen| seen > Position(0))
+            || request.headers.contains_key(REPLY_TAG);
         match request.method {
             _ if request.uri.path().starts_with("/v1/responses/") => Self::Resume,
-            _ if request.uri.path() == "/v1/embeddings" => Self::New,
+            _ if !REPLY_PATHS.contains(&request.uri.path()) => Self::New,
             Method::DELETE if is_keyed => Self::Resume,
             Method::POST if is_keyed && has_seen => Self::Resume,
             Method::POST if is_keyed => Self::Repeat,

@@ -8,6 +8,7 @@ use protocol::{CellId, Position};
 
 use utoipa::IntoParams;
 
+use super::reply_tag::{self, REPLY_TAG};
 use crate::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
@@ -31,6 +32,9 @@ pub(crate) struct ResumeHeaders {
     /// To resume a completion or a message: the `id` of the last event that arrived whole.
     #[param(rename = "Last-Event-ID")]
     seen: Option<u32>,
+    /// To resume: this header of the first answer. The request then gets that reply, or 410.
+    #[param(rename = "X-Draftmesh-Reply")]
+    tag: Option<String>,
 }
 
 pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
@@ -80,6 +84,7 @@ pub(crate) fn stream_headers(
     let always = [
         ("x-draftmesh-seed", opened.seed.to_string()),
         ("x-draftmesh-anchor", opened.owner.0.to_string()),
+        (REPLY_TAG, reply_tag::of(opened)),
         ("cache-control", "no-store".to_owned()),
     ];
     let in_a_service =

@@ -24,7 +24,8 @@ const PAUSE_BEFORE_ABORT: Duration = Duration::from_millis(50);
 /// How a request's connection would carry a body of unknown length. Every request has this extension.
 #[derive(Clone, Copy)]
 pub(crate) struct Framing {
-    /// Whether a client that is behind a proxy could tell a body that was cut from a whole one.
+    /// Whether a client could tell a body that was cut from a whole one. By HTTP/1.0, either ends with
+    /// its connection.
     pub(crate) shows_a_cut: bool,
 }
 
@@ -34,7 +35,7 @@ impl Framing {
         if self.shows_a_cut || !streamed {
             return Ok(());
         }
-        let message = "a stream over TLS needs HTTP/1.1, or a reply that was cut would look complete; \
+        let message = "a stream needs HTTP/1.1, or a reply that was cut would look complete; \
                        in nginx, set `proxy_http_version 1.1;`";
         Err(ApiError::new(StatusCode::BAD_REQUEST, "http_1_1_required", message).about("stream"))
     }

@@ -4,6 +4,7 @@
 
 mod backups;
 mod cells;
+mod chat_identity;
 mod choices;
 mod clients;
 mod departures;
@@ -34,3 +35,4 @@ mod sites;
 mod threads;
 mod tools;
 mod usage;
+mod whole_replies;

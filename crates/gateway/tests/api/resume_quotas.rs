@@ -166,3 +166,24 @@ async fn a_key_that_asks_and_hangs_up_while_the_ledger_is_slow_shuts_no_one_else
     service.rig.all_heard().await;
     assert_eq!(service.chat(&[("authorization", "Bearer other-key")]).await.status, 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_header_lifts_the_quota_of_a_path_that_has_no_streams() {
+    let body = json!({"model": "default", "messages": [{"role": "user", "content": "Hi"}]});
+    let calls = [
+        ("POST /tokenize", &body),
+        ("POST /v1/messages/count_tokens", &body),
+        ("POST /detokenize", &json!({"tokens": [1]})),
+    ];
+    for (path, body) in calls {
+        for headers in
+            [&[UNKNOWN][..], &[UNKNOWN, AFTER_ONE], &[UNKNOWN, ("x-draftmesh-reply", "1")]]
+        {
+            let Service { mut rig, mut ledger } = Service::with_quota(10, 2).await;
+            for expected in [200, 200, 429] {
+                let status = ledger.call(&mut rig, path, headers, body).await.status;
+                assert_eq!(status, expected, "{path} with {headers:?}");
+            }
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{Event, FINISHED, OWNER, Rig, settle, tokens};
+use crate::rig::{Event, FINISHED, OWNER, Rig, opened, settle, tokens};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -34,8 +34,9 @@ async fn a_watched_gateway_fails_its_health_check_and_serves_on_until_the_delay_
         assert_eq!(rig.get(path).await.json().await["error"]["code"], "gateway_stopping");
     }
     check_health(&rig, 3, 3 * SECOND, 503).await;
+    assert_eq!(rig.get("/v1/models").await.headers["connection"], "close");
     let (stream, mut late) = rig.stream(&[]).await;
-    assert_eq!(late.headers["connection"], "close");
+    assert_eq!(late.headers.get("connection"), None);
 
     sleep(2 * SECOND).await;
     assert!(rig.connect().await.is_err());
@@ -96,4 +97,23 @@ async fn a_stopping_gateway_gives_up_after_a_whole_period_with_no_token() {
     let began = Instant::now();
     assert_eq!(stalls.events().await.last(), Some(&Event::Aborted));
     assert_eq!(began.elapsed().as_secs(), 50);
+}
+
+/// Node's `fetch` would take a cut for the end of a stream that had that header.
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_admitted_after_the_port_has_closed_is_not_marked_connection_close() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[], serde_json::json!({}));
+    let asked = rig.hear_open().await;
+    rig.stop();
+    settle().await;
+    assert!(rig.connect().await.is_err());
+
+    rig.answer(&asked, Ok(opened()));
+    let mut response = response.await.unwrap();
+    assert_eq!(response.headers.get("connection"), None);
+    settle().await;
+    rig.deliver(OWNER, asked.opening.stream, 0, &["a"], FINISHED);
+    assert_eq!(response.events().await[1..], [Event::Done, Event::Closed]);
+    assert_eq!(seconds_to_stop(rig).await, 0);
 }

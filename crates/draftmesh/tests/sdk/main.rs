@@ -1,6 +1,8 @@
 //! The official openai SDKs against real processes, and the oracle that they are compared with.
 
-use std::net::{Ipv4Addr, TcpListener};
+mod cuts;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -59,12 +61,18 @@ impl Drop for Draftmesh {
     }
 }
 
-/// What a script beside this file prints, given a cluster's manifest and what to ask of it.
-async fn run(interpreter: &str, script: &str, manifest: &Path, asks: &Value) -> Value {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(script);
+/// A script in the tests' folder, given a cluster's manifest and what to ask of it.
+fn script(interpreter: &str, name: &str, manifest: &Path, asks: &Value) -> Command {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(name);
     let mut command = Command::new(interpreter);
-    command.arg(script).arg(manifest).arg(asks.to_string()).kill_on_drop(true);
-    let output = timeout(TIMEOUT, command.output()).await.unwrap();
+    command.arg(path).arg(manifest).arg(asks.to_string()).kill_on_drop(true);
+    command
+}
+
+/// What such a script prints.
+async fn run(interpreter: &str, name: &str, manifest: &Path, asks: &Value) -> Value {
+    let output =
+        timeout(TIMEOUT, script(interpreter, name, manifest, asks).output()).await.unwrap();
     let output = output.expect("run scripts/test, which installs the SDKs");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice(&output.stdout).unwrap()
@@ -74,18 +82,34 @@ async fn run(interpreter: &str, script: &str, manifest: &Path, asks: &Value) -> 
 #[derive(Clone, Copy)]
 enum Route {
     Direct,
-    /// Through nginx with its defaults, so that a body ends when its connection does.
+    /// Through nginx, with the one setting that a stream needs.
     Nginx,
+    /// Through nginx with its defaults, so that a body ends when its connection does.
+    NginxByHttp10,
     /// Through nginx, which reaches the gateways over TLS and has these further settings.
     NginxOverTls(&'static str),
 }
 
+/// No other process uses this address, so its ports stay free until a proxy takes them.
+fn own_host() -> Ipv4Addr {
+    Ipv4Addr::from_bits(0x7f80_0000 | std::process::id())
+}
+
+async fn start_proxy(command: &mut Command, address: SocketAddr) -> Child {
+    let mut proxy =
+        command.kill_on_drop(true).spawn().expect("run scripts/test, which installs the proxies");
+    while TcpStream::connect(address).await.is_err() {
+        assert_eq!(proxy.try_wait().unwrap(), None);
+        sleep(Duration::from_millis(10)).await;
+    }
+    proxy
+}
+
 /// Starts nginx in front of each gateway. Also returns a manifest that has its addresses for theirs.
 async fn start_nginx(cluster: &Cluster, folder: &Path, route: Route) -> (Child, PathBuf) {
-    // No other process uses this address, so its ports stay free until nginx takes them.
-    let host = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
     let mut manifest = cluster.manifest();
-    let free = Vec::from_iter(manifest.urls.iter().map(|_| TcpListener::bind((host, 0)).unwrap()));
+    let free =
+        Vec::from_iter(manifest.urls.iter().map(|_| TcpListener::bind((own_host(), 0)).unwrap()));
     let addresses = Vec::from_iter(free.into_iter().map(|it| it.local_addr().unwrap()));
     let mut http = String::from("access_log off;");
     for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"] {
@@ -96,7 +120,8 @@ async fn start_nginx(cluster: &Cluster, folder: &Path, route: Route) -> (Child, 
             Route::NginxOverTls(more) => {
                 format!("proxy_pass {}; {more}", url.replace("http:", "https:"))
             }
-            _ => format!("proxy_pass {url};"),
+            Route::NginxByHttp10 => format!("proxy_pass {url};"),
+            _ => format!("proxy_pass {url}; proxy_http_version 1.1;"),
         };
         http += &format!("server {{ listen {address}; location / {{ {pass} }} }}");
         *url = format!("http://{address}");
@@ -104,12 +129,8 @@ async fn start_nginx(cluster: &Cluster, folder: &Path, route: Route) -> (Child, 
     let config = format!("daemon off; master_process off; pid pid; events {{}} http {{ {http} }}");
     std::fs::write(folder.join("nginx.conf"), config).unwrap();
     let mut nginx = Command::new("nginx");
-    nginx.args(["-e", "nginx.log", "-c", "nginx.conf", "-p"]).arg(folder).kill_on_drop(true);
-    let mut nginx = nginx.spawn().expect("run scripts/test, which installs nginx");
-    while TcpStream::connect(addresses.last().unwrap()).await.is_err() {
-        assert_eq!(nginx.try_wait().unwrap(), None);
-        sleep(Duration::from_millis(10)).await;
-    }
+    nginx.args(["-e", "nginx.log", "-c", "nginx.conf", "-p"]).arg(folder);
+    let nginx = start_proxy(&mut nginx, *addresses.last().unwrap()).await;
     let path = folder.join("proxied.json");
     let mut proxied: Value =
         serde_json::from_slice(&std::fs::read(cluster.manifest_path()).unwrap()).unwrap();
@@ -367,7 +388,7 @@ async fn generate_answers_a_bad_line_with_an_error_and_goes_on() {
 
 #[tokio::test]
 async fn the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_throughout() {
-    let cases: Value = serde_json::from_str(include_str!("scripted_gateways.json")).unwrap();
+    let cases: Value = serde_json::from_str(include_str!("../scripted_gateways.json")).unwrap();
     let cases = cases.as_object().unwrap();
     let attempts = Value::from_iter(cases.values().map(|case| case["attempts"].clone()));
     for (interpreter, script) in
@@ -429,11 +450,13 @@ async fn the_stock_sdk_behind_nginx_raises_an_error_if_its_gateway_is_killed_in_
     }
 }
 
-/// Over TLS, nginx takes even a reset for the end of the body.
 #[tokio::test]
-async fn a_stream_through_nginx_over_tls_is_refused_by_default_with_the_setting_that_it_needs() {
-    let got = ask_cluster(PYTHON, "sdk_cut_replies.py", &[], Route::NginxOverTls("")).await;
-    for end in ["chat", "completion", "response"].map(|api| got["well"][api].as_str().unwrap()) {
-        assert!(end.contains("proxy_http_version 1.1"), "{end}");
+async fn a_stream_through_nginx_is_refused_by_default_with_the_setting_that_it_needs() {
+    for route in [Route::NginxByHttp10, Route::NginxOverTls("")] {
+        let got = ask_cluster(PYTHON, "sdk_cut_replies.py", &[], route).await;
+        for end in ["chat", "completion", "response"].map(|api| got["well"][api].as_str().unwrap())
+        {
+            assert!(end.contains("proxy_http_version 1.1"), "{end}");
+        }
     }
 }

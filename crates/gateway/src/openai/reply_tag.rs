@@ -1,0 +1,33 @@
+//! How a resume proves that it continues the same reply.
+//!
+//! An `Idempotency-Key` is forgotten in the end, and may then start another stream, whose text can differ. So
+//! every answer about a stream has a tag, and a request that sends the tag back gets that reply or none.
+
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use protocol::digest;
+use protocol::serving::{Opened, Refusal};
+
+use crate::ApiError;
+
+pub(crate) const REPLY_TAG: &str = "x-draftmesh-reply";
+
+/// It is the same at every reading of a stream. Two streams of one key differ at least in when they began.
+pub(super) fn of(opened: &Opened) -> String {
+    let Opened { created, model, seed, prompt_tokens, .. } = opened;
+    let tag = digest("draftmesh reply tag", &(created, model, seed, prompt_tokens));
+    format!("{:016x}", u64::from_le_bytes(tag))
+}
+
+/// Withholds an answer that is about another reply than the one whose tag the request has.
+pub(crate) async fn check(request: Request, next: Next) -> Response {
+    let expected = request.headers().get(REPLY_TAG).cloned();
+    let response = next.run(request).await;
+    match expected.zip(response.headers().get(REPLY_TAG)) {
+        Some((expected, found)) if expected != found => {
+            ApiError::from(Refusal::Erased).into_response()
+        }
+        _ => response,
+    }
+}
