@@ -27,8 +27,8 @@ pub enum Privacy {
 pub struct ChatTurn {
     /// The chat. A later turn may change its instructions or leave them out, so they do not count.
     pub chat: ChatId,
-    /// The id under which an earlier release may have recorded the chat, since an upgrade cannot turn one
-    /// digest into another. Disk format 5 counted system messages, and 0.2 joined Anthropic's turns first.
+    /// Another id under which the chat may be on record: the one that it had before its first question, or else the
+    /// one that an earlier release gave it. Disk format 5 counted system messages, and 0.2 joined Anthropic's turns.
     pub former_chat: ChatId,
     /// The level that this turn asks for.
     pub privacy: Privacy,

@@ -52,3 +52,16 @@ fn a_chat_that_the_last_release_recorded_under_its_joined_turns_is_still_found()
     let recorded = turn_of(MESSAGES, &[user("a\nb")]).chat;
     assert_eq!(turn_of(MESSAGES, &[user("a"), user("b")]).former_chat, recorded);
 }
+
+#[test]
+fn the_first_question_of_a_chat_that_the_assistant_opened_finds_the_record_of_that_opening() {
+    let system = json!({"role": "system", "content": "Greet the patron."});
+    let greeting = json!({"role": "assistant", "content": "Hello."});
+    let messages = [system, greeting, user("a"), user("b")];
+    let opening = turn_of(CHAT, &messages[..1]).chat;
+    for api in [CHAT, MESSAGES, RESPONSES] {
+        for length in [3, 4] {
+            assert_eq!(turn_of(api, &messages[..length]).former_chat, opening, "{}", api.0);
+        }
+    }
+}

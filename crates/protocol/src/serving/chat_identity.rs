@@ -28,8 +28,20 @@ impl OpenStream {
             Some(bytes) => (ChatId(u64::from_le_bytes(bytes)), id(false)),
             None => (id(false), id(true)),
         };
+        // The assistant may have spoken first in answer to a turn that had no question. All such turns of a
+        // caller share one id. The turn that brings the question passes their level on to the chat's own.
+        let former_chat = match awaits_first_answer_after_a_greeting(self.callers_messages()) {
+            true => chat_id(self.caller, &[], false),
+            false => former_chat,
+        };
         ChatTurn { chat, former_chat, privacy: self.privacy }
     }
+}
+
+fn awaits_first_answer_after_a_greeting(messages: &[Message]) -> bool {
+    let has_reply = |messages: &[Message]| messages.iter().any(|it| it.role == Role::Assistant);
+    let (first, later) = messages.split_at(first_turn(messages).len());
+    has_reply(first) && !has_reply(later)
 }
 
 fn chat_id(caller: CallerId, messages: &[Message], with_instructions: bool) -> ChatId {
