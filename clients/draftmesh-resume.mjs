@@ -11,6 +11,9 @@
 
 // A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 const SILENCE_MS = 10_000;
+// A gateway says nothing while a body arrives, and allows this long for that. A small body needs less.
+const UPLOAD_MS = 30_000;
+const LEAST_BYTES_PER_MS = 2;
 // Accepting this type gets keep-alives before an answer that is not streamed.
 const KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive";
 const NEWLINE = 0x0a;
@@ -23,8 +26,6 @@ const RETRIED_STATUSES = [502, 503, 504];
 const KEY_PREFIX = "x-draftmesh-key-prefix";
 // A resume sends this header of the first answer back, so that it can get no other reply.
 const REPLY_TAG = "x-draftmesh-reply";
-// The codes of an attempt that sent nothing.
-const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 // Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
 const LAST_EVENT =
   /(^|\n)(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|message_stop|error)\n)/;
@@ -35,9 +36,12 @@ const crypto = globalThis.crypto ?? (await import("node:crypto"));
 const isEvents = (response) =>
   response.headers.get("content-type")?.startsWith("text/event-stream");
 
-const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-
-const isUnsent = ({ cause }) => UNSENT.includes(cause?.code) || cause?.syscall === "connect";
+/** A pause in the background does not keep the program from exiting. */
+const sleep = (ms, isInBackground) =>
+  new Promise((resolve) => {
+    const timer = setTimeout(resolve, ms);
+    if (isInBackground) timer?.unref?.();
+  });
 
 /** The real status, headers and body, which follow the keep-alives in `bytes`. */
 function afterKeepAlives(bytes) {
@@ -64,7 +68,7 @@ export function resumingFetch(gateways, { attempts = ATTEMPTS, fetch = globalThi
     });
     if (!isEvents(response)) {
       finish();
-      return call.answer(response);
+      return response;
     }
     const events = call.events(response);
     const pull = async (output) => {
@@ -92,8 +96,7 @@ class Call {
   hasSteppedBack = false;
   hasBegun = false;
   hasEnded = false;
-  // Whether an attempt that failed may yet have been carried out.
-  mayHaveActed = false;
+  isInBackground = false;
 
   constructor(shared, url, init) {
     Object.assign(this, { shared, url, init, headers: new Headers(init.headers) });
@@ -114,13 +117,14 @@ class Call {
         const url = new URL(this.url.pathname + this.url.search, this.gateway);
         this.signals = [this.init.signal, this.attempt.signal, this.closed.signal].filter(Boolean);
         const init = { ...this.init, headers: this.headers, signal: AbortSignal.any(this.signals) };
-        const response = await this.unlessSilent(this.shared.fetch.call(undefined, url, init));
+        const response = await this.unlessSilent(
+          this.shared.fetch.call(undefined, url, init),
+          this.uploadMs(),
+        );
         if (isEvents(response)) return response;
         const whole = await this.readWhole(response);
         if (!this.wantsRepeat(whole) || !(await this.mayRetry())) return whole;
-        this.mayHaveActed = true;
       } catch (error) {
-        this.mayHaveActed ||= !isUnsent(error);
         if (!(await this.mayRetry())) throw this.lastError(error);
       }
     }
@@ -145,7 +149,7 @@ class Call {
     return new Response(body.length ? body : null, head);
   }
 
-  /** Stops, and cancels the reply. If no gateway can be told, the reply only runs on to its end. */
+  /** Stops, and cancels the reply. It waits for one attempt on each gateway, and makes any more in the background. */
   async close() {
     if (this.closed.signal.aborted) return;
     this.closed.abort(this.init.signal?.reason);
@@ -158,16 +162,16 @@ class Call {
     const method = isKept ? "POST" : "DELETE";
     const init = { ...this.init, method, headers, body: undefined, signal: undefined };
     const shared = { ...this.shared, attempts: this.shared.gateways.length };
-    await new Call(shared, url, init).send().catch(() => {});
+    const cancellation = new Call(shared, url, init);
+    if (await cancellation.isAnswered()) return;
+    Object.assign(cancellation, { shared: this.shared, isInBackground: true }).isAnswered();
   }
 
-  /** A deletion finds nothing if an earlier attempt carried it out, and that is a success. */
-  async answer(response) {
-    const isDeletion = this.init.method?.toUpperCase() === "DELETE";
-    if (!(isDeletion && this.mayHaveActed && response.status === 404)) return response;
-    if (!(await response.clone().text()).includes('"response_not_found"')) return response;
-    const id = this.url.pathname.split("/").at(-1);
-    return Response.json({ id, object: "response", deleted: true });
+  isAnswered() {
+    return this.send().then(
+      ({ status }) => !RETRIED_STATUSES.includes(status),
+      () => false,
+    );
   }
 
   async *events(response) {
@@ -212,20 +216,30 @@ class Call {
 
   /** A stream that starts after its last event is empty. Asking for one event more shows that. */
   stepBack() {
+    if (this.unnumbered > 0) return;
     const after = Number(this.url.searchParams.get("starting_after"));
-    if (!(after > 0) || this.unnumbered > 0) return;
-    this.url.searchParams.set("starting_after", after - 1);
+    const seen =
+      this.url.pathname.endsWith("/messages") && Number(this.headers.get("last-event-id"));
+    if (after > 0) this.url.searchParams.set("starting_after", after - 1);
+    else if (seen > 1) this.headers.set("last-event-id", seen - 1);
+    else return;
     [this.unnumbered, this.hasSteppedBack] = [1, true];
   }
 
   /** A repeat may end before the point that the caller had reached, and the caller must hear. */
   isEarlyEnd(event) {
-    const isExpected = this.hasSteppedBack && event.includes("event: response.");
+    const isExpected = this.hasSteppedBack && /event: (response\.|message_stop)/.test(event);
     return LAST_EVENT.test(event) && !isExpected;
   }
 
-  unlessSilent(promise) {
-    const timer = setTimeout(() => this.attempt.abort(), SILENCE_MS);
+  /** `fetch` cannot tell a slow upload from silence, so one is allowed for once every gateway has failed. */
+  uploadMs() {
+    if (this.failures < this.shared.gateways.length) return 0;
+    return Math.min(UPLOAD_MS, new Blob([this.init.body ?? ""]).size / LEAST_BYTES_PER_MS);
+  }
+
+  unlessSilent(promise, extraMs = 0) {
+    const timer = setTimeout(() => this.attempt.abort(), SILENCE_MS + extraMs);
     return promise.finally(() => clearTimeout(timer));
   }
 
@@ -240,7 +254,10 @@ class Call {
     if (this.closed.signal.aborted) return false;
     this.shared.gateways.sort((a, b) => (a === this.gateway) - (b === this.gateway));
     if (++this.failures >= this.shared.attempts) return false;
-    await sleep(Math.min(FIRST_PAUSE_MS * 2 ** (this.failures - 1), LONGEST_PAUSE_MS));
+    await sleep(
+      Math.min(FIRST_PAUSE_MS * 2 ** (this.failures - 1), LONGEST_PAUSE_MS),
+      this.isInBackground,
+    );
     return true;
   }
 }

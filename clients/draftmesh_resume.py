@@ -17,6 +17,7 @@ import contextlib
 import json
 import math
 import re
+import threading
 import time
 import uuid
 from collections.abc import AsyncIterator, Iterable, Iterator
@@ -43,8 +44,8 @@ RETRIED_STATUSES = (502, 503, 504)
 KEY_PREFIX = "x-draftmesh-key-prefix"
 # A resume sends this header of the first answer back, so that it can get no other reply.
 REPLY_TAG = "x-draftmesh-reply"
-# The errors of an attempt that sent nothing.
-UNSENT = (httpx.ConnectError, httpx.ConnectTimeout)
+# By HTTP/2 a connection is shared, so one gateway's silence behind a proxy would go unnoticed.
+ONLY_HTTP_1 = {"http1": True, "http2": False}
 # The SDK's own limits, which it does not apply to a transport that it is given.
 LIMITS = httpx.Limits(max_connections=1000, max_keepalive_connections=100)
 # A repeat or a cancellation must not wait for a connection behind new requests.
@@ -89,8 +90,6 @@ class _Call:
         self.is_repeat = self.is_closed = self.has_stepped_back = self.has_ended = False
         # Whether the caller has had any of the answer.
         self.has_begun = False
-        # Whether an attempt that failed may yet have been carried out.
-        self.may_have_acted = False
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
         self.response_id: str | None = None
@@ -126,7 +125,6 @@ class _Call:
             return False
         self.gateways[:] = sorted(self.gateways, key=lambda gateway: gateway == self.gateway)
         self.is_repeat = True
-        self.may_have_acted |= not isinstance(error, UNSENT)
         self.failures += 1
         if isinstance(error, httpx.ReadTimeout):
             # A gateway that fell silent early has used up only part of the caller's timeout.
@@ -167,25 +165,26 @@ class _Call:
         cancellation.is_repeat = True
         return cancellation
 
-    def answer(self, response: httpx.Response) -> httpx.Response:
-        """A deletion finds nothing if an earlier attempt carried it out, and that is a success."""
-        is_missing = response.status_code == 404 and b'"response_not_found"' in response.content
-        if not (is_missing and self.request.method == "DELETE" and self.may_have_acted):
-            return response
-        deleted = {"id": self.url.path.split("/")[-1], "object": "response", "deleted": True}
-        content = json.dumps(deleted, separators=(",", ":"))
-        return httpx.Response(200, headers={"content-type": "application/json"}, content=content)
-
     def step_back(self) -> None:
         """A stream that starts after its last event is empty. Asking for one event more shows that."""
+        if self.unnumbered > 0:
+            return
         after = int(self.url.params.get("starting_after", 0))
-        if after > 0 and self.unnumbered == 0:
-            self.url, self.unnumbered = self.url.copy_set_param("starting_after", after - 1), 1
-            self.has_stepped_back = True
+        if after > 0:
+            self.url = self.url.copy_set_param("starting_after", after - 1)
+        elif (
+            self.url.path.endswith("/messages") and int(self.headers.get("last-event-id") or 0) > 1
+        ):
+            self.headers["last-event-id"] = str(int(self.headers["last-event-id"]) - 1)
+        else:
+            return
+        self.unnumbered, self.has_stepped_back = 1, True
 
     def is_early_end(self, event: bytes) -> bool:
         """A repeat may end before the point that the caller had reached, and the caller must hear."""
-        is_expected = self.has_stepped_back and b"event: response." in event
+        is_expected = self.has_stepped_back and re.search(
+            rb"event: (response\.|message_stop)", event
+        )
         return bool(LAST_EVENT.search(event)) and not is_expected
 
     def new_events(self, chunk: bytes) -> bytes:
@@ -244,10 +243,12 @@ def _cannot_resume(response: httpx.Response) -> httpx.ReadError:
 
 class ResumingTransport(httpx.BaseTransport):
     """For `openai.OpenAI`. It gives up when so many `attempts` in a row have failed. Other options,
-    such as `verify`, are those of `HTTPTransport`. `limits` applies only to a first attempt."""
+    such as `verify`, are those of `HTTPTransport`. `limits` applies only to a first attempt,
+    and `http2` has no effect."""
 
     def __init__(self, gateways: Iterable[str], attempts: int = ATTEMPTS, **options: Any) -> None:
         self.gateways, self.attempts = [httpx.URL(url) for url in gateways], attempts
+        options |= ONLY_HTTP_1
         self.pool = httpx.HTTPTransport(**{"limits": LIMITS, **options})
         self.repeat_pool = httpx.HTTPTransport(**{**options, "limits": REPEAT_LIMITS})
         self.streams: set[_Events] = set()
@@ -262,7 +263,7 @@ class ResumingTransport(httpx.BaseTransport):
                 self.cancel(call)
             raise
         if not _is_events(response):
-            return call.answer(response)
+            return response
         return _with_events(response, _Events(self, call, response))
 
     def send(self, call: _Call) -> httpx.Response:
@@ -283,10 +284,22 @@ class ResumingTransport(httpx.BaseTransport):
             time.sleep(call.pause_s())
 
     def cancel(self, call: _Call) -> None:
-        """If no gateway can be told, the reply only runs on to its end."""
         if cancellation := call.close():
-            with contextlib.suppress(httpx.TransportError):
-                self.send(cancellation)
+            self.deliver(cancellation)
+
+    def deliver(self, cancellation: _Call) -> None:
+        """Asks each gateway once. If none can cancel, a thread makes the remaining attempts."""
+        if not self.is_answered(cancellation):
+            cancellation.attempts = self.attempts
+            # No thread can be started while the interpreter exits.
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self.is_answered, args=[cancellation], daemon=True).start()
+
+    def is_answered(self, cancellation: _Call) -> bool:
+        try:
+            return self.send(cancellation).status_code not in RETRIED_STATUSES
+        except httpx.TransportError:
+            return False
 
     def close(self) -> None:
         for stream in self.streams.copy():
@@ -335,9 +348,11 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
 
     def __init__(self, gateways: Iterable[str], attempts: int = ATTEMPTS, **options: Any) -> None:
         self.gateways, self.attempts = [httpx.URL(url) for url in gateways], attempts
+        options |= ONLY_HTTP_1
         self.pool = httpx.AsyncHTTPTransport(**{"limits": LIMITS, **options})
         self.repeat_pool = httpx.AsyncHTTPTransport(**{**options, "limits": REPEAT_LIMITS})
         self.streams: set[_AsyncEvents] = set()
+        self.canceller = ResumingTransport([], attempts, **options)
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
         await request.aread()
@@ -349,7 +364,7 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
                 await self.cancel(call)
             raise
         if not _is_events(response):
-            return call.answer(response)
+            return response
         return _with_events(response, _AsyncEvents(self, call, response))
 
     async def send(self, call: _Call) -> httpx.Response:
@@ -373,16 +388,21 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
             await anyio.sleep(call.pause_s())
 
     async def cancel(self, call: _Call) -> None:
-        """The shield lets this run in a task that is itself being cancelled."""
+        """A thread sends the cancellation, since this task may be cancelled any number of times."""
         if cancellation := call.close():
-            with anyio.CancelScope(shield=True), contextlib.suppress(httpx.TransportError):
-                await self.send(cancellation)
+            thread = threading.Thread(
+                target=self.canceller.deliver, args=[cancellation], daemon=False
+            )
+            thread.start()
+            with anyio.CancelScope(shield=True):
+                await anyio.to_thread.run_sync(thread.join)
 
     async def aclose(self) -> None:
         for stream in self.streams.copy():
             await stream.aclose()
         await self.pool.aclose()
         await self.repeat_pool.aclose()
+        self.canceller.close()
 
 
 class _AsyncEvents(httpx.AsyncByteStream):

@@ -7,7 +7,6 @@ Deleting a response by its id was not idempotent. The fix of bug 524 covered onl
 
 ## Fix
 A deletion that finds no response asks whether the ledger has its tombstone, and succeeds if it has. An id that the caller's key never had still gets 404.
-The transports keep their own rule, since a gateway of 0.2 may answer them during an upgrade.
 
 ## Cost
 A deletion of a response that expired in the last half hour now succeeds too. A deletion that finds nothing takes one more read of the ledger.

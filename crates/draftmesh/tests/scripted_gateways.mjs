@@ -26,7 +26,7 @@ async function* events(attempt) {
 
 async function outcome(script) {
   const attempts = script.flatMap((attempt) => Array(attempt.times ?? 1).fill(attempt));
-  const [{ after, method, path = "/v1/responses/r", fields, key, caller }] = attempts;
+  const [{ after, method, path = "/v1/responses/r", fields, key, seen, caller }] = attempts;
   const query = new URLSearchParams(after ? { starting_after: after } : {});
   if ("events" in attempts[0]) query.set("stream", "true");
   const interruption = new AbortController();
@@ -43,6 +43,7 @@ async function outcome(script) {
     }
     if (url.searchParams.get("starting_after") !== (attempt.after ?? null)) process.exit(1);
     assert.equal(headers.get("x-draftmesh-reply"), attempt.tagged ?? null);
+    if (attempt.seen) assert.equal(headers.get("last-event-id"), attempt.seen);
     now += 1000 * (attempt.seconds ?? 0);
     if (attempt.caller === "interrupted") interruption.abort();
     signal.throwIfAborted();
@@ -67,7 +68,7 @@ async function outcome(script) {
     const resuming = resumingFetch(["http://one", "http://two"], { fetch });
     const { body } = await resuming(`http://one${path}?${query}`, {
       method: method ?? (fields ? "POST" : "GET"),
-      headers: key ? { "idempotency-key": key } : {},
+      headers: { ...(key && { "idempotency-key": key }), ...(seen && { "last-event-id": seen }) },
       body: JSON.stringify(fields),
       signal: interruption.signal,
     });
@@ -79,6 +80,8 @@ async function outcome(script) {
   } catch {
     text = caller ? `${text}failed` : "failed";
   }
+  // A cancellation may still be going on in the background.
+  await new Promise((resolve) => process.once("beforeExit", () => setImmediate(resolve)));
   return text + cancellations;
 }
 

@@ -7,6 +7,7 @@ A case lists its attempts, of which the last repeats. An attempt takes its `seco
 many `times`. One that is `kept_alive` sends that text, keep-alives included, as a slow answer.
 One that `offers` a prefix sends it with its status, and the key must begin with an attempt's `prefix`.
 One that `tags` its events sends that reply tag, and one that is `tagged` must be asked with that tag.
+An attempt's `seen` is the Last-Event-ID that it must be asked with.
 `others` is how many other requests want a connection meanwhile. The first attempt also gives the
 request's `method`, `path`, `fields` and `key`, and its `caller`:
 - One that is `slow` blocks its thread for a minute before it takes each event.
@@ -19,6 +20,7 @@ import gzip
 import json
 import pathlib
 import sys
+import threading
 import types
 
 sys.path.append(str(pathlib.Path(__file__).parents[3] / "clients"))
@@ -70,9 +72,12 @@ class Script:
             "json": first.get("fields"),
             "headers": {"idempotency-key": first["key"]} if "key" in first else {},
         }
+        if "seen" in first:
+            self.request["headers"]["last-event-id"] = first["seen"]
         httpx.HTTPTransport = httpx.AsyncHTTPTransport = self.pool
 
-    def pool(self, limits=DEFAULT_LIMITS):
+    def pool(self, limits=DEFAULT_LIMITS, http1=True, http2=False):
+        assert http1 and not http2
         return httpx.MockTransport(lambda request: self.answer(request, limits.max_connections))
 
     def answer(self, request, max_connections):
@@ -90,6 +95,7 @@ class Script:
         self.made += 1
         assert request.url.params.get("starting_after") == attempt.get("after")
         assert request.headers.get("x-draftmesh-reply") == attempt.get("tagged")
+        assert "seen" not in attempt or request.headers["last-event-id"] == attempt["seen"]
         clock.now += attempt.get("seconds", 0)
         if "kept_alive" in attempt:
             assert KEEP_ALIVE_TYPE in request.headers["accept"]
@@ -110,6 +116,11 @@ class Script:
         if attempt.get("withholds_if_compressed") and may_compress:
             attempt, chunks = {"times_out": True}, []
         return httpx.Response(200, headers=headers, stream=Body(attempt, chunks))
+
+    def all_cancellations(self):
+        while others := set(threading.enumerate()) - {threading.current_thread()}:
+            others.pop().join()
+        return self.cancellations
 
     def takes_more(self):
         clock.now += 60 * (self.caller == "slow")
@@ -134,7 +145,7 @@ class Body(httpx.SyncByteStream, httpx.AsyncByteStream):
 
 def blocking_outcome(attempts):
     script, text = Script(attempts), ""
-    client = httpx.Client(transport=ResumingTransport(GATEWAYS))
+    client = httpx.Client(transport=ResumingTransport(GATEWAYS, http2=True))
     try:
         with client.stream(**script.request) as response:
             for chunk in response.iter_bytes():
@@ -143,12 +154,12 @@ def blocking_outcome(attempts):
                     break
     except (httpx.TransportError, asyncio.CancelledError):
         text = script.failed(text)
-    return text + script.cancellations
+    return text + script.all_cancellations()
 
 
 async def async_outcome(attempts):
     script, text = Script(attempts), ""
-    client = httpx.AsyncClient(transport=AsyncResumingTransport(GATEWAYS))
+    client = httpx.AsyncClient(transport=AsyncResumingTransport(GATEWAYS, http2=True))
     try:
         async with client.stream(**script.request) as response:
             async for chunk in response.aiter_bytes():
@@ -157,7 +168,7 @@ async def async_outcome(attempts):
                     break
     except (httpx.TransportError, asyncio.CancelledError):
         text = script.failed(text)
-    return text + script.cancellations
+    return text + script.all_cancellations()
 
 
 def outcome(attempts):

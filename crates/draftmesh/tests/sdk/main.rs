@@ -402,6 +402,17 @@ async fn the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_
 }
 
 #[tokio::test]
+async fn a_task_that_is_cancelled_again_and_again_still_cancels_its_reply() {
+    let got = run(PYTHON, "sdk_interrupted.py", Path::new("unused"), &Value::Null).await;
+    assert_eq!(got, json!(["POST", "DELETE"]));
+}
+
+#[tokio::test]
+async fn our_fetch_sends_a_body_that_takes_longer_than_a_gateway_may_be_silent() {
+    assert_eq!(run("node", "sdk_slow_upload.mjs", Path::new("unused"), &Value::Null).await, 200);
+}
+
+#[tokio::test]
 async fn closing_a_stream_of_any_api_through_our_transports_ends_its_reply() {
     for (interpreter, script) in [(PYTHON, "sdk_closing.py"), ("node", "sdk_closing.mjs")] {
         let got = ask_cluster(interpreter, script, &[], Route::Direct).await;
