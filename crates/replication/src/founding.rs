@@ -10,11 +10,12 @@
 //!
 //! A founding that stops before the second step has changed no log, and its pledges lapse when the
 //! source says so. `plan` works out a founding, `orders` carries it out, and `meeting` says which ledger
-//! a replica follows.
+//! a replica follows. If neither of two ledgers gives way, `precedence` says which may go on.
 
 pub(crate) mod meeting;
 pub(crate) mod orders;
 pub(crate) mod plan;
+pub(crate) mod precedence;
 pub(crate) mod rivals;
 #[cfg(test)]
 mod tests;

@@ -115,7 +115,7 @@ impl Node {
             serves_model: serving && self.applier.has_own_model(),
             summary: self.log.summary(),
             former: lock(&self.former).clone(),
-            extensions: Extensions::default(),
+            extensions: self.log.rivalry().added_to(Extensions::default()),
         }
     }
 

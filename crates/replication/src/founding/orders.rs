@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::ancestry::Ancestry;
 use crate::founding::meeting::may_pledge;
 use crate::founding::plan::{founders, founding};
+use crate::founding::precedence::Rivalry;
 use crate::node::Node;
 use crate::raft::{Command, Entry, LogId};
 use crate::rpc::messages::{Founding, Order, Reply, Request};
@@ -80,6 +81,9 @@ pub(crate) async fn await_restart(node: &Node, orders: &mut Orders) -> Result<In
 /// Returns whether this replica must give up its ledger.
 async fn choose(node: &Node, ledger: LedgerId, address: Address) -> Result<bool, Error> {
     let has_lost = node.log.summary().ledger() != Some(ledger);
+    if !has_lost {
+        node.log.change_rivalry(Rivalry::overrule);
+    }
     node.log.set_chosen(has_lost.then_some((ledger, address))).await;
     if has_lost {
         node.pledges.clear().await?;

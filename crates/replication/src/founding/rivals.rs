@@ -1,8 +1,11 @@
 //! Watches for other ledgers of the cluster while Raft is running.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
 use protocol::cluster::Awaited;
 use protocol::{Address, AnchorId};
 use tokio::time::{Instant, sleep};
@@ -10,44 +13,62 @@ use tokio::time::{Instant, sleep};
 use crate::Error;
 use crate::founding::meeting::successor;
 use crate::node::Node;
+use crate::raft::is_following;
 use crate::rpc::channel::introduce;
+use crate::rpc::messages::{Reply, Report, Request};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+/// How often a leader asks the members that do not follow it for their reports.
+const BETWEEN_INQUIRIES: Duration = Duration::from_millis(500);
 /// A replica with another ledger is looked at for this long after its last call.
 const CALL_COUNTS_FOR: Duration = Duration::from_secs(2);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
-/// Looks at the replicas that call from other ledgers. Resolves if this one must restart, to follow one
-/// of them or because it has been outgrown, and warns the operator of those that are rivals.
+/// Resolves if this replica must restart, to follow another ledger or to wait for an operator.
 pub(crate) async fn watch(node: &Node) -> Error {
-    let (mut rivals, mut warned) = (Vec::<(AnchorId, Address)>::new(), None::<Instant>);
+    tokio::select! {
+        biased;
+        () = watch_callers(node) => {}
+        () = watch_absent_members(node) => {}
+    }
+    node.log.flush().await;
+    Error::Recovering
+}
+
+/// Looks at the replicas that call from other ledgers, and warns the operator of those that are rivals.
+async fn watch_callers(node: &Node) {
+    let (mut rivals, mut warned) = (BTreeMap::<Address, AnchorId>::new(), None::<Instant>);
     loop {
         sleep(BETWEEN_LOOKS).await;
+        // A replica that has no leader also makes surveys, and may have met a rival in one.
+        if node.log.rivalry().stops(node.log.ledger()) {
+            return;
+        }
         let mut asked = node.callers.of_other_ledgers(CALL_COUNTS_FOR);
-        asked.extend(rivals.drain(..));
-        let links = &node.connections.links;
-        let answers = join_all(asked.values().map(|address| introduce(links, address))).await;
-        let (own, ledger) = (node.report(), node.log.ledger());
-        let has_leader = node.status.borrow().leader.is_some();
-        for (address, report) in asked.into_values().zip(answers) {
+        asked.extend(std::mem::take(&mut rivals).into_keys());
+        let ask = async |address| (introduce(&node.connections.links, &address).await, address);
+        let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
+        while let Some((report, address)) = answers.next().await {
             let Ok(report) = report else { continue };
-            let both = ledger.zip(report.summary.ledger());
+            let both = node.log.ledger().zip(report.summary.ledger());
             if both.is_none_or(|(own, its)| own == its || own.cluster != its.cluster) {
                 continue;
             }
+            let (own, has_leader) = (node.report(), node.status.borrow().leader.is_some());
             let is_left_behind =
                 !has_leader && own.summary.is_whole() && successor(&own, &[&report]).is_some();
+            let is_stopped = must_stop(node, &report);
             if is_left_behind || own.summary.is_outgrown_by(&report.summary, own.id) {
                 // Without the lead, the next run might ask only replicas that know no more than
                 // this one, and be stopped again in the same way.
-                node.log.set_lead(address);
-                node.log.flush().await;
-                return Error::Recovering;
+                return node.log.set_lead(address);
+            } else if is_stopped {
+                return;
             } else if own.summary.is_rival_of(&report.summary) {
-                rivals.push((report.id, address));
+                rivals.insert(address, report.id);
             }
         }
-        let ids = Vec::from_iter(rivals.iter().map(|(id, _)| *id));
+        let ids = Vec::from_iter(BTreeSet::from_iter(rivals.values().copied()));
         if !ids.is_empty() && warned.is_none_or(|at| at.elapsed() > WARN_EVERY) {
             tracing::warn!("{}", Awaited::Choice(ids.clone()));
             warned = Some(Instant::now());
@@ -55,4 +76,32 @@ pub(crate) async fn watch(node: &Node) -> Error {
         node.metrics.rivals.set(ids.len() as i64);
         node.rivals.send_replace(ids);
     }
+}
+
+/// While this replica leads, looks at the members that do not follow it. They may hold a ledger that no
+/// longer lists this replica and so never calls it, or have stopped for one that it cannot reach.
+async fn watch_absent_members(node: &Node) {
+    loop {
+        sleep(BETWEEN_INQUIRIES).await;
+        let Some(raft) = node.raft.get() else { continue };
+        let metrics = raft.metrics().borrow_watched().clone();
+        let is_absent =
+            |id| metrics.state.is_leader() && id != metrics.id && !is_following(&metrics, id);
+        let absent = metrics.membership_config.nodes().filter(|(id, _)| is_absent(**id));
+        let mut answers = FuturesUnordered::new();
+        for (id, member) in absent {
+            answers.push(node.connections.get(*id, member).control.call(Request::Report));
+        }
+        while let Some(answer) = answers.next().await {
+            if matches!(answer, Ok(Reply::Report(report)) if must_stop(node, &report)) {
+                return;
+            }
+        }
+    }
+}
+
+fn must_stop(node: &Node, other: &Report) -> bool {
+    let (log, is_served) = (node.log.summary(), node.status.borrow().serving);
+    node.log.change_rivalry(|rivalry| rivalry.hear(&log, is_served, other));
+    node.log.rivalry().stops(log.ledger())
 }

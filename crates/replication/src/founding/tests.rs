@@ -125,6 +125,28 @@ fn id(replica: usize) -> AnchorId {
     AnchorId(replica as u32)
 }
 
+/// The report of a replica that has this log, and nothing else to say.
+pub(super) fn report_of(replica: usize, summary: LogSummary) -> Report {
+    Report {
+        site: <_>::default(),
+        id: id(replica),
+        anchors: [(id(replica), String::new())].into(),
+        cluster: None,
+        last_membership: None,
+        serving: false,
+        is_founding: false,
+        pledges: BTreeSet::new(),
+        awaits_choice: false,
+        chosen: None,
+        boot_id: 0,
+        model: None,
+        serves_model: false,
+        summary,
+        former: None,
+        extensions: Default::default(),
+    }
+}
+
 impl Log {
     fn ledger(&self) -> Option<LedgerId> {
         self.ancestry.as_ref().map(|ancestry| ancestry.id)
@@ -155,22 +177,12 @@ impl World {
     fn report(&self, replica: usize) -> Report {
         let Disk { log, former, pledges, chosen } = &self.replicas[replica].disk;
         Report {
-            site: <_>::default(),
-            id: id(replica),
-            anchors: BTreeMap::new(),
-            cluster: None,
-            last_membership: None,
-            serving: false,
             is_founding: self.attempt.as_ref().is_some_and(|it| it.source == replica),
             pledges: pledges.clone(),
-            awaits_choice: false,
             chosen: *chosen,
             boot_id: self.orders,
-            model: None,
-            serves_model: false,
-            summary: log.summary(),
             former: former.as_ref().map(Log::summary),
-            extensions: Default::default(),
+            ..report_of(replica, log.summary())
         }
     }
 

@@ -41,9 +41,8 @@ pub(super) struct Survey<'a> {
     started: Instant,
     /// The newest log that any round has come across, of the ledger that this replica should follow.
     best: LogSummary,
-    /// The replicas whose last answer had a log that is a rival of `best`, and whether an operator
-    /// has ordered that ledger to replace this one.
-    rivals: BTreeMap<AnchorId, bool>,
+    /// The replicas whose last answer had a log that is a rival of `best`.
+    rivals: BTreeSet<AnchorId>,
     /// Whether a replica that answered the latest round serves the ledger of `best`.
     is_served: bool,
     /// The sources of foundings that keep this replica from voting, as of that round.
@@ -66,7 +65,7 @@ impl<'a> Survey<'a> {
             node,
             started: Instant::now(),
             best,
-            rivals: BTreeMap::new(),
+            rivals: BTreeSet::new(),
             is_served: false,
             unsettled: BTreeSet::new(),
             reports,
@@ -129,6 +128,7 @@ impl<'a> Survey<'a> {
             }
         });
         let mut leads = BTreeSet::from_iter(node.log.lead());
+        leads.extend(node.log.rivalry().obstacles(self.best.ledger()).map(|it| it.address.clone()));
         if self.stuck || self.is_alone() {
             leads.extend(node.settings.join.iter().cloned());
             let callers = node.callers.addresses().into_iter();
@@ -198,7 +198,7 @@ impl<'a> Survey<'a> {
         if let Some(next) = successor(&own, answers)
             && next.summary.ledger() != self.best.ledger()
         {
-            (self.best, self.rivals) = (next.summary.clone(), BTreeMap::new());
+            (self.best, self.rivals) = (next.summary.clone(), BTreeSet::new());
         }
         let ours = self.best.ledger().or(node.log.ledger());
         for Report { summary, .. } in answers.iter().copied().chain([&own]) {
@@ -209,7 +209,7 @@ impl<'a> Survey<'a> {
         for Report { id, summary, .. } in answers {
             self.rivals.remove(id);
             if self.best.is_rival_of(summary) {
-                self.rivals.insert(*id, self.best.is_replaced_by(summary));
+                self.rivals.insert(*id);
             }
         }
         let grown = answers.iter().find(|it| own.summary.is_outgrown_by(&it.summary, own.id));
@@ -219,6 +219,9 @@ impl<'a> Survey<'a> {
         node.metrics.rivals.set(self.rivals.len() as i64);
         self.is_served =
             answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
+        node.log.change_rivalry(|rivalry| {
+            answers.iter().for_each(|answer| rivalry.hear(&self.best, self.is_served, answer));
+        });
         let unsettled = self.best.ancestry.as_ref().map(|it| unsettled_sources(&own, it, answers));
         self.unsettled = unsettled.unwrap_or_default();
     }
@@ -237,14 +240,13 @@ impl<'a> Survey<'a> {
         self.is_alone() && self.node.log.lead().is_some()
     }
 
-    /// Whether the ledger that this replica follows may go on. One that serves already does, with all its
-    /// replicas. Any other waits for the operator if it has been replaced, or half its voters have left it.
+    /// Whether the ledger that this replica follows may go on. It waits for the operator if it has met a
+    /// ledger over which it has no precedence, or if half its voters have left it.
     pub(super) fn may_go_on(&self) -> bool {
-        let voters = self.voters();
-        let rivals = voters.keys().filter(|id| self.rivals.contains_key(id)).count();
-        let is_opposed =
-            (rivals > 0 && 2 * rivals >= voters.len()) || self.rivals.values().any(|it| *it);
-        (self.is_served || !is_opposed)
+        let voters = self.best.members.voter_ids().count();
+        let rivals = self.best.members.voter_ids().filter(|id| self.rivals.contains(id)).count();
+        (self.is_served || rivals == 0 || 2 * rivals < voters)
+            && !self.node.log.rivalry().stops(self.best.ledger())
             && !self.has_met_the_others()
             && (self.node.log.chosen().is_none() || self.node.report().has_chosen(&self.best))
     }
@@ -272,7 +274,7 @@ impl<'a> Survey<'a> {
             return false;
         };
         let reports = self.lost_disks().reports;
-        reports.iter().filter(|report| !self.rivals.contains_key(&report.id)).any(|report| {
+        reports.iter().filter(|report| !self.rivals.contains(&report.id)).any(|report| {
             let Some(last) = &report.last_membership else { return false };
             if last.ledger == ancestry.id {
                 return (last.term, last.index) > (entry.leader_id.term, entry.index);
@@ -361,8 +363,10 @@ impl<'a> Survey<'a> {
 
     /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.
     pub(super) fn awaited(&self) -> Option<Awaited> {
-        if !self.may_go_on() && !self.rivals.is_empty() {
-            return Some(Awaited::Choice(self.rivals.keys().copied().collect()));
+        let mut rivals = self.rivals.clone();
+        rivals.extend(self.node.log.rivalry().obstacles(self.best.ledger()).map(|it| it.holder));
+        if !self.may_go_on() && !rivals.is_empty() {
+            return Some(Awaited::Choice(rivals.into_iter().collect()));
         }
         let (missing, own) = (self.missing(), self.node.log.summary());
         let was_founded = self.best.last.is_some() || self.node.settings.cluster.is_some();

@@ -1,6 +1,6 @@
 //! Who has called this replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -11,40 +11,43 @@ use crate::lock;
 
 /// The replicas that have called this one.
 #[derive(Default)]
-pub(crate) struct Callers(Mutex<BTreeMap<AnchorId, Caller>>);
+pub(crate) struct Callers {
+    all: Mutex<BTreeMap<AnchorId, Caller>>,
+    /// The last calls from other ledgers. They go by address, since two ledgers may use one id.
+    apart: Mutex<BTreeMap<Address, Instant>>,
+}
 
 /// Where a replica listens, and its last call.
 struct Caller {
     address: Address,
     called: Instant,
-    /// It had another ledger than this replica.
-    is_apart: bool,
 }
 
 impl Callers {
     pub(crate) fn addresses(&self) -> Vec<(AnchorId, Address)> {
-        lock(&self.0).iter().map(|(id, caller)| (*id, caller.address.clone())).collect()
+        lock(&self.all).iter().map(|(id, caller)| (*id, caller.address.clone())).collect()
     }
 
     pub(crate) fn last_call(&self, id: AnchorId) -> Option<Instant> {
-        lock(&self.0).get(&id).map(|caller| caller.called)
+        lock(&self.all).get(&id).map(|caller| caller.called)
     }
 
     pub(crate) fn called_within(&self, id: AnchorId, time: Duration) -> bool {
         self.last_call(id).is_some_and(|at| at.elapsed() < time)
     }
 
-    /// Those whose last call came from another ledger, within `time`.
-    pub(crate) fn of_other_ledgers(&self, time: Duration) -> BTreeMap<AnchorId, Address> {
-        let callers = lock(&self.0);
-        let apart = callers.iter().filter(|(_, it)| it.is_apart && it.called.elapsed() < time);
-        apart.map(|(id, caller)| (*id, caller.address.clone())).collect()
+    /// Where those listen that have called from another ledger within `time`.
+    pub(crate) fn of_other_ledgers(&self, time: Duration) -> BTreeSet<Address> {
+        let mut apart = lock(&self.apart);
+        apart.retain(|_, called| called.elapsed() < time);
+        apart.keys().cloned().collect()
     }
 
-    pub(super) fn record(&self, id: AnchorId, address: Option<Address>, is_apart: bool) {
-        let mut callers = lock(&self.0);
-        let known = callers.remove(&id).map(|caller| caller.address);
-        let address = address.or(known).unwrap_or_default();
-        callers.insert(id, Caller { address, called: Instant::now(), is_apart });
+    pub(super) fn record(&self, id: AnchorId, address: &Address, is_apart: bool) {
+        let called = Instant::now();
+        lock(&self.all).insert(id, Caller { address: address.clone(), called });
+        if is_apart {
+            lock(&self.apart).insert(address.clone(), called);
+        }
     }
 }

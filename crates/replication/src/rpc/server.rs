@@ -45,10 +45,9 @@ async fn take_calls<'a>(
     let mut caller = None;
     loop {
         let mut call = calls.recv().await?;
-        let (id, address) = call.from.take().unzip();
-        caller = id.or(caller);
+        caller = call.from.take().or(caller);
         let is_apart = call.ledger.is_some() && call.ledger != node.log.ledger();
-        caller.inspect(|id| node.callers.record(*id, address, is_apart));
+        caller.as_ref().inspect(|(id, address)| node.callers.record(*id, address, is_apart));
         let number = call.number;
         let mut answer =
             reply(node, call, transfer).map(move |reply| Answer { number, reply }).boxed();

@@ -42,20 +42,25 @@ fn recover_alone_and_die(cluster: &mut Cluster, times: usize) {
 }
 
 /// Anchor 0 returns to find that the other two have committed without it. If its ledger has replaced
-/// theirs, they go on only for as long as they have a quorum.
+/// theirs, it goes on and they stop. Otherwise they go on, since they are most of the voters.
 fn both_sides_keep_their_disks(mut cluster: Cluster, are_replaced: bool) {
     keep(&mut cluster, 1, "together");
     cluster.take_restarts();
     cluster.start(0);
-    cluster.until(|cluster| cluster.awaited(0) == Some(Awaited::Choice(vec![id(1), id(2)])));
-    cluster.always(ms(12_000), |it| !it.status(0).serving && it.status(1).serving);
-    (1..3).for_each(|anchor| cluster.restart_after(anchor, |_| {}));
-    if are_replaced {
-        cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Choice(vec![id(0)])));
-    } else {
-        cluster.commits_through(&[1, 2]);
+    let (stopped, going_on) =
+        if are_replaced { (vec![1, 2], vec![0]) } else { (vec![0], vec![1, 2]) };
+    let choice = Some(Awaited::Choice(going_on.iter().copied().map(id).collect()));
+    for must_restart in [are_replaced, false] {
+        cluster.until(|cluster| stopped.iter().all(|it| cluster.awaited(*it) == choice));
+        cluster.until(|cluster| going_on.iter().all(|it| cluster.status(*it).serving));
+        cluster.commits_through(&going_on);
+        cluster.always(ms(12_000), |it| {
+            it.anchors().all(|any| it.status(any).serving == going_on.contains(&any))
+        });
+        assert_eq!(cluster.take_restarts().len(), if must_restart { 2 } else { 0 });
+        (1..3).for_each(|anchor| cluster.restart_after(anchor, |_| {}));
     }
-    assert_eq!(cluster.take_restarts(), []);
+    cluster.run(ms(2_000));
     assert_eq!([0, 1].map(|anchor| cluster.stored(anchor).kept), [["alone"], ["together"]]);
 
     choose(&mut cluster, 1);

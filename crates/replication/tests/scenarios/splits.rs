@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use draftmesh_replication::MemoryDisk;
 use draftmesh_replication::operator::{self, plan_choice};
+use draftmesh_replication::{Error, MemoryDisk};
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
@@ -111,19 +111,74 @@ fn voters_that_start_together_with_a_recovered_side_leave_it_to_serve() {
     cluster.commits_through(&[3, 4]);
 }
 
-#[test]
-fn a_voter_that_restarts_rejoins_a_side_that_still_serves_beside_a_recovered_one() {
-    let mut cluster = Cluster::serving(5, 12);
+/// Anchor 0 is cut off and recovered alone, while the others go on.
+fn serve_apart(size: usize, seed: u64) -> Cluster {
+    let mut cluster = Cluster::serving(size, seed);
     cluster.allow_splits();
     cluster.isolate(0);
-    cluster.hide_from_operators(&[1, 2, 3, 4]);
+    cluster.hide_from_operators(&Vec::from_iter(1..size));
     force_recovery(&mut cluster);
+    cluster.hide_from_operators(&[]);
+    keep(&mut cluster, 1, "after the order");
+    cluster.take_restarts();
+    cluster
+}
+
+fn only_anchor_0_serves(cluster: &Cluster) -> bool {
+    cluster.anchors().all(|anchor| cluster.status(anchor).serving == (anchor == 0))
+}
+
+/// Checks that the replaced ledger soon stops confirming writes, and keeps what it has confirmed.
+fn the_others_stop(cluster: &mut Cluster) {
+    let choice = Some(Awaited::Choice(vec![id(0)]));
+    let took = cluster.until(|it| it.others(0).all(|anchor| it.awaited(anchor) == choice));
+    assert!(took < ms(5_000), "{took:?}");
+    let stopped = cluster.now();
+    cluster.always(ms(4_000), only_anchor_0_serves);
+    assert!(cluster.acknowledged_since(stopped).iter().all(|ack| ack.by == 0));
+    assert_eq!(cluster.stored(1).kept, ["after the order"]);
+    assert_eq!(cluster.take_restarts().len(), cluster.others(0).count());
+}
+
+#[test]
+fn a_quorum_that_was_left_out_stops_when_it_meets_the_recovered_ledger_and_stays_stopped() {
+    for (size, apart_for) in [(3, 0), (3, 12_000), (4, 0), (5, 12_000)] {
+        let mut cluster = serve_apart(size, 12);
+        cluster.run(ms(apart_for));
+        cluster.heal();
+        the_others_stop(&mut cluster);
+        cluster.isolate(0);
+        cluster.others(0).for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+        cluster.always(ms(4_000), only_anchor_0_serves);
+    }
+}
+
+#[test]
+fn it_also_stops_if_only_one_of_its_followers_can_reach_the_recovered_ledger() {
+    let mut cluster = serve_apart(5, 15);
+    let leader = cluster.status(1).leader;
+    let follower = cluster.others(0).find(|anchor| Some(id(*anchor)) != leader).unwrap();
+    cluster.heal();
+    for other in cluster.others(0).filter(|other| *other != follower) {
+        cluster.cut(0, other);
+        cluster.cut(other, 0);
+    }
+    the_others_stop(&mut cluster);
+}
+
+#[test]
+fn a_replaced_ledger_that_the_operator_has_kept_goes_on_when_the_other_returns() {
+    let mut cluster = serve_apart(3, 16);
     cluster.run(ms(12_000));
     cluster.heal();
-    cluster.restart_after(1, |_| {});
-    cluster.commits_through(&[0, 1, 2]);
-    assert_ne!(cluster.ledger(1), cluster.ledger(0));
-    cluster.take_restarts();
+    the_others_stop(&mut cluster);
+    cluster.isolate(0);
+    cluster.hide_from_operators(&[0]);
+    assert_eq!(choose(&mut cluster, 1).unheard, [id(0)]);
+    cluster.heal();
+    cluster.until(|cluster| !cluster.status(0).serving);
+    cluster.always(ms(4_000), |it| !it.status(0).serving && it.status(1).serving);
+    assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
 }
 
 #[test]

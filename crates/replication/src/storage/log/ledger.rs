@@ -9,6 +9,7 @@ use protocol::cluster::LedgerId;
 
 use super::{Log, Memory};
 use crate::ancestry::Ancestry;
+use crate::founding::precedence::Rivalry;
 use crate::lock;
 use crate::raft::Entry;
 use crate::storage::disk::{Disk, on_disk};
@@ -18,6 +19,12 @@ use crate::storage::log_file::{Header, LogFile};
 use crate::storage::snapshot_file::SnapshotFile;
 
 impl Memory {
+    fn rivalry(&self) -> Rivalry {
+        let mut rivalry = Rivalry::read(&self.header.extensions);
+        rivalry.given_up.extend(&self.header.given_up);
+        rivalry
+    }
+
     fn set_ancestry(&mut self, ancestry: Ancestry) {
         self.unwritten.header |= self.header.ancestry.as_ref() != Some(&ancestry);
         self.header.ancestry = Some(ancestry);
@@ -33,8 +40,24 @@ impl Log {
     /// The generations of the ledgers that an operator has replaced by this one, or has had this replica
     /// give up for it.
     pub(crate) fn replaced(&self) -> Vec<u64> {
-        let Header { ancestry, given_up, .. } = &lock(&self.0.memory).header;
-        ancestry.iter().flat_map(Ancestry::replaced).chain(given_up.iter().copied()).collect()
+        let memory = lock(&self.0.memory);
+        let by_recoveries = memory.header.ancestry.iter().flat_map(Ancestry::replaced);
+        by_recoveries.chain(memory.rivalry().given_up).collect()
+    }
+
+    pub(crate) fn rivalry(&self) -> Rivalry {
+        lock(&self.0.memory).rivalry()
+    }
+
+    pub(crate) fn change_rivalry(&self, change: impl FnOnce(&mut Rivalry)) {
+        let mut memory = lock(&self.0.memory);
+        let mut rivalry = memory.rivalry();
+        change(&mut rivalry);
+        if rivalry != memory.rivalry() {
+            memory.header.extensions = rivalry.added_to(memory.header.extensions.clone());
+            memory.unwritten.header = true;
+            self.0.changed.notify_one();
+        }
     }
 
     pub(crate) fn set_ancestry(&self, ancestry: Ancestry) {

@@ -1,0 +1,129 @@
+//! Which of two ledgers goes on when they meet, and neither gives way to the other. No I/O.
+//!
+//! Two replicas decide from the same two reports, so they never both go on. The other one stops and keeps its
+//! disk. It remembers whom it stopped for, and stays stopped until that replica holds a rival no more, or an
+//! operator chooses.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use protocol::cluster::LedgerId;
+use protocol::{Address, AnchorId};
+use serde::{Deserialize, Serialize};
+
+use crate::Extensions;
+use crate::ancestry::LogSummary;
+use crate::rpc::messages::Report;
+
+/// The number of a [`Rivalry`] among the extensions of a report, and of the log's header.
+const EXTENSION: u32 = 20;
+
+/// What a replica knows of the other ledgers of its cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rivalry {
+    /// The generations that an operator has given up for this replica's ledger.
+    pub(crate) given_up: BTreeSet<u64>,
+    obstacles: Vec<Obstacle>,
+}
+
+/// A replica whose last report showed that a ledger must not go on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Obstacle {
+    id: AnchorId,
+    pub(crate) address: Address,
+    stopped: LedgerId,
+    /// The generation of the rival ledger.
+    pub(crate) rival: u64,
+    /// A replica that holds the rival.
+    pub(crate) holder: AnchorId,
+    /// The replica `id` has only met the holder. This is not passed on a second time, or two
+    /// replicas could keep each other stopped after the rival had gone.
+    is_relayed: bool,
+}
+
+impl Rivalry {
+    /// It is empty if an earlier release wrote the `extensions`.
+    pub(crate) fn read(extensions: &Extensions) -> Self {
+        extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn added_to(&self, mut extensions: Extensions) -> Extensions {
+        extensions.0.insert(EXTENSION, protocol::encode(self));
+        extensions
+    }
+
+    /// What keeps this replica from taking part in `ledger`.
+    pub(crate) fn obstacles(&self, ledger: Option<LedgerId>) -> impl Iterator<Item = &Obstacle> {
+        self.obstacles.iter().filter(move |it| Some(it.stopped) == ledger)
+    }
+
+    pub(crate) fn stops(&self, ledger: Option<LedgerId>) -> bool {
+        self.obstacles(ledger).next().is_some()
+    }
+
+    /// Takes in another replica's report. `log` is the newest that is known of this replica's ledger.
+    pub(crate) fn hear(&mut self, log: &LogSummary, is_served: bool, other: &Report) {
+        let Some(own) = log.ledger().filter(|_| log.is_whole()) else { return };
+        let (its, known) = (&other.summary, Self::read(&other.extensions));
+        let (id, address) = (other.id, other.address().clone());
+        self.obstacles.retain(|it| it.stopped == own && (it.id, &it.address) != (id, &address));
+        let Some(ledger) = its.ledger() else { return };
+        // A log that would give way cannot do so while its ledger serves, so that must stop too.
+        let is_rival = log.is_rival_of(its) || (is_served && log.follows(its));
+        let rival = if ledger == own {
+            // This replica may have missed the operator's choice.
+            let rivals = BTreeSet::from_iter(self.obstacles.iter().map(|it| it.rival));
+            (&(&rivals & &known.given_up) - &self.given_up)
+                .into_iter()
+                .for_each(|it| self.give_up(it));
+            let met = known.obstacles(Some(own)).filter(|it| !it.is_relayed);
+            met.map(|it| (it.rival, it.holder)).find(|(rival, _)| !self.given_up.contains(rival))
+        } else if is_rival && other.has_chosen(log) {
+            self.give_up(ledger.generation);
+            None
+        } else {
+            let goes_on = prevails((log, &self.given_up), (its, &known.given_up));
+            (is_rival && !goes_on).then_some((ledger.generation, id))
+        };
+        let is_relayed = ledger == own;
+        let Some((rival, holder)) = rival else { return };
+        self.obstacles.push(Obstacle { id, address, stopped: own, rival, holder, is_relayed });
+        self.obstacles
+            .sort_by(|one, other| (one.id, &one.address).cmp(&(other.id, &other.address)));
+    }
+
+    /// Notes that an operator has chosen this replica's ledger over all that it had stopped for.
+    pub(crate) fn overrule(&mut self) {
+        self.given_up.extend(self.obstacles.drain(..).map(|it| it.rival));
+    }
+
+    fn give_up(&mut self, rival: u64) {
+        self.given_up.insert(rival);
+        self.obstacles.retain(|it| it.rival != rival);
+    }
+}
+
+/// A replica's log, and the generations that it knows to have been given up for it.
+type Side<'a> = (&'a LogSummary, &'a BTreeSet<u64>);
+
+/// Whether `own` goes on beside `other`. The first claim that only one of them has decides, and if there is
+/// none then neither goes on.
+fn prevails(own: Side, other: Side) -> bool {
+    let claims = |(log, given_up): Side, (rival, _): Side| {
+        let was_chosen = rival.ledger().is_some_and(|it| given_up.contains(&it.generation));
+        (was_chosen, rival.is_replaced_by(log), log.has_grown(), has_most_voters(log, rival))
+    };
+    let (own, other) = (claims(own, other), claims(other, own));
+    // If each was chosen over the other, nothing says which choice came last.
+    own > other && !other.0
+}
+
+/// Whether the voters of `log` are most of those that either log lists as ever having voted. Counting only
+/// those of their common past would favour a restored pilot that has grown again, since it was the only one.
+fn has_most_voters(log: &LogSummary, rival: &LogSummary) -> bool {
+    let members = log.members.nodes().chain(rival.members.nodes());
+    let all = members.filter(|(_, it)| it.ever_consulted).map(|(id, it)| (id, &it.address));
+    2 * log.members.voter_ids().count() > BTreeSet::from_iter(all).len()
+}
