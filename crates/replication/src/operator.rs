@@ -4,7 +4,7 @@
 mod choice;
 mod inquiry;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use link::Links;
@@ -58,6 +58,8 @@ async fn try_to_found<F: Future<Output = Result<Option<Vec<u8>>, Refusal>>>(
 ) -> Result<ClusterId, Refusal> {
     let named = [former, addresses].concat();
     let mut answers = ask_everyone(links, &named).await?;
+    let mut ids = BTreeSet::new();
+    answers.retain(|answer| ids.insert(answer.report.id));
     if !former.is_empty() {
         let is_new = |report: &Report| report.held().last.is_none() && report.cluster.is_none();
         answers.retain(|answer| named.contains(&answer.address) || is_new(&answer.report));
@@ -140,6 +142,10 @@ pub struct Recovery {
     pub missing: Vec<AnchorId>,
     /// Where each of the survivors has answered.
     pub addresses: Vec<Address>,
+    /// Where anchors have answered that hold an earlier ledger, whose last entries the source may lack.
+    pub other_ledgers: Vec<Address>,
+    /// No survivor has a model, so the ledger would go on but no request could be served.
+    pub has_only_witnesses: bool,
     /// An encoded command that is applied before anything is served. A plan has none at first.
     pub command: Option<Vec<u8>>,
     /// The ledger that the source holds.
@@ -205,8 +211,13 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, Vec<&Answer>), Refusal> {
     })?;
     let (newest, survivors) = (reports[0].held(), Vec::from_iter(reports.iter().map(|it| it.id)));
     let ancestry = newest.ancestry.as_ref().ok_or(Refusal::NoLedger)?;
-    let answer_of = |id: &AnchorId| answers.iter().find(|answer| answer.report.id == *id);
-    let answers = Vec::from_iter(survivors.iter().filter_map(answer_of));
+    let is_apart = |it: &&Answer| {
+        let its = it.report.held().ledger();
+        its.is_some_and(|its| its.cluster == ancestry.id.cluster && its != ancestry.id)
+    };
+    let other_ledgers = answers.iter().filter(is_apart).map(|it| it.address.clone()).collect();
+    let answer_of = |report: &&Report| answers.iter().find(|answer| answer.is_from(report));
+    let answers = Vec::from_iter(reports.iter().filter_map(answer_of));
     let members = newest.members.nodes().map(|(&id, _)| id);
     let recovery = Recovery {
         source: survivors[0],
@@ -214,6 +225,8 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, Vec<&Answer>), Refusal> {
         missing: members.filter(|id| !survivors.contains(id)).collect(),
         survivors,
         addresses: answers.iter().map(|answer| answer.address.clone()).collect(),
+        other_ledgers,
+        has_only_witnesses: reports.iter().all(|report| report.is_witness()),
         command: None,
         ledger: ancestry.id,
         replaced: ancestry.replaced().collect(),

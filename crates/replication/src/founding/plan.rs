@@ -81,9 +81,11 @@ pub(crate) fn survivors<'a>(reports: &[&'a Report]) -> Result<Vec<&'a Report>, N
         let ids = |side: Vec<&&Report>| side.iter().map(|report| report.id).collect();
         return Err(NoSource::Split(ids(rest), ids(rivals)));
     }
+    let mut ids = BTreeSet::new();
     ranked.retain(|report| {
         let member = newest.members.get_node(&report.id);
         member.is_some_and(|it| it.founder || it.address == *report.address())
+            && ids.insert(report.id)
     });
     // An anchor that has been removed may hold the entry that says so, and no later one.
     let is_member = ranked.first().is_some_and(|first| first.id == source.id);

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone, require};
 use crate::ancestry::LogSummary;
+use crate::founding::precedence::Rivalry;
 use crate::rpc::messages::Order;
 
 /// What keeping one anchor's ledger would do.
@@ -25,6 +26,10 @@ pub struct Choice {
     pub kept: LedgerId,
     /// The other ledgers that anchors which answer hold.
     pub given_up: Vec<Side>,
+    /// Where the anchors that hold the ledger which is kept have answered.
+    pub holders: Vec<Address>,
+    /// The anchors that do not answer, although the ledger which is kept has stopped for theirs.
+    pub unheard: Vec<AnchorId>,
 }
 
 /// A ledger that would be given up.
@@ -51,15 +56,17 @@ pub async fn plan_choice(
     keeper: AnchorId,
 ) -> Result<Choice, Refusal> {
     let mut answers = ask_everyone(links, addresses).await?;
-    let (kept, answer) = whole_log_of(keeper, &answers)?;
-    let (address, log) = (answer.address.clone(), answer.report.summary.clone());
     // Two ledgers may each have given this number to an anchor of their own.
+    let namesakes = || answers.iter().filter(|answer| answer.report.id == keeper);
+    let named = namesakes().filter(|answer| addresses.contains(&answer.address)).count();
     let listed = answers.iter().filter_map(|it| it.report.held().members.get_node(&keeper));
-    if BTreeSet::from_iter(listed.map(|member| &member.address)).len() > 1
-        && !addresses.contains(&address)
-    {
+    let listed = BTreeSet::from_iter(listed.map(|member| &member.address)).len();
+    // The addresses that the operator has named were asked first.
+    let (kept, answer) = whole_log_of(keeper, &answers)?;
+    if listed.max(namesakes().count()) > 1 && named != 1 {
         return Err(Refusal::Ambiguous(keeper));
     }
+    let (address, log) = (answer.address.clone(), answer.report.summary.clone());
     answers.sort_by_key(|answer| std::cmp::Reverse(answer.report.held().last));
     let mut given_up = Vec::<Side>::new();
     for Answer { report, address } in &answers {
@@ -78,7 +85,14 @@ pub async fn plan_choice(
             side.is_serving |= report.serving;
         }
     }
-    Ok(Choice { keeper, address, kept, given_up })
+    let holders = || answers.iter().filter(|it| it.report.held().ledger() == Some(kept));
+    let rivalries = Vec::from_iter(holders().map(|it| Rivalry::read(&it.report.extensions)));
+    let obstacles = rivalries.iter().flat_map(|rivalry| rivalry.obstacles(Some(kept)));
+    let unheard =
+        obstacles.filter(|it| given_up.iter().all(|side| side.ledger.generation != it.rival));
+    let unheard = Vec::from_iter(BTreeSet::from_iter(unheard.map(|it| it.holder)));
+    let holders = holders().map(|answer| answer.address.clone()).collect();
+    Ok(Choice { keeper, address, kept, given_up, holders, unheard })
 }
 
 /// The length of the shorter log where the two leave their latest common ledger.
@@ -118,7 +132,9 @@ async fn try_to_choose(
     addresses: &[Address],
     agreed: &Choice,
 ) -> Result<(), Refusal> {
-    let addresses = [std::slice::from_ref(&agreed.address), addresses].concat();
+    // Once some have left a ledger, no anchor may list the rest any more.
+    let losers = Vec::from_iter(agreed.given_up.iter().flat_map(|side| side.addresses.clone()));
+    let addresses = [std::slice::from_ref(&agreed.address), &losers, addresses].concat();
     let answers = ask_everyone(links, &addresses).await?;
     let (kept, keeper) = whole_log_of(agreed.keeper, &answers)?;
     let is_agreed = keeper.report.summary.ancestry.iter().any(|it| it.continues(agreed.kept));
@@ -126,8 +142,7 @@ async fn try_to_choose(
         return Err(Refusal::Changed(agreed.keeper));
     }
     let order = || Order::Choose(kept, keeper.report.address().clone());
-    let losers = || agreed.given_up.iter().flat_map(|side| side.anchors.iter().copied());
-    let has_lost = |it: &&Answer| losers().any(|id| id == it.report.id);
+    let has_lost = |it: &&Answer| losers.contains(&it.address);
     let is_kept = |it: &&Answer| it.report.held().ledger() == Some(kept);
     let uninformed = answers.iter().filter(has_lost).filter(|it| {
         !is_kept(it) && it.report.summary.ledger() != Some(kept) && it.report.chosen != Some(kept)
@@ -135,7 +150,12 @@ async fn try_to_choose(
     // A replica that has met a rival may have stopped for good, and must be told that it may go on.
     let stopped = answers.iter().filter(is_kept).filter(|it| it.report.awaits_choice);
     join_all(uninformed.chain(stopped).map(|answer| answer.order(links, order()))).await;
-    require(losers(), &answers)?;
+    for side in &agreed.given_up {
+        require(
+            side.anchors.iter().copied(),
+            answers.iter().filter(|it| side.addresses.contains(&it.address)),
+        )?;
+    }
     let have_copied = answers.iter().filter(has_lost).all(|answer| is_kept(&answer));
     (have_copied && keeper.report.serving).then_some(()).ok_or(Refusal::NotServing)
 }

@@ -53,9 +53,9 @@ pub enum Refusal {
     /// The anchor whose ledger is to be kept has none, or only part of one.
     #[error("{0} has no whole ledger to keep; name another anchor")]
     NothingToKeep(AnchorId),
-    /// Two ledgers list different anchors under one number, and the operator has named neither's address.
+    /// Two ledgers list different anchors under one number, and the operator has not said which is meant.
     #[error(
-        "two ledgers each have their own {0}; start the one that you mean, and name it in --anchors"
+        "two ledgers each have their own {0}; start the one that you mean, and name only that one in --anchors"
     )]
     Ambiguous(AnchorId),
     /// The anchor whose ledger was to be kept now holds another.
@@ -72,6 +72,11 @@ pub(super) struct Answer {
 }
 
 impl Answer {
+    /// Whether the same process has made `report`.
+    pub(super) fn is_from(&self, report: &Report) -> bool {
+        (self.report.id, self.report.boot_id) == (report.id, report.boot_id)
+    }
+
     /// Gives this anchor an order. The caller learns the outcome from the next reports.
     pub(super) async fn order(&self, links: &Links, order: Order) {
         let request = Request::Order(self.report.boot_id, Box::new(order));
@@ -80,7 +85,7 @@ impl Answer {
 }
 
 /// Asks for a report at `addresses`, and then from every anchor that an answer names. Returns one
-/// answer for each anchor.
+/// answer for each process. Two may have the same id, since two ledgers may each have given it out.
 pub(super) async fn ask_everyone(
     links: &Links,
     addresses: &[Address],
@@ -93,27 +98,33 @@ pub(super) async fn ask_everyone(
         let reports = join_all(next.iter().map(|address| introduce(links, address))).await;
         for (address, report) in next.into_iter().zip(reports) {
             match report {
-                Ok(report) if answers.iter().any(|it| it.report.id == report.id) => {}
+                Ok(report) if answers.iter().any(|it| it.is_from(&report)) => {}
                 Ok(report) => answers.push(Answer { address, report }),
                 Err(link::Error::Version(_)) => return Err(Refusal::OtherRelease(address)),
                 Err(error) => silence = Refusal::NoAnswer(address, error.to_string()),
             }
         }
-        let named = answers.iter().flat_map(|Answer { report, .. }| {
+        let unheard = answers.iter().flat_map(|Answer { report, .. }| {
             let members = report.held().members.nodes().map(|(id, it)| (id, &it.address));
-            members.chain(&report.anchors)
+            let has_answered = |id: &AnchorId, address: &Address| {
+                let mut namesakes = answers.iter().map(|it| &it.report).filter(|it| it.id == *id);
+                namesakes.any(|it| {
+                    it.address() == address || it.held().ledger() == report.held().ledger()
+                })
+            };
+            members.chain(&report.anchors).filter(move |(id, address)| !has_answered(id, address))
         });
-        let unheard = named.filter(|(id, _)| answers.iter().all(|it| it.report.id != **id));
         let unheard = BTreeSet::from_iter(unheard.map(|(_, address)| address.clone()));
         next = unheard.difference(&asked).cloned().collect();
     }
     if answers.is_empty() { Err(silence) } else { Ok(answers) }
 }
 
-pub(super) fn require(
+pub(super) fn require<'a>(
     needed: impl Iterator<Item = AnchorId>,
-    answers: &[Answer],
+    answers: impl IntoIterator<Item = &'a Answer>,
 ) -> Result<(), Refusal> {
-    let missing = Vec::from_iter(needed.filter(|id| answers.iter().all(|it| it.report.id != *id)));
+    let heard = BTreeSet::from_iter(answers.into_iter().map(|answer| answer.report.id));
+    let missing = Vec::from_iter(needed.filter(|id| !heard.contains(id)));
     if missing.is_empty() { Ok(()) } else { Err(Refusal::Missing(missing)) }
 }
