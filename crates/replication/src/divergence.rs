@@ -28,6 +28,7 @@ use crate::applier::Raft;
 use crate::checkpoints::Checkpoint;
 use crate::machine::Digest;
 use crate::node::Node;
+use crate::raft::LEASE;
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
 use crate::verdict::{Tally, Verdict};
@@ -88,6 +89,7 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             Ok((Verdict::Confirmed, _)) => {
                 checkpoints.confirm((checkpoint, digest));
                 (has_agreed, unconfirmed_for) = (true, Duration::ZERO);
+                compact_if_contradicted(node, raft, index, digest).await;
             }
             Ok((Verdict::Disputed, have_all_answered)) => {
                 tracing::error!(index, "the anchors' copies of the ledger differ at this entry");
@@ -105,6 +107,25 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
                 checkpoints.is_overdue.store(unconfirmed_for > patience, Relaxed);
             }
             Ok((Verdict::Unknown, _)) => {}
+        }
+    }
+}
+
+/// Has a leader take its first snapshot at once if some replica differs from a confirmed `digest`.
+///
+/// That replica is about to come back empty. Raft sends a snapshot only once the log has lost its start,
+/// so it would be sent the same commands again, and a faulty release would repeat its mistake.
+async fn compact_if_contradicted(node: &Node, raft: &Raft, index: u64, digest: Digest) {
+    if node.log.snapshot_end().is_some() || node.status.borrow().leader != Some(node.settings.id) {
+        return;
+    }
+    let members = Vec::from_iter(node.members.borrow().nodes().map(|(id, _)| *id));
+    let ask = |id| timeout(LEASE, ask_member(node, id, Request::Digest(index)));
+    let mut calls = FuturesUnordered::from_iter(members.into_iter().map(ask));
+    while let Some(reply) = calls.next().await {
+        if matches!(reply, Ok(Some(Reply::Digest(its))) if its != digest) {
+            _ = raft.trigger().snapshot().await;
+            return;
         }
     }
 }

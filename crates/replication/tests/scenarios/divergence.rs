@@ -236,3 +236,17 @@ fn a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again() {
     cluster.run(ms(50));
     assert!(!cluster.status(stray).serving, "it serves from a corrupt state");
 }
+
+#[test]
+fn a_faulty_release_is_not_outvoted_over_and_over_before_the_first_snapshot() {
+    for role in 0..2 {
+        let mut cluster = Cluster::new(3, 21);
+        cluster.anchors().for_each(|it| cluster.configure(it, |it| it.compact_every = ms(300_000)));
+        cluster.recovers();
+        cluster.misapply(cluster.roles::<3>()[role]);
+        cluster.run(ms(20_000));
+        let restarts = cluster.take_restarts();
+        assert!((1..=2).contains(&restarts.len()), "{restarts:?}");
+        cluster.recovers();
+    }
+}
