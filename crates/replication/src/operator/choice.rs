@@ -10,7 +10,7 @@ use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId};
 use tokio::time::{Instant, sleep};
 
-use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone, require};
+use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone};
 use crate::ancestry::LogSummary;
 use crate::founding::precedence::Rivalry;
 use crate::rpc::messages::Order;
@@ -30,6 +30,9 @@ pub struct Choice {
     pub holders: Vec<Address>,
     /// The anchors that do not answer, although the ledger which is kept has stopped for theirs.
     pub unheard: Vec<AnchorId>,
+    /// Where anchors of the other ledgers have answered whose numbers are taken in the one that is kept.
+    /// They cannot join it, so they exit.
+    pub displaced: Vec<Address>,
 }
 
 /// A ledger that would be given up.
@@ -39,7 +42,7 @@ pub struct Side {
     pub ledger: LedgerId,
     /// The anchors that hold it.
     pub anchors: Vec<AnchorId>,
-    /// Where they have answered.
+    /// Where each of them has answered.
     pub addresses: Vec<Address>,
     /// Whether it serves.
     pub is_serving: bool,
@@ -68,20 +71,24 @@ pub async fn plan_choice(
     }
     let (address, log) = (answer.address.clone(), answer.report.summary.clone());
     answers.sort_by_key(|answer| std::cmp::Reverse(answer.report.held().last));
-    let mut given_up = Vec::<Side>::new();
+    let (mut given_up, mut displaced) = (Vec::<Side>::new(), Vec::new());
     for Answer { report, address } in &answers {
         let held = report.held();
         let is_other = |its: &LedgerId| its.cluster == kept.cluster && *its != kept;
         let Some(ledger) = held.ledger().filter(is_other) else { continue };
+        let listings = log.members.get_node(&report.id).zip(held.members.get_node(&report.id));
+        if listings.is_some_and(|(kept, own)| kept.address != own.address) {
+            displaced.push(address.clone());
+        }
         if given_up.iter().all(|side| side.ledger != ledger) {
             let shared = shared_entries(held, &log);
             let lost = held.last.next_index() - shared;
             given_up.push(Side { ledger, shared, lost, ..Side::default() });
         }
         for side in given_up.iter_mut().filter(|side| side.ledger == ledger) {
-            side.anchors.push(report.id);
-            side.anchors.sort();
-            side.addresses.push(address.clone());
+            let place = side.anchors.partition_point(|id| *id < report.id);
+            side.anchors.insert(place, report.id);
+            side.addresses.insert(place, address.clone());
             side.is_serving |= report.serving;
         }
     }
@@ -92,7 +99,7 @@ pub async fn plan_choice(
         obstacles.filter(|it| given_up.iter().all(|side| side.ledger.generation != it.rival));
     let unheard = Vec::from_iter(BTreeSet::from_iter(unheard.map(|it| it.holder)));
     let holders = holders().map(|answer| answer.address.clone()).collect();
-    Ok(Choice { keeper, address, kept, given_up, holders, unheard })
+    Ok(Choice { keeper, address, kept, given_up, holders, unheard, displaced })
 }
 
 /// The length of the shorter log where the two leave their latest common ledger.
@@ -150,12 +157,15 @@ async fn try_to_choose(
     // A replica that has met a rival may have stopped for good, and must be told that it may go on.
     let stopped = answers.iter().filter(is_kept).filter(|it| it.report.awaits_choice);
     join_all(uninformed.chain(stopped).map(|answer| answer.order(links, order()))).await;
-    for side in &agreed.given_up {
-        require(
-            side.anchors.iter().copied(),
-            answers.iter().filter(|it| side.addresses.contains(&it.address)),
-        )?;
+    let answer_at = |address: &Address| answers.iter().find(|it| it.address == *address);
+    let is_displaced = |address: &Address| agreed.displaced.contains(address);
+    let all = agreed.given_up.iter().flat_map(|side| side.anchors.iter().zip(&side.addresses));
+    let missing = all.filter(|(_, address)| answer_at(address).is_none() && !is_displaced(address));
+    let missing = Vec::from_iter(missing.map(|(id, _)| *id));
+    if !missing.is_empty() {
+        return Err(Refusal::Missing(missing));
     }
-    let have_copied = answers.iter().filter(has_lost).all(|answer| is_kept(&answer));
+    let have_copied = (answers.iter().filter(has_lost))
+        .all(|it| is_kept(&it) || (is_displaced(&it.address) && it.report.chosen == Some(kept)));
     (have_copied && keeper.report.serving).then_some(()).ok_or(Refusal::NotServing)
 }

@@ -41,7 +41,10 @@ pub enum Refusal {
     #[error("no anchor that answers has a ledger; to start afresh, run `draftmesh anchors found`")]
     NoLedger,
     /// An anchor is serving, so no recovery is needed.
-    #[error("{0} is serving, so the cluster has a quorum; use `draftmesh anchors remove` instead")]
+    #[error(
+        "{0} is serving, so the cluster has a quorum; use `draftmesh anchors remove` instead, or \
+         `draftmesh anchors choose` if a gateway says that the ledger is an old copy"
+    )]
     Serving(AnchorId),
     /// The anchors that answer have gone on apart, so a recovery would give up one side's commits.
     #[error(
@@ -120,11 +123,10 @@ pub(super) async fn ask_everyone(
     if answers.is_empty() { Err(silence) } else { Ok(answers) }
 }
 
-pub(super) fn require<'a>(
+pub(super) fn require(
     needed: impl Iterator<Item = AnchorId>,
-    answers: impl IntoIterator<Item = &'a Answer>,
+    answers: &[Answer],
 ) -> Result<(), Refusal> {
-    let heard = BTreeSet::from_iter(answers.into_iter().map(|answer| answer.report.id));
-    let missing = Vec::from_iter(needed.filter(|id| !heard.contains(id)));
+    let missing = Vec::from_iter(needed.filter(|id| answers.iter().all(|it| it.report.id != *id)));
     if missing.is_empty() { Ok(()) } else { Err(Refusal::Missing(missing)) }
 }

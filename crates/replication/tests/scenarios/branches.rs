@@ -66,6 +66,7 @@ fn both_sides_keep_their_disks(mut cluster: Cluster, are_replaced: bool) {
     choose(&mut cluster, 1);
     cluster.commits_through(&[0, 1, 2]);
     assert_eq!(cluster.state(0).kept, ["together"]);
+    assert_eq!(cluster.take_restarts().len(), usize::from(are_replaced));
 }
 
 #[test]

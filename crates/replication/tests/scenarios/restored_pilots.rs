@@ -219,3 +219,22 @@ fn erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator() {
     cluster.take_restarts();
     assert!(!cluster.disk(0).contains(b"in the image"), "erased text is still on the disk");
 }
+
+#[test]
+#[should_panic(expected = "it needs an operator")]
+fn an_image_from_before_many_starts_of_the_pilot_rejoins_by_itself() {
+    let mut cluster = founded(1, 2, 9);
+    cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
+    keep(&mut cluster, 0, "in the image");
+    let image = cluster.disk(0).copy();
+    for _ in 0..65 {
+        cluster.restart_after(0, |_| {});
+        cluster.commits_through(&[0]);
+    }
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.until(|cluster| cluster.members(0)[0].len() == 3);
+    cluster.run(ms(1_000));
+    restore(&mut cluster, &image);
+    cluster.until(|cluster| awaits_a_choice(cluster) || cluster.status(0).serving);
+    assert!(cluster.status(0).serving, "it needs an operator");
+}

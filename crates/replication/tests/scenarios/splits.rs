@@ -209,3 +209,21 @@ fn the_operator_can_keep_a_ledger_from_which_two_others_were_founded() {
     assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
     cluster.take_restarts();
 }
+
+#[test]
+#[should_panic(expected = "it needs an operator")]
+fn one_voter_that_was_left_out_rejoins_although_its_entries_are_of_a_term_that_no_survivor_knew() {
+    let mut cluster = Cluster::serving(3, 17);
+    cluster.allow_splits();
+    let images = [0, 1].map(|anchor| cluster.disk(anchor).copy());
+    for _ in 0..2 {
+        cluster.restart_after(cluster.roles::<1>()[0], |_| {});
+        cluster.recovers();
+    }
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    (0..2).for_each(|anchor| cluster.restart_after(anchor, |disk| disk.roll_back(&images[anchor])));
+    force_recovery(&mut cluster);
+    cluster.start(2);
+    cluster.until(|it| it.status(2).serving || matches!(it.awaited(2), Some(Awaited::Choice(_))));
+    assert!(cluster.status(2).serving, "it needs an operator");
+}
