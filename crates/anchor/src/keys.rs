@@ -8,6 +8,7 @@ use ledger::Ledger;
 use link::Link;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request};
+use protocol::keys::KeyAction;
 use secrets::{Folder, Keyring};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -92,6 +93,8 @@ async fn answer(
     match request {
         Request::ReadFolder => read(Folder::export_with_all_revocations).await,
         Request::CloseFolder => read(Folder::close).await,
+        Request::ReadHoldings(first) => Ok(Reply::Holdings(ledger.holdings(first).await?)),
+        Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { known } => {
             let changes = ledger.catch_up().await.map_err(|_| unavailable())?;
@@ -108,6 +111,21 @@ async fn answer(
         }
         Request::Usage(request) => {
             Ok(Reply::Usage(ledger.usage(request).await.map_err(|_| unavailable())?))
+        }
+        Request::Repeat(withdrawals) => {
+            let revoked = withdrawals.revoked.iter().next().map(|it| it.name.clone());
+            ledger.repeat(withdrawals).await.map_err(|_| unavailable())?;
+            Ok(Reply::Changed(match directory.zip(revoked) {
+                // Confirming one revocation sends them all to every cell.
+                Some((directory, name)) => {
+                    directory.confirm(&KeyAction::Revoke(name), Ok(())).await
+                }
+                None => Ok(()),
+            }))
+        }
+        Request::AcceptLoss => {
+            ledger.accept_loss().await.map_err(|_| unavailable())?;
+            Ok(Reply::Changed(Ok(())))
         }
         Request::Change(change) => {
             let outcome = ledger.change_keys_as_server(change.clone()).await;

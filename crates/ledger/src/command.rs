@@ -40,7 +40,8 @@ pub(crate) enum Command {
     /// Cancels, erases or fences a stream, unless the account that asks has had its key revoked.
     Act(StreamId, StreamAction, AccountId, Option<Routing>),
     ChangeAnchor(AnchorId, AnchorChange),
-    /// Takes the keys and the page's settings from secrets folders. Only a founding logs this.
+    /// Takes the keys and the page's settings from secrets folders, at a founding. An operator's choice
+    /// between ledgers also logs this, with revocations only.
     Import(Export),
     /// Adds and revokes keys for an operator, if the operator's own key is still in force.
     ChangeKeys(KeyChange),
@@ -77,6 +78,11 @@ pub(crate) enum Command {
     KeepUsage(Vec<Sheet>),
     /// Takes terminals off the list, if the operator's key is still in force.
     ForgetTerminals(CallerId, Vec<Retirement>),
+    /// Begins a timeline of the [history](protocol::history).
+    BeginTimeline {
+        boot_id: u64,
+        accepts_loss: bool,
+    },
 }
 
 /// A change to a directory's ledger.

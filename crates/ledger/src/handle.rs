@@ -3,6 +3,7 @@
 mod admin;
 mod directory;
 mod enrolment;
+mod holdings;
 mod keys;
 mod leases;
 mod roster;
@@ -33,7 +34,9 @@ use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;
 use crate::placement::{self, Usage};
-use crate::{Member, ModelRefusal, OwnershipChanges, Role, Settings, controller, first_tokens};
+use crate::{
+    Member, ModelRefusal, OwnershipChanges, Role, Settings, controller, first_tokens, timelines,
+};
 
 /// How long a gateway's or an operator's request waits for the ledger. This matters only if the
 /// quorum has stalled: a lost quorum is noticed far sooner.
@@ -82,6 +85,10 @@ impl Ledger {
         tasks.spawn(first_tokens::run(local.clone(), replica.clone()));
         if settings.role != Role::Witness {
             tasks.spawn(controller::run(local.clone(), replica.clone(), settings.today));
+            let (local, replica, boot_id) = (local.clone(), replica.clone(), settings.seed);
+            tasks.spawn(
+                async move { timelines::begin_with_each_term(&local, &replica, boot_id).await },
+            );
         }
         tasks.spawn(track_serving(
             local.clone(),

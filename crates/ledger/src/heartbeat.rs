@@ -17,7 +17,7 @@ use crate::command::{
     Command, DirectoryCommand, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session,
 };
 use crate::local::{Local, Replica};
-use crate::{Role, Settings};
+use crate::{Role, Settings, timelines};
 
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
 const IDLE_INTERVAL: Duration = Duration::from_millis(75);
@@ -128,6 +128,10 @@ impl Heartbeater {
         if is_vetoed {
             sleep(IDLE_INTERVAL).await;
             return Err(Unavailable);
+        }
+        // This process may have started from an image, so nothing that it serves may add to an old timeline.
+        if self.local.session().is_none() && self.settings.role != Role::Witness {
+            timelines::begin(&self.local, &self.replica, self.settings.seed, false).await?;
         }
         Ok(())
     }

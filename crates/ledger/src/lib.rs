@@ -31,6 +31,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod text;
+mod timelines;
 mod token_table;
 mod unreplicated;
 

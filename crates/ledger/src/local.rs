@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use model::Fingerprint;
 use protocol::AnchorId;
@@ -10,7 +10,7 @@ use protocol::cells::Layout;
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::integrity::Checked;
-use protocol::keys::Grants;
+use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
 use serde::Deserializer;
 use tokio::sync::{Notify, watch};
@@ -41,6 +41,8 @@ pub(crate) struct Local {
     pub layout: watch::Sender<Option<Arc<Checked<Layout>>>>,
     /// See [`Ledger::note_exported`](crate::Ledger::note_exported).
     pub exported: watch::Sender<Option<u64>>,
+    /// See [`Ledger::note_revocations`](crate::Ledger::note_revocations).
+    pub reported_revocations: watch::Sender<Vec<Weak<Vec<Grant>>>>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Whether this process has been given a session. A witness needs none, and has only to catch up.
@@ -81,6 +83,7 @@ impl Local {
             page: watch::Sender::default(),
             layout: watch::Sender::default(),
             exported: watch::Sender::default(),
+            reported_revocations: watch::Sender::default(),
             revision,
             has_joined: watch::Sender::default(),
             decision_needed,

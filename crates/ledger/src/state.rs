@@ -34,9 +34,10 @@ use std::io::{self, Write};
 use std::ops::Deref;
 use std::time::Duration;
 
+use protocol::history::History;
 use protocol::integrity::checksum;
 use protocol::serving::{End, Opened, Refusal};
-use protocol::versioned::encoded_as;
+use protocol::versioned::{Since, encoded_as};
 use protocol::{AnchorId, StreamId};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -79,6 +80,7 @@ pub(crate) struct Parts {
     terminal_list: TerminalList,
     enrolment: Option<Enrolment>,
     directory: Option<Directory>,
+    history: Since<21, History>,
 }
 
 /// The version under which commands are applied. The log's membership records it, and a snapshot does not.
@@ -197,6 +199,10 @@ impl Parts {
         &self.terminal_list
     }
 
+    pub(crate) fn history(&self) -> &History {
+        &self.history
+    }
+
     pub(crate) fn enrolment(&self) -> Option<&Enrolment> {
         self.enrolment.as_ref()
     }
@@ -302,6 +308,7 @@ impl Checksummed for Parts {
             daily_totals,
             enrolment,
             directory,
+            history,
             terminal_list: _,
         } = self;
         let service = (
@@ -310,6 +317,6 @@ impl Checksummed for Parts {
         );
         let parts =
             [anchors.checksum(), streams.checksum(), settings.checksum(), daily_totals.checksum()];
-        checksum(&(version.0, clocks, parts, service))
+        checksum(&(version.0, clocks, parts, service, history.writes))
     }
 }

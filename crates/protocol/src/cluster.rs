@@ -89,6 +89,9 @@ pub enum Awaited {
     Upgrade(Vec<AnchorId>),
     /// Its secrets folder is ahead of the ledger, so an operator must force a recovery.
     Keys,
+    /// A gateway has seen writes that its ledger lacks, so an operator must accept their loss. Only that
+    /// gateway says this of an anchor.
+    Loss,
 }
 
 impl Awaited {
@@ -157,6 +160,10 @@ impl fmt::Display for Awaited {
                 the ledger lacks, so the ledger is an old copy; run `draftmesh anchors recover`, \
                 which brings them back, or give them up by deleting keys.json there and \
                 restarting the anchor"
+                .into(),
+            Self::Loss => "the ledger lacks confirmed writes that this gateway has seen, so it is \
+                an old copy; bring back the later one, or accept the loss by running `draftmesh \
+                anchors choose` with the number of an anchor"
                 .into(),
         };
         formatter.write_str(&sentence)

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeCount;
 use crate::cluster::{LedgerId, MembershipId};
+use crate::holdings::{Holdings, Withdrawals};
 use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
 use crate::page::Page;
-use crate::usage;
+use crate::{StreamId, usage};
 
 /// A copy of a ledger's keys and page, or what a ledger is to begin with.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,6 +77,15 @@ pub enum Request {
     Change(ServerChange),
     /// Reads the daily totals, or adds to them. Send it on such a link too.
     Usage(usage::Request),
+    /// Asks what the anchor's log holds, with the replies from this one on. This needs no quorum. It and the
+    /// next three need link version 15.
+    ReadHoldings(StreamId),
+    /// Asks for the revocations that running gateways know of and the anchor lacks. This needs no quorum.
+    ReadGateways,
+    /// Has the ledger commit those of these that it lacks.
+    Repeat(Withdrawals),
+    /// Has the ledger record that an operator accepts the loss of whatever it lacks.
+    AcceptLoss,
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -96,12 +106,16 @@ pub enum Reply {
     Folder(Export),
     /// To `ReadLedger`.
     Ledger(Export, ChangeCount),
-    /// To `Change`.
+    /// To `Change`, `Repeat` and `AcceptLoss`.
     Changed(Result<(), KeyRefusal>),
     /// Why the anchor has no answer. A change may still be made.
     Failed(String),
     /// To `Usage`.
     Usage(usage::Sheets),
+    /// To `ReadHoldings`.
+    Holdings(Holdings),
+    /// To `ReadGateways`.
+    Revocations(Grants),
 }
 
 #[cfg(test)]

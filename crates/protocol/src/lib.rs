@@ -7,6 +7,8 @@ pub mod cluster;
 pub mod download;
 pub mod drafting;
 pub mod export;
+pub mod history;
+pub mod holdings;
 mod ids;
 pub mod integrity;
 pub mod keys;

@@ -1,5 +1,7 @@
 //! How a command reads and changes a running cluster's keys, over links to its anchors.
 
+mod holdings;
+
 use std::time::Duration;
 
 use futures::future::{select_ok, try_join_all};
@@ -11,6 +13,7 @@ use protocol::export::{Reply, Request, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::usage;
 
+pub use self::holdings::{accept_loss, read_gateways, read_holdings, repeat};
 use crate::Export;
 
 /// An anchor answers well within this time, even if it has no quorum.

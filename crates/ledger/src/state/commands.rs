@@ -9,8 +9,8 @@ use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};
 use super::{Event, Parts, State};
-use crate::StreamRequest;
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
+use crate::{StreamRequest, timelines};
 
 impl State {
     pub(crate) fn apply(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
@@ -18,9 +18,31 @@ impl State {
     }
 }
 
+/// Whether a client or an operator may be told of this command's effect. The anchors' own upkeep does not
+/// count, so an idle ledger can be rolled back with no loss.
+fn is_write(command: &Command) -> bool {
+    match command {
+        Command::Heartbeat(it) => !it.appends.is_empty() || !it.cancelled.is_empty(),
+        Command::Submit(_)
+        | Command::Act(..)
+        | Command::ChangeKeys(_)
+        | Command::ChangeKeysAsServer(_)
+        | Command::ChangePage(_)
+        | Command::Route(_) => true,
+        _ => false,
+    }
+}
+
 impl Parts {
     fn carry_out(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
+        if self.version() >= timelines::FIRST_VERSION && is_write(&command) {
+            self.history.writes += 1;
+        }
         match command {
+            Command::BeginTimeline { boot_id, accepts_loss } => {
+                self.history.begin_timeline(boot_id, accepts_loss);
+                Outcome::Recorded
+            }
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request),

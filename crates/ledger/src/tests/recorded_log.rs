@@ -165,6 +165,9 @@ fn history() -> Vec<Command> {
         cluster.apply(Command::ClaimTerminals(AnchorId(anchor), vec![claim]));
     }
 
+    for accepts_loss in [false, true] {
+        cluster.apply(Command::BeginTimeline { boot_id: 7, accepts_loss });
+    }
     cluster.log_some_usage();
     cluster.list_some_terminals();
 

@@ -1,0 +1,115 @@
+//! What gateways and operators ask of a ledger that may have lost something, or is about to be given up.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use futures::future::try_join_all;
+use protocol::export::Export;
+use protocol::history::History;
+use protocol::holdings::{Fate, Holdings, Withdrawals};
+use protocol::keys::{Grant, Grants};
+use protocol::serving::{Refusal, StreamAction};
+use protocol::{AccountId, StreamId};
+use replication::Preview;
+use tokio::task::spawn_blocking;
+
+use super::Ledger;
+use crate::command::{Command, Outcome};
+use crate::local::Applier;
+use crate::placement::Tombstones;
+use crate::timelines;
+
+/// The most replies in one message, which then takes about 6 MB.
+const REPLIES_PER_MESSAGE: usize = 200_000;
+
+impl Ledger {
+    /// The history, as far as this replica has applied it.
+    pub fn history(&self) -> History {
+        self.local.state().history().clone()
+    }
+
+    /// Records that an operator accepts this ledger as it is, so that gateways which have seen more serve from it.
+    pub async fn accept_loss(&self) -> Result<(), Refusal> {
+        let begun = timelines::begin(&self.local, &self.replica, self.boot_id(), true).await;
+        begun.or(Err(Refusal::Unavailable))
+    }
+
+    /// Notes the revocations that a gateway knows of, until the caller drops them.
+    pub fn note_revocations(&self, revoked: &Arc<Vec<Grant>>) {
+        self.local.reported_revocations.send_modify(|all| {
+            all.retain(|it| it.strong_count() > 0);
+            all.push(Arc::downgrade(revoked));
+        });
+    }
+
+    /// All that have been noted. A gateway faces the public, so only an operator may act on them.
+    pub fn reported_revocations(&self) -> Grants {
+        let all = self.local.reported_revocations.borrow();
+        let reported = all.iter().filter_map(Weak::upgrade).flat_map(|it| Vec::clone(&it));
+        Vec::from_iter(reported.map(|grant| grant.revoked())).into()
+    }
+
+    /// What this replica would hold if all its entries were committed, with the replies from `first` on.
+    pub async fn holdings(&self, first: StreamId) -> Result<Holdings, Refusal> {
+        let read = move |preview| holdings_of(preview, first);
+        if let Some(holdings) = self.replica.preview(read).await {
+            return holdings;
+        }
+        // The log is read first. A command that is applied twice does no harm, but none may be missed.
+        let commands = self.replica.lookahead().read();
+        let snapshot = self.local.state().clone();
+        let reading = spawn_blocking(move || read(Preview { snapshot, commands }));
+        reading.await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// Returns once this ledger has committed those of `withdrawals` that it lacked.
+    pub async fn repeat(
+        &self,
+        Withdrawals { revoked, erased }: Withdrawals,
+    ) -> Result<(), Refusal> {
+        self.catch_up().await?;
+        let revocations = Export::of(revoked.iter().map(Grant::revoked));
+        if !self.export().covers(&revocations) {
+            self.try_commit(Command::Import(revocations)).await.ok_or(Refusal::Unavailable)?;
+            self.until_exported().await;
+        }
+        let erasures = erased.into_iter().map(|(id, account)| self.erase_again(id, account));
+        try_join_all(erasures).await.map(drop)
+    }
+
+    /// A reply that this ledger never had gets a tombstone only where a client's own erasure would leave one.
+    async fn erase_again(&self, stream: StreamId, account: AccountId) -> Result<(), Refusal> {
+        let asker = {
+            let state = self.local.state();
+            state.streams().check_whole()?;
+            let has_room = Tombstones::of(&state, &self.settings).check_erasure(stream, account);
+            match () {
+                () if state.streams().tombstones().get(stream).is_some() => return Ok(()),
+                // The owner's key may have been revoked since. The tombstone is still charged to it.
+                () if state.streams().has_record_of(stream) => AccountId::default(),
+                () if has_room.and(state.check_routing(None)).is_ok() => account,
+                () => return Ok(()),
+            }
+        };
+        match self.try_commit(Command::Act(stream, StreamAction::Erase, asker, None)).await {
+            Some(Outcome::Answer(_)) => Ok(()),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+}
+
+fn holdings_of(preview: Preview<Applier>, first: StreamId) -> Result<Holdings, Refusal> {
+    let mut state = preview.snapshot.counted_in_blocks(1);
+    state.streams().check_whole()?;
+    preview.commands.into_iter().for_each(|command| _ = state.apply(command, &mut Vec::new()));
+    let (streams, settings) = (state.streams(), state.settings());
+    let fate = |(id, account)| {
+        (id, streams.tombstones().get(id).map_or(Fate::Kept, |()| Fate::Erased(account)))
+    };
+    let mut replies =
+        BTreeMap::from_iter(streams.completions().filter(|it| it.0 >= first).map(fate));
+    let next = replies.keys().nth(REPLIES_PER_MESSAGE).copied();
+    replies.retain(|id, _| next.is_none_or(|next| *id < next));
+    let (keys, page) = (Grants::clone(settings.grants()), settings.page().verified().clone());
+    Ok(Holdings { export: Export { ledger: None, keys, page }, replies, next })
+}

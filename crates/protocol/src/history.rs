@@ -1,0 +1,164 @@
+//! A ledger's history in brief, by which a gateway can tell that writes which it has seen are gone.
+//!
+//! Servers that are restored from images go on with the same ledger id, and soon with the same terms and
+//! indexes too. So the history is divided into *timelines*, as PostgreSQL's is. One begins whenever an anchor
+//! starts or a leader is elected, and its id is never used again.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::digest;
+use crate::integrity::Checked;
+
+/// A gateway that has missed more timelines than this cannot tell that nothing was lost, so it waits too.
+const MAX_TIMELINES: usize = 1024;
+
+/// How many writes a ledger has committed for clients and operators, and in which timelines.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// Oldest first.
+    timelines: Arc<Checked<Vec<Timeline>>>,
+    /// The writes of all timelines together.
+    pub writes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Timeline {
+    /// This is a digest of the timeline before it too, so histories that share an id are equal up to there.
+    id: u64,
+    /// How many writes came before it.
+    start: u64,
+    /// An operator began it, and so accepted the loss of whatever the ledger lacked then.
+    accepts_loss: bool,
+}
+
+/// How a replica's history compares with the latest that a gateway has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    /// It has every write that was seen.
+    Complete,
+    /// It may just have yet to apply the rest.
+    Behind,
+    /// It has gone on without some of them.
+    Lost,
+    /// It has gone on without some of them, and an operator has since accepted that.
+    Accepted,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { timelines: Arc::new(Checked::new(vec![Timeline::default()])), writes: 0 }
+    }
+}
+
+impl History {
+    /// Begins a timeline. `boot_id` is that of the anchor which asks for it.
+    pub fn begin_timeline(&mut self, boot_id: u64, accepts_loss: bool) {
+        let start = self.writes;
+        Arc::make_mut(&mut self.timelines).edit(|timelines| {
+            let inputs = (timelines.last(), start, boot_id, accepts_loss);
+            let id = u64::from_le_bytes(digest("draftmesh timeline", &inputs));
+            timelines.drain(..timelines.len().saturating_sub(MAX_TIMELINES - 1));
+            timelines.push(Timeline { id, start, accepts_loss });
+        });
+    }
+
+    /// Whether the two differ at most in their number of writes.
+    pub fn is_in_timeline_of(&self, other: &Self) -> bool {
+        self.timelines.last() == other.timelines.last()
+    }
+
+    /// Says whether this history has the writes of `seen`.
+    pub fn compare_with(&self, seen: &Self) -> Comparison {
+        let shared = self.timelines.iter().enumerate().rev().find_map(|(own, timeline)| {
+            Some((own + 1, seen.timelines.iter().rposition(|it| it == timeline)? + 1))
+        });
+        let (own, its) = shared.unwrap_or_default();
+        let (only_here, only_seen) = (&self.timelines[own..], &seen.timelines[its..]);
+        // Where each has left the last timeline that they share, or how far it has got in it.
+        let own_end = only_here.first().map_or(self.writes, |it| it.start);
+        let seen_end = only_seen.first().map_or(seen.writes, |it| it.start);
+        if seen.writes <= shared.map_or(0, |_| own_end.min(seen_end)) {
+            Comparison::Complete
+        } else if only_here.is_empty() && own_end <= seen_end {
+            Comparison::Behind
+        } else if only_here.iter().any(|it| it.accepts_loss) {
+            Comparison::Accepted
+        } else {
+            Comparison::Lost
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Step {
+        Write,
+        Start,
+        Accept,
+    }
+
+    /// Every sequence of up to four steps.
+    fn sequences() -> Vec<Vec<Step>> {
+        let mut all = vec![Vec::new()];
+        for shorter in 0..1 + 3 + 9 + 27 {
+            for step in [Step::Write, Step::Start, Step::Accept] {
+                all.push([&all[shorter][..], &[step]].concat());
+            }
+        }
+        all
+    }
+
+    fn after(history: &History, steps: &[Step], boot_id: u64) -> History {
+        let mut history = history.clone();
+        for step in steps {
+            match step {
+                Step::Write => history.writes += 1,
+                _ => history.begin_timeline(boot_id, *step == Step::Accept),
+            }
+        }
+        history
+    }
+
+    #[test]
+    fn a_rollback_is_noticed_exactly_if_it_loses_a_write_however_far_the_ledger_goes_on() {
+        let all = sequences();
+        for image in all[..13].iter().map(|steps| after(&History::default(), steps, 1)) {
+            let restarted = after(&image, &[Step::Start], 3);
+            for (lost, since) in all.iter().flat_map(|one| all.iter().map(move |it| (one, it))) {
+                let expected = match () {
+                    () if !lost.contains(&Step::Write) => Comparison::Complete,
+                    () if since.contains(&Step::Accept) => Comparison::Accepted,
+                    () => Comparison::Lost,
+                };
+                let found = after(&restarted, since, 4).compare_with(&after(&image, lost, 2));
+                assert_eq!(found, expected, "{lost:?} gave way to {since:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_replica_that_lags_or_leads_is_never_taken_for_a_rollback() {
+        for earlier in sequences().iter().map(|steps| after(&History::default(), steps, 1)) {
+            for steps in sequences() {
+                let later = after(&earlier, &steps, 2);
+                assert_eq!(later.compare_with(&earlier), Comparison::Complete);
+                let lags = steps.contains(&Step::Write);
+                let expected = if lags { Comparison::Behind } else { Comparison::Complete };
+                assert_eq!(earlier.compare_with(&later), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn a_history_that_has_forgotten_all_that_was_seen_does_not_vouch_for_it() {
+        let seen = after(&History::default(), &[Step::Write], 1);
+        let later = after(&seen, &[Step::Start; MAX_TIMELINES - 1], 2);
+        assert_eq!(later.compare_with(&seen), Comparison::Complete);
+        assert_eq!(after(&later, &[Step::Start], 2).compare_with(&seen), Comparison::Lost);
+    }
+}

@@ -1,0 +1,80 @@
+//! How a command reads a ledger that is to be given up, and repeats its revocations and erasures in another.
+
+use link::{Links, Purpose};
+use protocol::export::{Reply, Request};
+use protocol::holdings::{Holdings, Withdrawals};
+use protocol::keys::Grants;
+use protocol::{Address, StreamId};
+
+use super::{Connection, NoAnswer};
+
+/// The link version from which an anchor understands these requests.
+const FIRST_VERSION: u8 = 15;
+/// Few enough that a slow disk commits them before the request times out.
+const ERASURES_PER_REQUEST: usize = 1000;
+
+/// `None` if the anchor runs an earlier release.
+async fn open(links: &Links, address: &Address) -> Result<Option<Connection>, NoAnswer> {
+    let link = links.dial(address, Purpose::Keys).await;
+    let link = link.map_err(|it| NoAnswer { address: address.clone(), reason: it.to_string() })?;
+    let ends = (link.version() >= FIRST_VERSION).then(|| link.split());
+    Ok(ends.map(|(requests, replies)| Connection { address: address.clone(), requests, replies }))
+}
+
+async fn require(links: &Links, address: &Address) -> Result<Connection, NoAnswer> {
+    let reason = "it runs an earlier release; upgrade it first".into();
+    open(links, address).await?.ok_or(NoAnswer { address: address.clone(), reason })
+}
+
+async fn commit(connection: &mut Connection, request: Request) -> Result<(), NoAnswer> {
+    let changed = |reply| if let Reply::Changed(it) = reply { Some(it) } else { None };
+    let outcome = connection.ask(&request, changed).await?;
+    outcome.map_err(|it| NoAnswer { address: connection.address.clone(), reason: it.to_string() })
+}
+
+/// All that the log of the anchor at `address` holds.
+pub async fn read_holdings(links: &Links, address: &Address) -> Result<Holdings, NoAnswer> {
+    let mut connection = require(links, address).await?;
+    let holdings = |reply| if let Reply::Holdings(it) = reply { Some(it) } else { None };
+    let mut all = Holdings { next: Some(StreamId(0)), ..Holdings::default() };
+    while let Some(first) = all.next {
+        let mut part = connection.ask(&Request::ReadHoldings(first), holdings).await?;
+        part.replies.append(&mut all.replies);
+        all = part;
+    }
+    Ok(all)
+}
+
+/// The revocations that the anchor at `address` lacks, and that running gateways have told it of.
+pub async fn read_gateways(links: &Links, address: &Address) -> Result<Grants, NoAnswer> {
+    let Some(mut connection) = open(links, address).await? else { return Ok(Grants::default()) };
+    let revoked = |reply| if let Reply::Revocations(it) = reply { Some(it) } else { None };
+    connection.ask(&Request::ReadGateways, revoked).await
+}
+
+/// Returns once the ledger of the anchor at `address` has committed all of `withdrawals`.
+pub async fn repeat(
+    links: &Links,
+    address: &Address,
+    withdrawals: &Withdrawals,
+) -> Result<(), NoAnswer> {
+    if *withdrawals == Withdrawals::default() {
+        return Ok(());
+    }
+    let mut connection = require(links, address).await?;
+    let keys = Withdrawals { revoked: withdrawals.revoked.clone(), ..Withdrawals::default() };
+    commit(&mut connection, Request::Repeat(keys)).await?;
+    for erased in Vec::from_iter(withdrawals.erased.clone()).chunks(ERASURES_PER_REQUEST) {
+        let part =
+            Withdrawals { erased: erased.iter().copied().collect(), ..Withdrawals::default() };
+        commit(&mut connection, Request::Repeat(part)).await?;
+    }
+    Ok(())
+}
+
+/// Has that ledger record that the operator accepts the loss of whatever it lacks. Beside an anchor of an
+/// earlier release there is nothing to record, since gateways then know of no history.
+pub async fn accept_loss(links: &Links, address: &Address) -> Result<(), NoAnswer> {
+    let Some(mut connection) = open(links, address).await? else { return Ok(()) };
+    commit(&mut connection, Request::AcceptLoss).await
+}
