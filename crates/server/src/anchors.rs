@@ -2,21 +2,28 @@
 
 mod bootstrap;
 mod choice;
+mod withdrawals;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use futures::future::join_all;
 use link::{Links, Purpose};
 use protocol::cells::Part;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId, CellId};
-use tokio::time::{Instant, sleep};
+use secrets::remote::Reading;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::maintenance::{self, LONGEST_SILENCE};
+use self::withdrawals::Order;
+use crate::maintenance::{self, LONGEST_SILENCE, Session};
 use crate::service;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// An anchor is given this long to answer, even if --wait is shorter. After that, a command says why it waits.
+const ONE_ANSWER: Duration = Duration::from_secs(1);
 
 /// The flags of `draftmesh anchors`.
 #[derive(clap::Args)]
@@ -43,7 +50,7 @@ pub(crate) struct Flags {
     wait: Duration,
 }
 
-#[derive(Clone, Copy, clap::Subcommand)]
+#[derive(clap::Subcommand)]
 enum Verb {
     /// Found a new cluster of these anchors and those in their own --anchors. Do this once.
     /// If --secrets lists the members of an earlier cluster, it is founded with those
@@ -57,23 +64,29 @@ enum Verb {
     /// Drain an anchor, give its vote to another, and stop it. It may be dead already
     Remove { id: u32 },
     /// Resume service without the voters that it is waiting for. Says what could be lost, and asks
-    Recover {
-        // A script can then force a recovery. It is off because a recovery can lose commits, so a
-        // person should first read what is at stake. Turn it on only where that has been decided.
-        // There is no gain to measure. See journal/founding.md.
-        /// Do not ask
-        #[arg(long)]
-        yes: bool,
-    },
-    /// If the ledger has split, keep the one that this anchor holds, and have the other anchors give up
-    /// theirs and join it. Says what would be lost, and asks
+    Recover(Consent),
+    /// If the ledger has split or was rolled back, keep the one that this anchor holds, and have the other
+    /// anchors and the gateways follow it. Says what would be lost, and asks
     Choose {
         id: u32,
-        // It is off for the same reason as that of `recover`.
-        /// Do not ask
-        #[arg(long)]
-        yes: bool,
+        #[command(flatten)]
+        consent: Consent,
     },
+}
+
+/// Answers to the questions of an order that may lose something.
+#[derive(clap::Args)]
+struct Consent {
+    // A script can then give the order. It is off because the order can lose commits, so a
+    // person should first read what is at stake. Turn it on only where that has been decided.
+    // There is no gain to measure. See journal/founding.md.
+    /// Do not ask
+    #[arg(long)]
+    yes: bool,
+    /// Which of the other copies' revocations and erasures to repeat: `all`, `none`, or keys' names and
+    /// `erasures` [default: all, but it asks if a revoked operator key or certificate could have made them]
+    #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
+    repeat: Vec<String>,
 }
 
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
@@ -84,27 +97,31 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let anchors = &service::addresses_of(part, &flags.anchors, &flags.secrets).await?;
     let secrets = crate::secrets::keys::open(&flags.secrets)?;
     let (links, wait) = (maintenance::links(&flags.secrets)?, flags.wait);
+    let order = |Consent { yes, repeat }| {
+        let (links, secrets, secrets_path) = (&links, &secrets, flags.secrets.clone());
+        Order { links, anchors, secrets, secrets_path, yes, repeat, wait }
+    };
     let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
-        Verb::Recover { yes } => {
-            return bootstrap::recover(&links, anchors, &secrets, yes, wait).await;
-        }
-        Verb::Choose { id, yes } => {
-            return choice::choose(&links, anchors, AnchorId(id), yes, wait).await;
-        }
+        Verb::Recover(consent) => return bootstrap::recover(order(consent)).await,
+        Verb::Choose { id, consent } => return choice::choose(order(consent), AnchorId(id)).await,
         Verb::List => AdminRequest::List,
         Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),
         Verb::Resume { id } => AdminRequest::Resume(AnchorId(id)),
         Verb::Remove { id } => AdminRequest::Remove(AnchorId(id)),
     };
-    let mut caller = Caller { links, anchors: anchors.clone() };
+    let mut caller = Caller {
+        links,
+        anchors: anchors.clone(),
+        patience: wait.clamp(ONE_ANSWER, LONGEST_SILENCE),
+    };
     let deadline = Instant::now() + flags.wait;
     let mut list = caller.send(request).await?;
     while !is_done(request, &list) && Instant::now() < deadline {
         sleep(POLL_INTERVAL).await;
         list = caller.send(request).await?;
     }
-    print(&list);
+    print(&list, &caller.reasons_for_waiting(&list).await);
     if !is_done(request, &list) {
         bail!(
             "not done after --wait: the other anchors may have no room, or too few voters may be \
@@ -127,14 +144,19 @@ struct Caller {
     /// The addresses to try. Those in each answer are added, since the anchor that the operator
     /// named may be the one that is leaving.
     anchors: Vec<Address>,
+    /// How long one request may go unanswered.
+    patience: Duration,
 }
 
 impl Caller {
     /// Tries each anchor in turn until one that has a quorum answers.
     async fn send(&mut self, request: AdminRequest) -> Result<Vec<AnchorInfo>> {
-        let deadline = Instant::now() + LONGEST_SILENCE;
+        let (started, mut has_told) = (Instant::now(), false);
+        let mut complaint = format!("no answer from {}", self.anchors[0]);
         loop {
-            let problem = match self.ask(&self.anchors[0], request).await {
+            let asking = timeout_at(started + self.patience, self.ask(&self.anchors[0], request));
+            let Ok(answer) = asking.await else { bail!("--anchors: {complaint}") };
+            let problem = match answer {
                 Ok(Ok(list)) => {
                     let mut addresses: Vec<_> = list.iter().map(|it| it.address.clone()).collect();
                     addresses.retain(|address| !self.anchors.contains(address));
@@ -145,12 +167,26 @@ impl Caller {
                 Ok(Err(error)) => return Err(error.into()),
                 Err(error) => error.to_string(),
             };
-            if Instant::now() > deadline {
-                bail!("--anchors: no answer from {}: {problem}", self.anchors[0]);
+            complaint = format!("no answer from {}: {problem}", self.anchors[0]);
+            ensure!(started.elapsed() < self.patience, "--anchors: {complaint}");
+            if started.elapsed() > ONE_ANSWER && !std::mem::replace(&mut has_told, true) {
+                eprintln!("Still waiting: {complaint}");
             }
             self.anchors.rotate_left(1);
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Why each anchor does not serve that the ledger has as down, although it runs.
+    async fn reasons_for_waiting(&self, list: &[AnchorInfo]) -> BTreeMap<AnchorId, String> {
+        let ask = async |AnchorInfo { id, address, .. }: &AnchorInfo| {
+            Session::open(&self.links, address).await.ok()?;
+            let reading = Reading::of_first(&self.links, std::slice::from_ref(address), None).await;
+            Some((*id, reading.err()?.reason))
+        };
+        let down = list.iter().filter(|anchor| !anchor.alive);
+        let answers = join_all(down.map(|anchor| timeout(ONE_ANSWER, ask(anchor)))).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     async fn ask(
@@ -164,7 +200,7 @@ impl Caller {
     }
 }
 
-fn print(list: &[AnchorInfo]) {
+fn print(list: &[AnchorInfo], waiting: &BTreeMap<AnchorId, String>) {
     println!("{:<11} {:<8} {:<9} {:>7}  address", "anchor", "ledger", "state", "streams");
     for anchor in list {
         let ledger = match anchor {
@@ -173,6 +209,7 @@ fn print(list: &[AnchorInfo]) {
             _ => "learner",
         };
         let state = match anchor {
+            AnchorInfo { id, .. } if waiting.contains_key(id) => "waiting",
             AnchorInfo { alive: false, .. } => "down",
             AnchorInfo { witness: true, .. } => "witness",
             AnchorInfo { draining: true, streams: 0, .. } => "drained",
@@ -181,5 +218,8 @@ fn print(list: &[AnchorInfo]) {
         };
         let AnchorInfo { id, streams, address, .. } = anchor;
         println!("{:<11} {ledger:<8} {state:<9} {streams:>7}  {address}", id.to_string());
+    }
+    for (id, reason) in waiting {
+        println!("\n{id} runs, but does not serve: {reason}");
     }
 }

@@ -9,10 +9,16 @@ pub(crate) fn confirm(action: &str, agreed: bool) -> Result<()> {
     if agreed {
         return Ok(());
     }
-    print!("Type yes to {action}: ");
+    let answer = ask(&format!("Type yes to {action}"))?;
+    ensure!(answer == "yes", "nothing was changed; answer yes, or pass --yes");
+    Ok(())
+}
+
+/// The line that the operator types after `prompt`.
+pub(crate) fn ask(prompt: &str) -> Result<String> {
+    print!("{prompt}: ");
     io::stdout().flush()?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == "yes", "nothing was changed; answer yes, or pass --yes");
-    Ok(())
+    Ok(answer.trim().into())
 }

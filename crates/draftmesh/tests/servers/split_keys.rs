@@ -52,9 +52,17 @@ async fn bob_gains_nothing_on_a_copy_with(newcomers: &mut [Server]) {
         has("Added only there", "back door") && has("Revoked only there", "operator")
     })
     .await;
+    // Bob's key could have made that revocation, so the command does not repeat it unasked.
+    until(async || {
+        let output = others[0].try_run("anchors choose 1").await;
+        String::from_utf8(output.stdout).unwrap().contains("Which are to be repeated?")
+    })
+    .await;
+    let refusal = others[0].refusal("anchors choose 1 --yes").await;
+    assert!(refusal.contains("give --repeat"), "{refusal}");
     // The order reaches only the anchors that answer, and the pilot restarts when it meets the others.
     until(async || {
-        others[0].try_run("anchors choose 1 --yes --wait 10s").await;
+        others[0].try_run("anchors choose 1 --yes --repeat none --wait 10s").await;
         serving(&others[0]).await == Some(3)
     })
     .await;

@@ -70,3 +70,24 @@ async fn a_witness_follows_changes_of_model_keys_and_certificates_and_has_all_th
     let request = format!("GET /v1/responses/{}", reply["id"].as_str().unwrap());
     assert_eq!(servers[2].set_up(&request, &key, "").await["output"], reply["output"]);
 }
+
+#[tokio::test]
+async fn a_recovery_on_the_witness_alone_does_not_claim_that_anything_is_served() {
+    let mut machines = [(); 4].map(|()| Server::bare());
+    let [a, b, c, witness] = machines.each_ref().map(|machine| machine.name.clone());
+    let [first, others @ ..] = &mut machines;
+    first.invite(&format!("init {a} {b} {c} --witness {witness} --stand-in"), others).await;
+    let [anchors @ .., witness] = &mut machines;
+    until(async || witness.secrets().membership().is_some()).await;
+    for anchor in &mut *anchors {
+        anchor.stop().await;
+    }
+    let mut said = String::new();
+    until(async || {
+        let output = witness.try_run("anchors recover --yes").await;
+        said = String::from_utf8(output.stdout).unwrap();
+        output.status.success()
+    })
+    .await;
+    assert!(said.contains("nothing is served") && !said.contains("is serving"), "{said}");
+}

@@ -7,11 +7,13 @@ use futures::future::join_all;
 use link::Links;
 use protocol::Address;
 use protocol::cluster::names;
+use protocol::holdings::{Holdings, Withdrawals};
 use replication::operator::{self, Recovery, Refusal};
-use secrets::Folder;
+use secrets::{Export, Folder};
 use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
+use super::withdrawals::{self, Order, only_in};
 use crate::confirmation::confirm;
 use crate::maintenance::{NoneServes, Session};
 use crate::secrets::imports;
@@ -31,18 +33,17 @@ there is any such thing, or how much. It could be:
   - revocations, so that a revoked key or join token works again;
   - new keys, and orders to drain or remove an anchor.";
 
-const UNDO_KEYS: &str = "
-  - Run `draftmesh secrets list`, and revoke again whatever should not be there.";
-const UNDO_THE_REST: &str = "
+const UNDO: &str = "\
+Now undo what may have come back:
+  - Run `draftmesh secrets list`, and revoke again whatever should not be there.
   - Have applications repeat their latest erasures. A stream that has come back is otherwise kept
-    for the retention time.
-  - Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
+    for the retention time.";
 
-/// Tells the operator what to do once some of a ledger may have been given up.
-pub(super) fn advise_undoing(may_keys_differ: bool) {
-    let keys = if may_keys_differ { UNDO_KEYS } else { "" };
-    println!("Now undo what may have come back:{keys}{UNDO_THE_REST}");
-}
+pub(super) const UNDO_ORDERS: &str =
+    "Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
+
+const NO_MODEL: &str =
+    "A witness has no model, so nothing is served until an anchor returns or joins.";
 
 /// Founds the cluster, and records its id beside the certificates. If an id is recorded there already,
 /// it only checks that the cluster serves.
@@ -143,18 +144,15 @@ async fn listed(links: &Links, anchors: &[Address]) -> Vec<Address> {
     lists.max_by_key(|list| list.len()).map_or(anchors.into(), |list| list.into_values().collect())
 }
 
-/// Says what could be lost, asks unless `yes`, and forces the survivors to resume.
-pub(super) async fn recover(
-    links: &Links,
-    anchors: &[Address],
-    secrets: &Folder,
-    yes: bool,
-    wait: Duration,
-) -> Result<()> {
+/// Says what could be lost, asks, and forces the survivors to resume.
+pub(super) async fn recover(mut order: Order<'_>) -> Result<()> {
+    let Order { links, anchors, secrets, yes, wait, .. } = order;
     let mut plan = operator::plan_recovery(links, anchors).await?;
-    let keys = imports::add_to(&mut plan, links, secrets).await?;
-    println!("{}\n{keys}", describe(&plan));
+    println!("{}", describe(&plan));
+    let mut agreed = select_withdrawals(&mut order, &plan).await?;
+    println!("{}", imports::add_to(&mut plan, links, secrets).await?);
     confirm("resume", yes)?;
+    order.save(plan.ledger.cluster, &mut agreed)?;
     let outcome = operator::recover(links, anchors, &plan, wait).await;
     // The source founds the new ledger as soon as every other survivor has answered it.
     let is_unfounded = async || {
@@ -168,17 +166,46 @@ pub(super) async fn recover(
         plan.addresses.join(", ")
     );
     outcome?;
-    println!("The cluster is serving.");
-    advise_undoing(true);
+    order.finish(plan.ledger.cluster, &plan.addresses[0], &agreed).await?;
+    if plan.has_only_witnesses {
+        println!("The ledger has been recovered. {NO_MODEL}");
+    } else {
+        println!("The cluster is serving.");
+    }
+    println!("{UNDO}\n  - {UNDO_ORDERS}");
     Ok(())
 }
 
+/// Lists the revocations and erasures that neither the source's log nor a survivor's secrets folder has, and
+/// returns those that are to be repeated. Running gateways may know of some, and so may logs of other ledgers.
+async fn select_withdrawals(order: &mut Order<'_>, plan: &Recovery) -> Result<Withdrawals> {
+    let mut other = order.read_copies(&plan.other_ledgers).await?;
+    other.export.keys.merge(Vec::from(order.read_gateways(&plan.addresses).await.export.keys));
+    let imported = Export::of(order.read_folders(&plan.addresses).await?);
+    let mut kept = Holdings { export: imported.clone(), ..Holdings::default() };
+    // Reading a large ledger would lengthen the outage, so it is done only if there is something to compare.
+    if only_in(&other, &kept) != Withdrawals::default() {
+        kept = order.read_logs(&plan.addresses[..1]).await?;
+        kept.export.keys.merge(Vec::from(imported.keys));
+    }
+    let found = only_in(&other, &kept);
+    if found != Withdrawals::default() {
+        println!("Other copies have these revocations and erasures, which would be repeated:");
+        withdrawals::print("elsewhere", &found);
+    }
+    order.select(found, &kept.export.keys)
+}
+
 fn describe(plan: &Recovery) -> String {
-    let Recovery { source, entries, survivors, missing, .. } = plan;
+    let Recovery { source, entries, survivors, missing, has_only_witnesses, .. } = plan;
+    let subject = if *has_only_witnesses { "The ledger" } else { "Service" };
     let mut lines = vec![format!(
-        "Service would resume on {}, from the {entries} entries in the log of {source}.",
+        "{subject} would resume on {}, from the {entries} entries in the log of {source}.",
         names(survivors)
     )];
+    if *has_only_witnesses {
+        lines.push(format!("{NO_MODEL} If one can be started, do that first."));
+    }
     lines.push(MAY_BE_LOST.into());
     if !missing.is_empty() {
         lines.push(format!(

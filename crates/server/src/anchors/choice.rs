@@ -1,54 +1,100 @@
-//! `draftmesh anchors choose`: keeps one ledger of a cluster that has split, and gives up the others.
+//! `draftmesh anchors choose`: keeps one ledger of a cluster, and gives up whatever it lacks.
 
-use std::time::Duration;
+use std::slice::from_ref;
 
 use anyhow::Result;
-use link::Links;
+use protocol::AnchorId;
 use protocol::cluster::names;
-use protocol::{Address, AnchorId};
+use protocol::holdings::{Fate, Holdings, Withdrawals};
 use replication::operator::{self, Choice, Side};
-use secrets::Export;
-use secrets::remote::{NoAnswer, read_folders};
+use secrets::remote::repeat;
 
-use super::bootstrap::advise_undoing;
+use super::bootstrap::UNDO_ORDERS;
+use super::withdrawals::{self, Order, only_in};
 use crate::confirmation::confirm;
 use crate::secrets::keys;
 
 const ONLY_ON_ONE_SIDE: &str = "\
-Those entries hold all that clients and operators did there since the ledgers parted: replies,
-erasures, new keys, revocations and the page's settings. An idle ledger adds entries too. To keep a
-copy, first stop one of those anchors and copy its --data.";
+Those entries hold all that clients and operators did there since the ledgers parted. An idle ledger
+adds entries too. To keep a copy, first stop one of those anchors and copy its --data.";
 
-/// Says what only the other ledgers hold, asks unless `yes`, and has their anchors copy that of `keeper`.
-pub(super) async fn choose(
-    links: &Links,
-    anchors: &[Address],
-    keeper: AnchorId,
-    yes: bool,
-    wait: Duration,
-) -> Result<()> {
-    let choice = operator::plan_choice(links, anchors, keeper).await?;
-    let is_split = !choice.given_up.is_empty();
+const NO_OTHER: &str = "\
+No anchor that answers holds another. Gateways that have seen writes which this one lacks would serve
+from it again, without those writes.";
+
+/// Says what only the other ledgers hold, asks, and has their anchors copy that of `keeper`.
+pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()> {
+    let choice = operator::plan_choice(order.links, order.anchors, keeper).await?;
     println!("Ledger {}, which {keeper} at {} holds, would be kept.", choice.kept, choice.address);
-    let mut may_keys_differ = false;
-    for side in &choice.given_up {
-        println!("{}", describe(side));
-        let compared = print_differences(links, &choice, side).await;
-        may_keys_differ |= compared
-            .inspect_err(|error| println!("  Its keys cannot be compared: {error}"))
-            .unwrap_or(true);
+    let kept = order.read_logs(from_ref(&choice.address)).await?;
+    let found = list_differences(&order, &choice, &kept).await?;
+    let mut agreed = order.select(found.clone(), &kept.export.keys)?;
+    confirm("give that up", order.yes)?;
+
+    // A ledger that serves has gone on while the operator read the list.
+    for side in choice.given_up.iter().filter(|side| side.is_serving) {
+        let mut late = only_in(&order.read_logs(&side.addresses).await?, &kept);
+        anyhow::ensure!(
+            late.revoked.iter().all(|grant| found.revoked.covers(grant)),
+            "nothing was changed, since ledger {} has just revoked another key; run this again",
+            side.ledger
+        );
+        if agreed.erased.len() >= found.erased.len() {
+            agreed.erased.append(&mut late.erased);
+        }
     }
-    println!(
-        "{}",
-        if is_split { ONLY_ON_ONE_SIDE } else { "No anchor that answers holds another." }
-    );
-    confirm("give that up", yes || !is_split)?;
-    operator::choose(links, anchors, &choice, wait).await?;
+    order.save(choice.kept.cluster, &mut agreed)?;
+    // If the ledger serves already, no gateway then moves to it before it has these. Otherwise this fails.
+    _ = repeat(order.links, &choice.address, &agreed).await;
+    operator::choose(order.links, order.anchors, &choice, order.wait).await?;
+    order.finish(choice.kept.cluster, &choice.address, &agreed).await?;
     println!("The cluster is serving.");
-    if is_split {
-        advise_undoing(may_keys_differ);
+    if !choice.given_up.is_empty() {
+        println!("{UNDO_ORDERS}");
     }
     Ok(())
+}
+
+/// Prints all that the other copies have and `kept` lacks, and returns the part that can be repeated.
+async fn list_differences(
+    order: &Order<'_>,
+    choice: &Choice,
+    kept: &Holdings,
+) -> Result<Withdrawals> {
+    let mut found = Withdrawals::default();
+    for side in &choice.given_up {
+        println!("{}", describe(side));
+        let other = order.read_copies(&side.addresses).await?;
+        print_losses(&other, kept);
+        let only_there = only_in(&other, kept);
+        withdrawals::print("only there", &only_there);
+        withdrawals::add(&mut found, only_there);
+    }
+    println!("{}", if choice.given_up.is_empty() { NO_OTHER } else { ONLY_ON_ONE_SIDE });
+    for address in &choice.displaced {
+        println!(
+            "The anchor at {address} would exit, since its number is taken in the ledger that is kept. \
+             Erase its --data, and add it again under another number."
+        );
+    }
+    if !choice.unheard.is_empty() {
+        println!(
+            "No answer from {}, which held another ledger. That would be given up too, and what it has \
+             revoked or erased would come back. Run this again if it returns.",
+            names(&choice.unheard)
+        );
+    }
+    let mut elsewhere = order.read_gateways(&choice.holders).await;
+    elsewhere.export.keys.merge(order.read_folders(&choice.holders).await?);
+    let mut elsewhere = only_in(&elsewhere, kept);
+    let is_news = |grant: &&_| !found.revoked.covers(grant);
+    elsewhere.revoked = Vec::from_iter(elsewhere.revoked.iter().filter(is_news).cloned()).into();
+    withdrawals::print("according to a gateway or a secrets folder", &elsewhere);
+    withdrawals::add(&mut found, elsewhere);
+    if found != Withdrawals::default() {
+        println!("Those revocations and erasures would be repeated in the ledger that is kept.");
+    }
+    Ok(found)
 }
 
 fn describe(Side { ledger, anchors, is_serving, shared, lost, .. }: &Side) -> String {
@@ -60,18 +106,15 @@ fn describe(Side { ledger, anchors, is_serving, shared, lost, .. }: &Side) -> St
     )
 }
 
-/// Prints what only `side` has done to the keys, as its anchors' secrets folders show, and returns whether
-/// there is any such thing. The folders do not show which side has changed the page.
-async fn print_differences(links: &Links, choice: &Choice, side: &Side) -> Result<bool, NoAnswer> {
-    let kept = Export::combine(read_folders(links, std::slice::from_ref(&choice.address)).await?);
-    let lost = Export::combine(read_folders(links, &side.addresses).await?);
-    let only_there = Vec::from_iter(lost.keys.iter().filter(|grant| !kept.keys.covers(grant)));
-    for grant in &only_there {
-        let change = if grant.is_in_force() { "Added" } else { "Revoked" };
-        println!("  {change} only there: {}", keys::describe(grant));
+/// Prints what would be lost with `other`. The ledgers do not show which of them has changed the page.
+fn print_losses(other: &Holdings, kept: &Holdings) {
+    for grant in other.export.keys.in_force().iter().filter(|it| !kept.export.keys.covers(it)) {
+        println!("  Added only there: {}", keys::describe(grant));
     }
-    if lost.page.revision > 0 && lost.page != kept.page {
+    let replies = other.replies.iter().filter(|(_, fate)| **fate == Fate::Kept).map(|(id, _)| id);
+    let lost = replies.filter(|id| !kept.replies.contains_key(id));
+    withdrawals::print_replies("Replies held only there", lost);
+    if other.export.page.revision > 0 && other.export.page != kept.export.page {
         println!("  One of the two has changed the chat page's settings since they parted.");
     }
-    Ok(!only_there.is_empty())
 }

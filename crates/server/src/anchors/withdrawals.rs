@@ -1,0 +1,201 @@
+//! Keeps in force the revocations and erasures that a recovery or a choice would otherwise undo.
+//!
+//! The command reads them from every other copy in reach, lists them, and has the ledger that is kept commit
+//! them as ordinary commands. Nothing else passes from one ledger to another.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use link::Links;
+use protocol::holdings::{Fate, Holdings, Withdrawals};
+use protocol::{Address, ClusterId, StreamId};
+use secrets::remote::{accept_loss, read_folders, read_gateways, read_holdings, repeat};
+use secrets::{Export, Folder, Grant, Grants, Kind, write_private};
+use tokio::time::Instant;
+
+use crate::confirmation::ask;
+use crate::maintenance::LONGEST_SILENCE;
+use crate::secrets::keys::{describe, patiently};
+
+/// The most replies that are listed by their ids.
+const LISTED_REPLIES: usize = 20;
+
+/// What `recover` and `choose` are both told.
+pub(super) struct Order<'a> {
+    pub links: &'a Links,
+    pub anchors: &'a [Address],
+    pub secrets: &'a Folder,
+    pub secrets_path: PathBuf,
+    pub yes: bool,
+    /// The operator's `--repeat`.
+    pub repeat: Vec<String>,
+    pub wait: Duration,
+}
+
+impl Order<'_> {
+    /// All that the anchors at `addresses` hold in their logs. An erasure in any of them counts.
+    pub(super) async fn read_logs(&self, addresses: &[Address]) -> Result<Holdings> {
+        let mut all = Holdings::default();
+        for address in addresses {
+            // An anchor restarts when it meets another ledger.
+            let read = async || Ok(read_holdings(self.links, address).await?);
+            let held = patiently(Instant::now() + self.wait.min(LONGEST_SILENCE), read).await;
+            let held = held.context(
+                "cannot read an anchor's revocations and erasures, so nothing was changed",
+            )?;
+            all.export = Export::combine([all.export, held.export]);
+            for (id, fate) in held.replies {
+                if fate != Fate::Kept || !all.replies.contains_key(&id) {
+                    all.replies.insert(id, fate);
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// The same, with the revocations in their secrets folders.
+    pub(super) async fn read_copies(&self, addresses: &[Address]) -> Result<Holdings> {
+        let mut all = self.read_logs(addresses).await?;
+        all.export.keys.merge(self.read_folders(addresses).await?);
+        Ok(all)
+    }
+
+    /// Only the revocations in their secrets folders.
+    pub(super) async fn read_folders(&self, addresses: &[Address]) -> Result<Vec<Grant>> {
+        let read = async || Ok(read_folders(self.links, addresses).await?);
+        let folders = patiently(Instant::now() + self.wait.min(LONGEST_SILENCE), read).await;
+        let folders =
+            folders.context("cannot read an anchor's revocations, so nothing was changed")?;
+        Ok(Export::combine(folders).revocations().keys.into())
+    }
+
+    /// The revocations that running gateways have told the anchors at `addresses` of. Each gateway tells
+    /// every anchor, so one that is silent is passed over.
+    pub(super) async fn read_gateways(&self, addresses: &[Address]) -> Holdings {
+        let answers = join_all(addresses.iter().map(|it| read_gateways(self.links, it))).await;
+        let export = Export::of(answers.into_iter().flatten().flat_map(Vec::from));
+        Holdings { export, ..Holdings::default() }
+    }
+
+    /// Those of `found` that are to be repeated in a ledger which has the keys `kept`.
+    ///
+    /// A thief whose key is revoked there may have used it on an old copy to revoke the honest keys. Neither
+    /// ledger records who revoked what, so only the operator can tell.
+    pub(super) fn select(&mut self, found: Withdrawals, kept: &Grants) -> Result<Withdrawals> {
+        let has_revoked = kept.iter().any(|it| it.kind == Kind::OperatorKey && !it.is_in_force());
+        let doubts_erasures = self.secrets.generation()?.oldest_valid > 0;
+        let is_in_doubt = (doubts_erasures && !found.erased.is_empty())
+            || ((has_revoked || doubts_erasures) && found.revoked.revision() > 0);
+        if is_in_doubt && self.repeat.is_empty() {
+            let doubt = "an operator key or a certificate that has since been revoked could have made \
+                those revocations or erasures";
+            let answers = "`all`, `none`, or a list of keys' names and `erasures`, with commas";
+            ensure!(!self.yes, "nothing was changed, since {doubt}; give --repeat {answers}");
+            let answer =
+                ask(&format!("Note that {doubt}.\nWhich are to be repeated? Type {answers}"))?;
+            ensure!(!answer.is_empty(), "nothing was changed; answer, or give --repeat");
+            self.repeat = answer.split(',').map(|it| it.trim().into()).collect();
+        }
+        narrow(found, &self.repeat)
+    }
+
+    /// Adds those that an interrupted command has left to `withdrawals`, and saves them all. The ledger that
+    /// they come from may be deleted before the one that is kept can commit anything.
+    pub(super) fn save(&self, cluster: ClusterId, withdrawals: &mut Withdrawals) -> Result<()> {
+        let path = self.path_for(cluster);
+        match std::fs::read(&path) {
+            Ok(bytes) => {
+                let left = serde_json::from_slice(&bytes);
+                add(withdrawals, left.with_context(|| format!("{} is damaged", path.display()))?);
+                println!("What an interrupted command had agreed to repeat is repeated too.");
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => bail!("cannot read {}: {error}", path.display()),
+        }
+        if *withdrawals != Withdrawals::default() {
+            write_private(&path, &serde_json::to_string(withdrawals)?)?;
+        }
+        Ok(())
+    }
+
+    /// Has the ledger at `keeper` commit `withdrawals`, and then the operator's acceptance of what it has lost.
+    pub(super) async fn finish(
+        &self,
+        cluster: ClusterId,
+        keeper: &Address,
+        withdrawals: &Withdrawals,
+    ) -> Result<()> {
+        let commit = async || {
+            repeat(self.links, keeper, withdrawals).await?;
+            Ok(accept_loss(self.links, keeper).await?)
+        };
+        patiently(Instant::now() + self.wait.max(LONGEST_SILENCE), commit).await.context(
+            "the ledger is in place, but has not confirmed any revocations and erasures, and gateways may \
+             refuse it; finish with `draftmesh anchors choose` and the number of one of its anchors",
+        )?;
+        match std::fs::remove_file(self.path_for(cluster)) {
+            Err(error) if *withdrawals != Withdrawals::default() => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn path_for(&self, cluster: ClusterId) -> PathBuf {
+        self.secrets_path.join(format!("to-repeat-{cluster}.json"))
+    }
+}
+
+pub(super) fn add(all: &mut Withdrawals, more: Withdrawals) {
+    all.revoked.merge(Vec::from(more.revoked));
+    all.erased.extend(more.erased);
+}
+
+/// The revocations and erasures that `other` has and `kept` lacks.
+pub(super) fn only_in(other: &Holdings, kept: &Holdings) -> Withdrawals {
+    let mut revoked = Vec::from(other.export.revocations().keys);
+    revoked.retain(|grant| !kept.export.keys.covers(grant));
+    let erased = other.replies.iter().filter_map(|(id, fate)| match (fate, kept.replies.get(id)) {
+        (Fate::Erased(account), None | Some(Fate::Kept)) => Some((*id, *account)),
+        _ => None,
+    });
+    Withdrawals { revoked: revoked.into(), erased: erased.collect() }
+}
+
+/// Lists `withdrawals`, which were made at `place`.
+pub(super) fn print(place: &str, withdrawals: &Withdrawals) {
+    for grant in withdrawals.revoked.iter() {
+        println!("  Revoked {place}: {}", describe(grant));
+    }
+    print_replies(&format!("Replies erased or expired {place}"), withdrawals.erased.keys());
+}
+
+pub(super) fn print_replies<'a>(heading: &str, ids: impl Iterator<Item = &'a StreamId>) {
+    let ids = Vec::from_iter(ids);
+    if !ids.is_empty() {
+        let first = protocol::cluster::names(&ids[..ids.len().min(LISTED_REPLIES)]);
+        let rest = if ids.len() > LISTED_REPLIES { ", ..." } else { "" };
+        println!("  {heading}: {} ({first}{rest})", ids.len());
+    }
+}
+
+/// Those of `found` that the operator has `named`. Naming nothing means all.
+fn narrow(mut found: Withdrawals, named: &[String]) -> Result<Withdrawals> {
+    let named = BTreeSet::from_iter(named.iter().map(String::as_str));
+    if named.is_empty() || named == ["all"].into() || found == Withdrawals::default() {
+        return Ok(found);
+    } else if named == ["none"].into() {
+        return Ok(Withdrawals::default());
+    }
+    let is_listed =
+        |name: &str| name == "erasures" || found.revoked.iter().any(|it| it.name == name);
+    if let Some(name) = named.iter().find(|name| !is_listed(name)) {
+        bail!("nothing was changed, since no revocation of `{name}` is listed; check that name");
+    }
+    let revoked = found.revoked.iter().filter(|grant| named.contains(&*grant.name));
+    found.revoked = Vec::from_iter(revoked.cloned()).into();
+    found.erased.retain(|_, _| named.contains("erasures"));
+    Ok(found)
+}
