@@ -91,11 +91,24 @@ pub(crate) const IN_MESSAGES: Fields = &[
     ("n", ONE),
 ];
 
-/// What would change a vector in vLLM, llama.cpp or Text Embeddings Inference.
+/// What would change a vector in vLLM, llama.cpp, SGLang, Text Embeddings Inference, Infinity, Ollama,
+/// NIM, Mistral, Voyage, Jina or Cohere.
 pub(super) const IN_EMBEDDINGS: Fields = &[
-    ("messages normalize embd_normalize prompt_name", NEVER),
+    // The text that the model reads.
+    ("messages prompt_name input_type task task_type max_tokens", NEVER),
+    ("instruction prompt chat_template options lora lora_path", EMPTY),
+    ("modality", &[r#""text""#]),
     ("truncate_prompt_tokens", &["-1"]),
-    ("add_special_tokens truncate", TRUE),
+    ("add_special_tokens truncate truncation", TRUE),
+    ("truncation_side truncation_direction", &[r#""right""#, r#""Right""#]),
+    // The vector.
+    ("normalize normalized embd_normalize use_activation activation pooling", NEVER),
+    ("output_dimension output_dimensionality truncate_dim", NEVER),
+    ("late_chunking return_multivector", FALSE),
+    // How its numbers are written.
+    ("embed_dtype output_dtype embedding_type precision", &[r#""float32""#, r#""float""#]),
+    ("embedding_types", &[r#"["float"]"#]),
+    ("endianness", &[r#""little""#, r#""native""#]),
 ];
 
 /// What would change the tokens of a prompt that the caller has written whole.

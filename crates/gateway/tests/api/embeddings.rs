@@ -132,6 +132,25 @@ async fn a_bad_request_is_refused_by_its_field_before_any_text_is_embedded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn another_servers_setting_is_accepted_only_at_the_value_that_describes_these_vectors() {
+    let rig = with_a_worker().await;
+    for (field, ours, other) in [
+        ("embed_dtype", json!("float32"), json!("bfloat16")),
+        ("output_dtype", json!("float"), json!("int8")),
+        ("endianness", json!("little"), json!("big")),
+        ("truncation_side", json!("right"), json!("left")),
+        ("truncation_direction", json!("Right"), json!("Left")),
+        ("use_activation", json!(null), json!(false)),
+        ("output_dimension", json!(null), json!(1)),
+        ("input_type", json!(null), json!("query")),
+    ] {
+        let with = |value| ask(&rig, &[], json!({"input": "a", field: value}));
+        assert_eq!(with(ours).await.unwrap().status, 200, "{field}");
+        assert_eq!(with(other).await.unwrap().error_param().await, (400, field.into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_text_is_embedded_until_the_model_has_been_compared_with_the_other_gateways() {
     let (rig, queue, mut jobs) = loading().await;
     hear_from_anchor(&queue, Vec::new());
