@@ -10,11 +10,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use model::Fingerprint;
-use protocol::download::{Catalog, ModelFile, Offer};
+use protocol::download::{Catalog, ModelFile, Offer, SharedWeights};
 use protocol::drafting::DrafterId;
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
+
+use crate::peers::FairPlaces;
 
 /// A file is sent in messages of this size.
 pub(crate) const CHUNK_BYTES: u64 = 64 * 1024;
@@ -38,6 +40,8 @@ pub struct DraftModels {
 
 struct WatchedPath {
     path: PathBuf,
+    /// The strictest choice under which peers may still fetch it.
+    needs: SharedWeights,
     hashed: Mutex<Option<Arc<OpenFile>>>,
     /// What `hashed` holds, for readers that cannot wait while a file is being hashed.
     latest: watch::Sender<Option<ModelFile>>,
@@ -46,11 +50,19 @@ struct WatchedPath {
 /// A file as it was when it was hashed.
 pub(crate) struct OpenFile {
     path: PathBuf,
+    needs: SharedWeights,
     pub(crate) offer: Offer,
     pub(crate) file: File,
     /// Each file has a queue of its own, so that a terminal with no model yet does not wait behind
     /// those that are fetching a large one.
-    pub(crate) turns: Semaphore,
+    pub(crate) turns: FairPlaces,
+}
+
+impl OpenFile {
+    /// Whether peers may fetch it. If it is not known what is `shared`, nothing of the target is.
+    pub(crate) fn is_allowed(&self, shared: Option<SharedWeights>) -> bool {
+        shared.unwrap_or(SharedWeights::None) <= self.needs
+    }
 }
 
 /// The files that are at some paths now.
@@ -65,7 +77,7 @@ impl DraftModels {
     pub fn new(paths: Vec<PathBuf>, mbit_per_s: NonZeroU32) -> Self {
         let mut pace = interval(Duration::from_micros(CHUNK_BYTES * 8) / mbit_per_s.get());
         pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let given = paths.into_iter().map(WatchedPath::new).collect();
+        let given = paths.into_iter().map(|it| WatchedPath::new(it, SharedWeights::None)).collect();
         Self { given, is_writable: true, shared: Vec::new().into(), pace: Mutex::new(pace) }
     }
 
@@ -80,8 +92,10 @@ impl DraftModels {
     }
 
     /// Completes the offer with the target's own file, a smaller copy of it, both or neither.
-    pub async fn share(&self, paths: Vec<PathBuf>) {
-        let paths = Vec::from_iter(paths.into_iter().map(WatchedPath::new));
+    pub async fn share(&self, itself: Option<PathBuf>, copy: Option<PathBuf>) {
+        let copy = copy.map(|path| WatchedPath::new(path, SharedWeights::Copy));
+        let itself = itself.map(|path| WatchedPath::new(path, SharedWeights::All));
+        let paths = Vec::from_iter(copy.into_iter().chain(itself));
         // Hashing a large file takes seconds, for which no peer should have to wait.
         if !Listing::of(&paths).await.is_complete {
             sleep(SETTLING_TIME).await;
@@ -116,6 +130,15 @@ impl DraftModels {
         all.files.extend(shared.files);
         all.is_complete &= shared.is_complete;
         all
+    }
+
+    /// What peers may fetch, if the service shares this much of the target. While that is not known
+    /// the list is incomplete, so that terminals keep what they have.
+    pub(crate) async fn allowed(&self, shared: Option<SharedWeights>) -> Listing {
+        let mut listing = self.all().await;
+        let withheld = listing.files.extract_if(.., |open| !open.is_allowed(shared)).count();
+        listing.is_complete &= shared.is_some() || withheld == 0;
+        listing
     }
 
     /// The name and size of each file, as it was when it was last hashed. This does not touch the disk.
@@ -163,14 +186,14 @@ impl Listing {
 }
 
 impl WatchedPath {
-    fn new(path: PathBuf) -> Self {
-        Self { path, hashed: Mutex::default(), latest: watch::Sender::default() }
+    fn new(path: PathBuf, needs: SharedWeights) -> Self {
+        Self { path, needs, hashed: Mutex::default(), latest: watch::Sender::default() }
     }
 
     /// The file as it is now, which is hashed again only if it has changed.
     async fn current(&self) -> io::Result<Option<Arc<OpenFile>>> {
         let mut hashed = self.hashed.lock().await;
-        let (path, known) = (self.path.clone(), hashed.clone());
+        let (path, needs, known) = (self.path.clone(), self.needs, hashed.clone());
         *hashed = spawn_blocking(move || {
             let file = match File::open(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -188,8 +211,8 @@ impl WatchedPath {
             }
             let digest = blake3::Hasher::new().update_reader(&file)?.finalize().into();
             let offer = Offer { file: ModelFile { digest, bytes }, installed_ms };
-            let turns = Semaphore::new(CONCURRENT_DOWNLOADS);
-            io::Result::Ok(Some(Arc::new(OpenFile { path, offer, file, turns })))
+            let turns = FairPlaces::new(CONCURRENT_DOWNLOADS);
+            io::Result::Ok(Some(Arc::new(OpenFile { path, needs, offer, file, turns })))
         })
         .await??;
         self.latest.send_replace(hashed.as_ref().map(|open| open.offer.file));

@@ -35,13 +35,12 @@ use link::{Identity, Incoming, Links, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::Address;
-use protocol::usage::LAST_REPORT_TIMEOUT;
 use replication::Disk;
 use secrets::Keyring;
 use speculation::{KvCache, Policy};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub use self::draft_models::DraftModels;
 pub use self::error::Error;
@@ -53,7 +52,7 @@ use self::maintenance::Maintenance;
 pub use self::maintenance::ModelChanges;
 pub use self::model_folder::{DRAFT_MODELS, ModelFolder, ModelSettings};
 pub use self::models::Models;
-use self::peers::{JoinRules, OtherCells, TerminalLimits};
+use self::peers::{JoinRules, LedgerView, OtherCells, TerminalLimits};
 use self::supply::SupplyReporter;
 pub use self::terminals::Terminals;
 pub use self::voter::{Voter, VoterSettings};
@@ -164,7 +163,6 @@ impl Anchor {
             .with_host_memory(kv_cache.host_tokens);
         settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
-        let keyring = Keyring::of(settings.ledger.export.keys.iter().cloned());
         let configured = settings.ledger.anchors.values().cloned().collect();
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
@@ -195,14 +193,13 @@ impl Anchor {
         let model_folder = settings.model_changes.as_ref().map(|it| it.folder.clone());
         let (status_client, status) = StatusClient::new(policy.privacy);
         let terminals = Arc::new(Terminals::new(matches!(model_thread, ModelThread::Simulated(_))));
-        let pool = status_client.clone();
-        let following_pool =
-            terminals.clone().follow_pool(move || pool.clone().sample_pool(), draft_models.clone());
         let supply = SupplyReporter::new(
+            id,
             ledger.clone(),
             status_client.clone(),
             terminals.clone(),
             model_name.clone(),
+            draft_models.clone(),
         );
         let maintenance = Arc::new(Maintenance {
             id,
@@ -231,9 +228,11 @@ impl Anchor {
         };
         let terminal_limits = Arc::new(TerminalLimits::new(borrower));
         let other_cells = Arc::<OtherCells>::default();
+        let (keyring, view) = (Keyring::default(), Arc::new(LedgerView::new(ledger.clone())));
         let join_rules = JoinRules {
             tls,
             keyring: keyring.clone(),
+            ledger: view.clone(),
             terminal_limits: terminal_limits.clone(),
             terminals,
             other_cells: other_cells.clone(),
@@ -248,6 +247,7 @@ impl Anchor {
             model_thread,
             policy,
             other_cells: other_cells.clone(),
+            saved_tokens: supply.saved_tokens(),
         };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
@@ -255,8 +255,8 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance, other_cells));
         parts.spawn(async { match borrowing.await {} });
         parts.spawn(supply.clone().run().map(|never| match never {}));
-        parts.spawn(following_pool.map(|never| match never {}));
-        parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
+        parts.spawn(keys::follow(keyring.clone(), ledger.clone()).map(|()| Error::Broken));
+        parts.spawn(async move { match view.follow(keyring).await {} });
         if let Some(folder) = settings.secrets {
             let keeping = member::keep_folder(folder, configured, ledger.clone(), network);
             parts.spawn(keeping.map(|()| Error::Broken));
@@ -295,8 +295,7 @@ impl Anchor {
             _ = stop => {}
         }
         self.ledger.leave().await;
-        let last_report = timeout(LAST_REPORT_TIMEOUT, self.supply.report(true).boxed());
-        _ = tokio::join!(sleep(SHUTDOWN_DELAY), last_report);
+        tokio::join!(sleep(SHUTDOWN_DELAY), self.supply.finish().boxed());
         Ok(())
     }
 }

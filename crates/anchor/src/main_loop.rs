@@ -4,6 +4,7 @@
 mod metrics;
 mod other_cells;
 mod outage;
+mod peers;
 mod redirects;
 mod runner;
 mod speed;
@@ -22,10 +23,10 @@ use futures::FutureExt;
 use ledger::{Ledger, OwnershipChange, OwnershipChanges};
 use model::BatchDraftModel;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Ticket, ToPeer};
+use protocol::drafting::ToPeer;
 use protocol::{AnchorId, LoadReport, StreamId};
-use speculation::{Credentials, Engine, KvCache, PassPlan, PeerId, Policy};
-use tokio::sync::mpsc;
+use speculation::{Engine, KvCache, PassPlan, PeerId, Policy};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use self::metrics::PassMetrics;
@@ -68,6 +69,8 @@ pub struct PassSettings {
     pub policy: Policy,
     /// What it knows of the peers of other cells.
     pub other_cells: Arc<OtherCells>,
+    /// How many of the tokens that its peers have supplied are known to be in the ledger.
+    pub saved_tokens: watch::Receiver<u64>,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.
@@ -80,7 +83,8 @@ pub fn start(
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings { id, cache, kv_transfer, model_thread, policy, other_cells } = settings;
+    let PassSettings { id, cache, kv_transfer, model_thread, policy, other_cells, saved_tokens } =
+        settings;
     let Models { target, draft_models, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     engine.calibrate(&timed_passes);
@@ -96,6 +100,7 @@ pub fn start(
         MainLoop {
             interrupted,
             redirects,
+            saved_tokens,
             sharing: CellSharing::new(other_cells),
             engine,
             runner,
@@ -120,6 +125,7 @@ struct MainLoop {
     /// `None` once the anchor has joined.
     interrupted: Option<Interrupted>,
     redirects: Redirects,
+    saved_tokens: watch::Receiver<u64>,
     sharing: CellSharing,
     engine: Engine,
     runner: Runner,
@@ -317,40 +323,6 @@ impl MainLoop {
         self.engine.set_standby(stream, standby);
     }
 
-    /// Has a stream's drafters follow it to its new owner.
-    fn send_drafters(&mut self, stream: StreamId, owner: AnchorId) {
-        for (peer, ticket) in self.engine.send_drafters(stream, owner) {
-            self.move_peer(peer, owner, ticket);
-        }
-    }
-
-    fn move_peer(&mut self, peer: PeerId, to: AnchorId, ticket: Ticket) {
-        if let Some(anchor) = self.redirects.address(to) {
-            self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket });
-            self.send(peer, ToPeer::Move { anchor });
-        }
-        self.hang_up(peer);
-    }
-
-    fn on_peer(&mut self, event: PeerEvent) {
-        match event {
-            PeerEvent::Joined { peer, clearance, name, outbox, token, ticket, ready } => {
-                let has_room = ticket.is_some() || !self.redirects.is_crowded();
-                let referral = || ToPeer::Welcome { anchors: self.redirects.welcome() };
-                let welcome = if has_room { self.welcome() } else { referral() };
-                if outbox.try_send(welcome).is_ok() && has_room {
-                    self.status.peer_joined(peer, name);
-                    self.outboxes.insert(peer, outbox);
-                    let credentials = Credentials { clearance, join_token: token };
-                    self.engine.peer_joined(peer, credentials, ready, ticket, now());
-                }
-            }
-            PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
-            PeerEvent::Ready { peer, ready } => self.engine.peer_ready(peer, ready, now()),
-            PeerEvent::Left { peer } => self.hang_up(peer),
-        }
-    }
-
     fn maintain(&mut self) {
         self.engine.tidy(now());
         self.erase_copies();
@@ -405,42 +377,5 @@ impl MainLoop {
             ..self.engine.load()
         };
         self.ledger.report_load(load);
-    }
-
-    /// Reports this anchor's peers to the ledger, and sends a few of them to an anchor that is
-    /// short of peers.
-    fn share_peers(&mut self) {
-        self.engine.set_ticket_key(self.ledger.ticket_key());
-        self.ledger.report_peers(self.engine.peer_supply());
-        let (shares, serving) = (self.ledger.peer_shares(), *self.ledger.serving().borrow());
-        if self.redirects.review(&self.ledger.members(), &shares, serving, now()) {
-            self.peers().into_iter().for_each(|peer| self.hang_up(peer));
-        }
-        for (peer, to, ticket) in self.engine.give_peers(self.redirects.anchor, &shares) {
-            self.move_peer(peer, to, ticket);
-        }
-        for (peer, standby, ticket) in self.engine.take_referrals() {
-            if let Some(anchor) = self.redirects.address(standby) {
-                self.send(peer, ToPeer::Standby { anchor, ticket });
-            }
-        }
-    }
-
-    /// Sends a peer a message without waiting. A peer whose queue is full is too slow to be useful,
-    /// and is disconnected.
-    fn send(&mut self, peer: PeerId, message: ToPeer) {
-        if self.outboxes.get(&peer).is_some_and(|outbox| outbox.try_send(message).is_err()) {
-            self.hang_up(peer);
-        }
-    }
-
-    fn peers(&self) -> Vec<PeerId> {
-        self.outboxes.keys().copied().collect()
-    }
-
-    fn hang_up(&mut self, peer: PeerId) {
-        self.outboxes.remove(&peer);
-        self.status.peer_left(peer);
-        self.engine.peer_left(peer);
     }
 }

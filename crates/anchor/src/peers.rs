@@ -5,8 +5,11 @@
 
 mod connection;
 mod download;
+mod fair_places;
 mod handshake;
 mod introduction;
+mod joining;
+mod ledger_view;
 mod other_cells;
 mod terminal_limits;
 mod throttle;
@@ -26,17 +29,18 @@ use protocol::drafting::{Draft, Ready, Ticket, ToPeer};
 use protocol::terminals::Absence;
 use protocol::{JoinTokenId, Privacy};
 use rustix::process::Resource;
-use secrets::Keyring;
+use secrets::{Grant, Keyring, Kind};
 use speculation::PeerId;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
-use self::handshake::{Accepted, Admitted};
+pub(crate) use self::fair_places::FairPlaces;
+use self::handshake::Accepted;
+pub use self::ledger_view::LedgerView;
 pub use self::other_cells::OtherCells;
 pub(crate) use self::other_cells::{Allowance, Giving, Standing};
-use self::terminal_limits::NoPlace;
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
 use crate::draft_models::DraftModels;
@@ -56,7 +60,15 @@ const ACCEPT_PRICE: Duration = Duration::from_micros(500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How many messages a peer may fall behind.
 const OUTBOX_MESSAGES: usize = 128;
-const WRONG_TOKEN: &str = "the join token is wrong, or has been revoked; ask the operator for one";
+
+/// Why a join token is not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+enum TokenError {
+    #[error("the join token is wrong, or has been revoked; ask the operator for one")]
+    Wrong,
+    #[error("this anchor cannot check a join token until it has caught up with a quorum")]
+    Stale,
+}
 
 /// Who may join.
 #[derive(Clone)]
@@ -65,6 +77,8 @@ pub struct JoinRules {
     pub tls: Acceptor,
     /// The join tokens.
     pub keyring: Keyring,
+    /// Whether those are up to date, and what else the ledger says of peers.
+    pub ledger: Arc<LedgerView>,
     /// How many peers use each join token that is limited to a number of terminals.
     pub terminal_limits: Arc<TerminalLimits>,
     /// Where each peer's coming and going is noted, for the operator.
@@ -80,12 +94,24 @@ pub struct JoinRules {
 }
 
 impl JoinRules {
-    fn permits(&self) -> usize {
-        self.max_peers.min(Semaphore::MAX_PERMITS)
+    /// The one place where a join token is judged. It is called wrong only once a quorum has confirmed
+    /// that it was not added a moment ago.
+    async fn check_token(&self, secret: &str) -> Result<Arc<Grant>, TokenError> {
+        let find = || self.keyring.find(Kind::JoinToken, secret);
+        let is_known = match find() {
+            Some(_) => self.ledger.becomes_current().await,
+            None => self.ledger.catches_up().await,
+        };
+        if is_known { find().ok_or(TokenError::Wrong) } else { Err(TokenError::Stale) }
     }
 
-    fn in_use(&self, semaphore: &Semaphore) -> usize {
-        self.permits() - semaphore.available_permits()
+    /// Resolves once a join token has been revoked, or may have been.
+    async fn until_invalid(&self, grant: &Grant) -> CloseReason {
+        tokio::select! {
+            biased;
+            () = self.keyring.until_revoked(grant) => CloseReason::Revoked,
+            () = self.ledger.until_stale() => CloseReason::NoQuorum,
+        }
     }
 }
 
@@ -143,6 +169,10 @@ enum CloseReason {
     Revoked,
     /// Its join token has as many terminals as it may.
     OverLimit,
+    /// The anchor cannot know whether its join token has been revoked.
+    NoQuorum,
+    /// The anchor is full, and its place has gone to a join token that had fewer.
+    Displaced,
     SlowHandshake,
     Malformed,
     /// It answered no ping, or read nothing.
@@ -160,6 +190,8 @@ impl CloseReason {
             Self::Referred => "referred",
             Self::Revoked => "revoked",
             Self::OverLimit => "over_limit",
+            Self::NoQuorum => "no_quorum",
+            Self::Displaced => "displaced",
             Self::SlowHandshake => "slow_handshake",
             Self::Malformed => "malformed",
             Self::Unresponsive => "unresponsive",
@@ -175,7 +207,8 @@ impl CloseReason {
             Self::Malformed => Absence::Malformed,
             Self::Unresponsive => Absence::LostConnection,
             Self::Closed => Absence::HungUp,
-            Self::Dismissed | Self::Referred => Absence::Connecting,
+            Self::Displaced => Absence::AnchorFull,
+            Self::Dismissed | Self::Referred | Self::NoQuorum => Absence::Connecting,
             // A gateway knows for itself which tokens are revoked.
             Self::Revoked | Self::Refused | Self::SlowHandshake => Absence::Unknown,
         }
@@ -199,10 +232,10 @@ impl From<tungstenite::Error> for CloseReason {
 /// What all connections share.
 struct PeerServer {
     rules: JoinRules,
-    slots: Arc<Semaphore>,
+    slots: FairPlaces,
     /// Limits the connections that download draft models. They are counted separately from
     /// joined peers, so neither kind can crowd out the other.
-    downloads: Semaphore,
+    downloads: FairPlaces,
     shared_limit: SharedLimit,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
@@ -225,7 +258,7 @@ pub fn serve(
     if rules.max_peers > max_sockets - max_handshakes {
         tracing::warn!("the limit on open files is too low for --max-peers; raise it");
     }
-    let server = Arc::new(PeerServer::new(rules, events, registry));
+    let server = Arc::new(PeerServer::new(rules, max_sockets - max_handshakes, events, registry));
     async move {
         let pending = PendingConnections::default();
         let mut allowance = server.shared_limit.allowance();
@@ -267,12 +300,17 @@ pub fn serve(
 }
 
 impl PeerServer {
-    fn new(rules: JoinRules, events: mpsc::Sender<PeerEvent>, registry: &mut Registry) -> Self {
-        let slots = Arc::new(Semaphore::new(rules.permits()));
+    fn new(
+        rules: JoinRules,
+        max_connections: usize,
+        events: mpsc::Sender<PeerEvent>,
+        registry: &mut Registry,
+    ) -> Self {
+        let slots = FairPlaces::new(rules.max_peers);
         let drafts = add(registry, "draftmesh_peer_drafts_read", "Drafts read from peers");
         let help = "Connections from peers that ended, by reason";
         let closed = add(registry, "draftmesh_peer_connections_closed", help);
-        let downloads = Semaphore::new(slots.available_permits());
+        let downloads = FairPlaces::new(rules.max_peers.min(max_connections / 2));
         Self { rules, slots, downloads, shared_limit: SharedLimit::new(), events, drafts, closed }
     }
 
@@ -283,7 +321,7 @@ impl PeerServer {
     ) -> Result<Accepted, CloseReason> {
         // Throttle beneath TLS, so that padding and empty TLS records count against the limit too.
         let io = Throttled::new(io, self.shared_limit.allowance());
-        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules, &self.slots));
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::admit(io, &self.rules));
         let admitted = place.during(handshake).await.and_then(Result::ok);
         admitted.unwrap_or(Err(CloseReason::SlowHandshake))
     }
@@ -294,8 +332,7 @@ impl PeerServer {
         match outcome {
             Ok(Accepted::Peer(admitted)) => self.host(peer, admitted).await,
             Ok(Accepted::Download(download, first)) => {
-                let Ok(_place) = self.downloads.try_acquire() else { return };
-                if let Err(reason) = download.serve(&first, &self.rules).await {
+                if let Err(reason) = download.serve(&first, &self).await {
                     self.count(peer, reason);
                 }
             }
@@ -306,53 +343,7 @@ impl PeerServer {
     }
 
     fn report_sockets(&self) {
-        let downloads = self.rules.in_use(&self.downloads);
-        self.rules.other_cells.note_sockets(self.slots.available_permits() == 0, downloads);
-    }
-
-    async fn host(&self, peer: PeerId, admitted: Admitted) {
-        let Admitted { mut socket, unparsed, terminal, ticket, ready, grant, slot } = admitted;
-        let mut place = match self.rules.terminal_limits.place_for(&grant).await {
-            Ok(place) => place,
-            Err(no_place) => {
-                let is_at_limit = matches!(no_place, NoPlace::AtLimit(_));
-                let absence = if is_at_limit { Absence::OverLimit } else { Absence::Connecting };
-                self.rules.terminals.hear(terminal, absence);
-                let refusal = self.refusal(no_place);
-                timeout(HANDSHAKE_TIMEOUT, handshake::refuse(&mut socket, &refusal)).await.ok();
-                return self.count(peer, CloseReason::OverLimit);
-            }
-        };
-        let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
-        let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
-        let (token, name) = (grant.token_id(), terminal.name.clone());
-        let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, ready, outbox };
-        if self.events.send(joined).await.is_err() {
-            return;
-        }
-        self.rules.terminals.join(peer, terminal);
-        let reason = tokio::select! {
-            biased;
-            () = self.rules.keyring.until_revoked(&grant) => CloseReason::Revoked,
-            () = place.until_lost() => CloseReason::OverLimit,
-            reason = connection::hold(socket, unparsed, peer, outgoing, self) => reason,
-        };
-        self.count(peer, reason);
-        self.rules.terminals.leave(peer, reason.absence());
-        // Keep the peer's slot until the pass loop has been told that it left. That bounds the
-        // number of tasks that can wait here.
-        if let Ok(room) = self.events.reserve().await {
-            drop(slot);
-            room.send(PeerEvent::Left { peer });
-        }
-    }
-
-    fn refusal(&self, no_place: NoPlace) -> ToPeer {
-        let anchors = self.rules.other_cells.referral(self.rules.vocabulary, 0, true);
-        match no_place {
-            NoPlace::Elsewhere if !anchors.is_empty() => ToPeer::Welcome { anchors },
-            _ => ToPeer::Refused { reason: no_place.to_string(), lasting: false },
-        }
+        self.rules.other_cells.note_sockets(self.slots.is_full(), self.downloads.in_use());
     }
 
     fn count(&self, peer: PeerId, reason: CloseReason) {

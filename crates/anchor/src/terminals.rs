@@ -9,22 +9,20 @@ mod recent;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::sync::{Mutex, MutexGuard};
+use std::time::SystemTime;
 
 use ledger::Ledger;
 use protocol::drafting::DrafterId;
 use protocol::serving::Refusal;
 use protocol::terminals::{Absence, ListChanges, ListRequest, ListRow, ListSource};
 use speculation::PeerId;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use self::recent::Recent;
 pub(crate) use self::recent::{Introduction, PoolSample};
 use crate::draft_models::DraftModels;
 
-const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// The most rows in one batch for the ledger, so that no entry of the log holds up tokens.
 const BATCH_ROWS: usize = 512;
 /// The last batch of an anchor that is stopping has room for as many peers as an anchor usually takes.
@@ -57,19 +55,20 @@ impl Terminals {
         self.recent().leave(connection, absence, self.now_ms());
     }
 
-    /// Keeps the figures of the joined peers up to date.
-    pub(crate) async fn follow_pool<Sampling: Future<Output = Option<PoolSample>>>(
-        self: Arc<Self>,
-        sample: impl Fn() -> Sampling,
-        offered: Option<Arc<DraftModels>>,
-    ) -> Infallible {
-        loop {
-            sleep(SAMPLE_EVERY).await;
-            if let Some(sample) = sample().await {
-                let names = offered.as_ref().map(|it| it.names()).unwrap_or_default();
-                self.recent().take_sample(sample, |id| name_of(id, &names), self.now_ms());
-            }
-        }
+    /// Takes in what the pass loop has measured. This is to be called about once a second.
+    pub(crate) fn take_sample(&self, sample: PoolSample, offered: Option<&DraftModels>) {
+        let names = offered.map(DraftModels::names).unwrap_or_default();
+        self.recent().take_sample(sample, |id| name_of(id, &names), self.now_ms());
+    }
+
+    /// Has the tokens that are being saved up go into the next batches.
+    pub(crate) fn hasten_tokens(&self) {
+        self.recent().hasten_tokens();
+    }
+
+    /// Whether any of those have yet to be put in a batch.
+    pub(crate) fn has_hastened_tokens(&self) -> bool {
+        self.recent().has_hastened_tokens()
     }
 
     /// The next batch for the ledger, which must be applied exactly once.

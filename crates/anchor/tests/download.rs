@@ -51,9 +51,10 @@ async fn anchor_with(models: Arc<DraftModels>) -> Address {
     let address = listener.address().unwrap();
     let rules = JoinRules {
         tls: Identity::unchecked().acceptor(),
-        keyring: Keyring::default().with(Kind::JoinToken, "token"),
+        keyring: Keyring::default().with(Kind::JoinToken, "token").with(Kind::JoinToken, "greedy"),
         vocabulary: Fingerprint([0; 16]),
         max_peers: 100,
+        ledger: Default::default(),
         terminal_limits: Default::default(),
         terminals: Default::default(),
         other_cells: Default::default(),
@@ -144,7 +145,7 @@ async fn the_offer_follows_the_files_and_lists_each_model_once_smallest_first() 
     let models = Arc::new(offer(&[&first, &second]).awaiting_target());
     let downloader = downloader(&anchor_with(models.clone()).await, "token", &cache);
     assert!(!downloader.catalog().await.unwrap().is_complete);
-    models.share(vec![target.clone()]).await;
+    models.share(Some(target.clone()), None).await;
     assert!(offered(&downloader).await.is_empty() && !cache.exists());
 
     for seed in [1, 2] {
@@ -182,7 +183,7 @@ async fn a_peer_of_version_2_gets_the_first_draft_model_and_never_the_target() {
     let [first, second, target] = ["1", "2", "3"].map(|it| folder.path().join(it));
     fs::write(&target, "the smallest of all").unwrap();
     let models = Arc::new(offer(&[&first, &second]).awaiting_target());
-    models.share(vec![target]).await;
+    models.share(Some(target), None).await;
     let anchor = anchor_with(models).await;
     assert_eq!(ask_by_hand(&anchor, b"\x05token".into()).await.1, [0, 0]);
 
@@ -303,4 +304,32 @@ async fn a_download_leaves_most_of_a_slow_link_free() {
     let fetch = async { downloader.fetch(model).await.map(|_| began.elapsed()) };
     let took = timeout(TIMEOUT, async { tokio::join!(fetch, carry).0 }).await.unwrap().unwrap();
     assert!(busy < took / 2, "the link was busy for {busy:?} of {took:?}");
+}
+
+#[tokio::test]
+async fn a_join_token_that_holds_every_place_and_turn_keeps_no_other_from_its_model() {
+    let folder = tempdir().unwrap();
+    let file = folder.path().join("draft.gguf");
+    fs::write(&file, weights(1)).unwrap();
+    let anchor = anchor(&file).await;
+    let downloader = downloader(&anchor, "token", folder.path().join("cache"));
+    let request = protocol::encode(&(0_u64, offered(&downloader).await[0].digest));
+    let (answered, mut answers) = tokio::sync::watch::channel(0);
+    let hoard = async |_| {
+        loop {
+            let (mut socket, _) =
+                ask_by_hand(&anchor, protocol::encode(&("greedy", VERSION))).await;
+            socket.send(Message::binary(request.clone())).await.ok();
+            answered.send_modify(|count| *count += 1);
+            while let Some(Ok(_)) = socket.next().await {
+                sleep(Duration::from_secs(2)).await;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let fetch = async {
+        answers.wait_for(|&count| count >= 110).await.unwrap();
+        assert!(fetched(&downloader).await == Some(weights(1)));
+    };
+    tokio::select! { () = fetch => {}, _ = join_all((0..110).map(hoard)) => {} }
 }

@@ -84,12 +84,14 @@ impl Anchor {
 }
 
 fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEvent> {
-    let keyring = Keyring::default().with(Kind::JoinToken, &hello().join_token);
+    let keyring =
+        Keyring::default().with(Kind::JoinToken, &hello().join_token).with(Kind::JoinToken, "west");
     let rules = JoinRules {
         tls: Identity::unchecked().acceptor(),
         keyring,
         vocabulary: hello().vocabulary,
         max_peers,
+        ledger: Default::default(),
         terminal_limits: Default::default(),
         terminals: Default::default(),
         other_cells: Default::default(),
@@ -253,6 +255,35 @@ async fn a_full_anchor_refuses_until_a_slot_is_free() {
     drop(joined);
     anchor.time_to_leave().await;
     anchor.join().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_join_token_that_fills_an_anchor_gives_way_to_another() {
+    let mut anchor = Anchor::new(2);
+    let _joined = [anchor.join().await, anchor.join().await];
+    let other = Hello { join_token: "west".into(), ..hello() };
+    let _socket = greet(anchor.connect(), protocol::encode(&FromPeer::Hello(other))).await;
+    assert!(matches!(anchor.event().await, PeerEvent::Joined { .. }));
+    assert!(anchor.time_to_leave().await < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_whose_answer_to_a_ping_waits_behind_ordered_drafts_is_kept() {
+    let mut anchor = Anchor::new(1);
+    let (near, far) = tokio::io::duplex(1 << 20);
+    anchor.backlog.send(far).unwrap();
+    let mut socket = greet(near, protocol::encode(&FromPeer::Hello(hello()))).await;
+    let PeerEvent::Joined { outbox, .. } = anchor.event().await else { panic!("it did not join") };
+    outbox.try_send(orders()).unwrap();
+    hear(&mut socket).await;
+    // The anchor takes ten seconds to read these.
+    for _ in 0..5_000 {
+        socket.send(draft(1, 0, 1, 0.5)).await.unwrap();
+    }
+    tokio::spawn(socket.count());
+    for _ in 0..5_000 {
+        assert!(matches!(anchor.event().await, PeerEvent::Drafted { .. }));
+    }
 }
 
 #[tokio::test(start_paused = true)]

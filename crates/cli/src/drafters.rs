@@ -60,13 +60,27 @@ impl Share {
 pub fn smaller_copy(target: &Path, folder: Option<PathBuf>) -> Result<Option<PathBuf>> {
     let usual = || Some(hub::Settings::from_env().assets?.join("draftmesh").join("copies"));
     let folder = folder.or_else(usual).ok_or(hub::Error::NoCache)?;
-    let mut hasher = blake3::Hasher::new();
-    for part in parts(target)? {
-        hasher.update_reader(File::open(part)?)?;
-    }
-    let source = format!("{}-v{}", &hasher.finalize().to_hex()[..32], hub::SMALLER_COPY_VERSION);
+    let source = format!("{}-v{}", digest(target)?, hub::SMALLER_COPY_VERSION);
     let copy = folder.join(source).join(format!("{}-smaller.gguf", model::name(Some(target))));
     Ok(hub::smaller_copy(target, &copy)?.then_some(copy))
+}
+
+/// Whether anyone could download the model that the operator gave by this name.
+pub fn is_public(given: &Path) -> bool {
+    hub::is_public(given, &hub::Settings::from_env())
+}
+
+/// Names the weights of the model whose first or only file is `first`, unless it is too large to share.
+pub fn shareable_digest(first: &Path) -> Option<String> {
+    (model_bytes(first) <= MAX_SHARED_GIB << 30).then(|| digest(first).ok())?
+}
+
+fn digest(first: &Path) -> std::io::Result<String> {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts(first)? {
+        hasher.update_reader(File::open(part)?)?;
+    }
+    Ok(hasher.finalize().to_hex()[..32].into())
 }
 
 /// Every file that an anchor with these models would offer to terminals, smallest first.

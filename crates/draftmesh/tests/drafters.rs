@@ -4,13 +4,16 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lab::client::Client;
 use lab::cluster::{Cluster, Role, Settings};
 use lab::oracle;
 use lab::workload::Workload;
+use link::{Tcp, ToAnchors};
 use model::Message;
+use protocol::drafting::{Hello, VERSION};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStderr, Command};
@@ -19,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 const MODEL_FLAGS: [&str; 4] = ["--threads", "1", "--context-tokens", "512"];
+const SHARE_ALL: &str = "--share-model=all";
 /// Each pass lasts as long as a large model's, so that a drafter of the target's own size can keep up.
 const COST: &str = r#"{"pass_ms": 250, "token_ms": 0, "context_token_ms": 0, "cache_tokens": 0}"#;
 /// A limit that is reached only if something hangs.
@@ -35,6 +39,10 @@ struct Library {
 
 impl Library {
     async fn open() -> Self {
+        Self::open_with(&[SHARE_ALL]).await
+    }
+
+    async fn open_with(sharing: &[&str]) -> Self {
         let (target, draft) = (small_model(&[]).await, small_model(&["--draft"]).await);
         let folder = tempfile::tempdir().unwrap();
         let [cost, junk] = ["cost.json", "junk.gguf"].map(|name| folder.path().join(name));
@@ -47,7 +55,7 @@ impl Library {
             draft_models: vec![draft.clone(), junk.clone()],
             fleet: None,
             cost: cost.display().to_string(),
-            anchor_flags: flags.map(String::from).collect(),
+            anchor_flags: flags.chain(sharing.iter().copied()).map(String::from).collect(),
             ..Settings::new(PROGRAM, folder.path())
         };
         Self { cluster: Cluster::start(&settings).await.unwrap(), folder, junk, draft, target }
@@ -183,6 +191,24 @@ async fn a_terminal_fetches_only_what_fits_its_limits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_target_from_a_local_file_is_not_offered_unless_the_operator_says_so() {
+    let library = Library::open_with(&[]).await;
+    let anchor = library.cluster.manifest().nodes.remove(0);
+    let (join_token, vocabulary) =
+        (library.cluster.manifest().join_token, model::Fingerprint([0; 16]));
+    let network = ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap());
+    let (name, ticket, ready) = Default::default();
+    let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket, ready };
+    let address = anchor.flag("--peer-listen").unwrap().into();
+    let dialer = peer::Dialer::new(Arc::new(network.unwrap()), vec![address], hello, 0);
+    let downloader = peer::Downloader::new(dialer, library.folder.path().join("cache"));
+    until(async || downloader.catalog().await.unwrap().is_complete).await;
+    let sizes = downloader.catalog().await.unwrap().files.into_iter().map(|file| file.bytes);
+    let draft_models = [&library.junk, &library.draft].map(|it| it.metadata().unwrap().len());
+    assert_eq!(Vec::from_iter(sizes), draft_models);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_terminal_deletes_the_target_once_the_operator_stops_sharing_it() {
     let library = Library::open().await;
     let mut terminal = library.terminal(&[]);
@@ -192,7 +218,8 @@ async fn a_terminal_deletes_the_target_once_the_operator_stops_sharing_it() {
     let anchor = library.cluster.manifest().nodes.remove(0);
     library.cluster.kill(&anchor.name).await.unwrap();
     let mut private = Command::new(&anchor.command[0]);
-    private.args(&anchor.command[1..]).arg("--share-model=none").kill_on_drop(true);
+    private.args(anchor.command[1..].iter().filter(|&flag| flag != SHARE_ALL));
+    private.arg("--share-model=none").kill_on_drop(true);
     let _anchor = private.spawn().unwrap();
     until(async || terminal.holds_only(&[&library.junk, &library.draft])).await;
     until(async || terminal.resident_mib() < with_both - 60).await;

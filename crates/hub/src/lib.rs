@@ -23,6 +23,7 @@ mod settings;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use checkpoint::Checkpoint;
 pub use error::Error;
@@ -30,6 +31,9 @@ pub use gguf::{SMALLER_COPY_VERSION, smaller_copy};
 use name::Name;
 use repository::Repository;
 pub use settings::Settings;
+
+/// How long the hub may be silent when asked whether a model is public. A start waits for that.
+const PUBLIC_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The file to load for `given`. Only the first call for a model is slow, or uses the network.
 pub fn resolve(given: &Path, settings: &Settings) -> Result<PathBuf, Error> {
@@ -40,6 +44,22 @@ pub fn resolve(given: &Path, settings: &Settings) -> Result<PathBuf, Error> {
         Some(name) => fetch(&name, settings),
         None => Ok(given.into()),
     }
+}
+
+/// Whether anyone could download the weights that `given` means: they are on the hub, and it serves them
+/// without a token. The hub is asked only once for a model, and any failure counts as no.
+pub fn is_public(given: &Path, settings: &Settings) -> bool {
+    let Ok(Some(name)) = Name::parse(given) else { return false };
+    let anonymous = Settings { token: None, timeout: PUBLIC_CHECK_TIMEOUT, ..settings.clone() };
+    let answer = pinned(&name, &anonymous, |repository, own_files| {
+        let answer = own_files.join("is-public");
+        files::make_once(&answer, |part| match repository.try_weights() {
+            Err(Error::Offline) => Err(Error::Offline),
+            tried => fs::write(part, tried.is_ok().to_string()).map_err(Error::at(part)),
+        })?;
+        Ok(answer)
+    });
+    answer.is_ok_and(|answer| fs::read(answer).is_ok_and(|answer| answer == b"true"))
 }
 
 /// The folder that `given` means, for a model that needs no conversion. If it is on the hub, its `wanted`

@@ -107,6 +107,14 @@ impl<'a> Repository<'a> {
         Ok(self.snapshot.join(&parts[0]))
     }
 
+    /// Asks the hub for the first byte of the weights, even if they are in the cache.
+    pub(crate) fn try_weights(&self) -> Result<(), Error> {
+        let shards = self.paths(|path| path.ends_with(".safetensors"))?;
+        let file = self.name.file.as_deref().or(shards.first().copied());
+        let file = file.ok_or_else(|| self.lacks("weights"))?;
+        self.listing()?.0.beginning(self.commit, file, 1).map(drop)
+    }
+
     fn listing(&self) -> Result<&(Client<'a>, Vec<Entry>), Error> {
         if let Some(listing) = self.listing.get() {
             return Ok(listing);

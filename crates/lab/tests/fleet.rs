@@ -43,6 +43,7 @@ impl Mesh {
                 keyring,
                 vocabulary,
                 max_peers: 1000,
+                ledger: Default::default(),
                 terminal_limits: Default::default(),
                 terminals: Default::default(),
                 other_cells: Default::default(),

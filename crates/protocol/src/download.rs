@@ -42,6 +42,17 @@ pub struct ModelFile {
     pub bytes: u64,
 }
 
+/// What peers may fetch of the target's own weights. A stricter choice compares as greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SharedWeights {
+    /// The model itself, and a smaller copy of it.
+    All,
+    /// Only the smaller copy.
+    Copy,
+    /// Neither.
+    None,
+}
+
 /// All that an anchor offers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {

@@ -30,6 +30,10 @@ pub const MAX_DEPTH: usize = 32;
 /// How many of a text's first tokens a peer prefills before it skips to its window.
 pub const WINDOW_HEAD: usize = 32;
 
+/// A peer that puts this header in its request for any WebSocket is first sent the anchors' addresses,
+/// one to a line, in a text message.
+pub const ADDRESSES_HEADER: &str = "draftmesh-addresses";
+
 /// A message from a peer to its anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromPeer {

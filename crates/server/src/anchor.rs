@@ -31,10 +31,14 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         return try_model(&flags);
     }
     if flags.has_model() {
+        let given = flags.choice.model.clone();
         flags.resolve_models()?;
         flags.count_start()?;
         flags.find_models()?;
         flags.resolve_model_settings()?;
+        if let Some((given, target)) = given.zip(flags.choice.model.as_deref()) {
+            flags.offer.choose_sharing(&given, target);
+        }
     }
     if let Err(error) = flags.name_new_pilot() {
         tracing::warn!("cannot give this pilot's cluster an id of its own: {error:#}");

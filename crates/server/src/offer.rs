@@ -1,11 +1,11 @@
 //! What an anchor offers to terminals: the operator's draft models, and the target's own weights.
 
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anchor::{DraftModels, ModelFolder};
-use cli::drafters::{Share, model_bytes, smaller_copy};
+use cli::drafters::{Share, is_public, model_bytes, shareable_digest, smaller_copy};
 use tokio::task::spawn_blocking;
 
 /// The flags of `draftmesh anchor` that say what it offers.
@@ -17,9 +17,14 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "MODEL")]
     pub draft_model: Vec<PathBuf>,
     /// What peers may fetch of --model itself, to draft with. Anyone who uses a terminal can then
-    /// copy it [default: all; if --model is the folder that `draftmesh init` fills, none]
+    /// copy it. The strictest anchor's choice binds all [default: all if anyone could download the
+    /// model from the hub, and otherwise none]
     #[arg(long, value_name = "WHAT")]
     share_model: Option<Share>,
+    /// The digest of a model that anyone could download. `draftmesh init` records it, since the
+    /// anchors get only the files
+    #[arg(long, hide = true, value_name = "DIGEST")]
+    public_model: Option<String>,
     /// The most that all peers' downloads together may take of this anchor's network
     #[arg(long, default_value = "200", value_name = "MBIT/S")]
     download_rate: NonZeroU32,
@@ -35,6 +40,16 @@ impl Flags {
         cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
         self.is_cached = given != self.draft_model;
         Ok(())
+    }
+
+    /// Unless the operator has chosen, shares the target only if anyone could download it. `given` is
+    /// what --model said, and `target` is the file that it means.
+    pub(crate) fn choose_sharing(&mut self, given: &Path, target: &Path) {
+        self.share_model.get_or_insert_with(|| {
+            let was_public =
+                self.public_model.is_some() && self.public_model == shareable_digest(target);
+            if was_public || is_public(given) { Share::All } else { Share::None }
+        });
     }
 
     /// The operator's draft models that exist now.
@@ -57,10 +72,8 @@ impl Flags {
         target: PathBuf,
         folder: Option<ModelFolder>,
     ) -> impl Future<Output = ()> + use<> {
-        // `init` always writes this setting. So a server that has a folder and lacks the setting was
-        // set up by an earlier release, and its operator has never agreed to give out the weights.
-        let share =
-            self.share_model.unwrap_or(if folder.is_some() { Share::None } else { Share::All });
+        let share = self.share_model.unwrap_or(Share::None);
+        let itself = target.clone();
         let prepare = move || {
             share.files(&target, || {
                 let folder = folder.map(|folder| folder.copy_folder(model_bytes(&target)));
@@ -73,7 +86,8 @@ impl Flags {
                 let file = file.display();
                 tracing::info!("offering {file} to terminals; `--share-model none` prevents that");
             }
-            offered.share(files).await;
+            let copy = files.iter().find(|&file| *file != itself).cloned();
+            offered.share(files.contains(&itself).then_some(itself), copy).await;
         }
     }
 }

@@ -90,7 +90,6 @@ pub(crate) struct Join {
 /// before that, it can be run again.
 pub(crate) async fn init(mut flags: Init) -> Result<()> {
     flags.cluster.resolve_models()?;
-    flags.cluster.share_model.get_or_insert_default();
     let (cluster, here) = (&flags.cluster, &flags.cluster.inviting.installation);
     let (anchors, secrets) = (addresses(&cluster.servers, LINK_PORT), here.secrets());
     // A pilot records its cluster before its settings, and may have been interrupted in between.

@@ -33,7 +33,7 @@ impl CellSharing {
 impl MainLoop {
     /// What a peer that is to stay here is sent first.
     pub(super) fn welcome(&self) -> ToPeer {
-        let anchors = [self.redirects.welcome(), self.sharing.cells.fallbacks()].concat();
+        let anchors = [self.redirects.available(), self.sharing.cells.fallbacks()].concat();
         ToPeer::Welcome { anchors }
     }
 

@@ -19,7 +19,9 @@ pub(super) struct Redirects {
     pub(super) anchor: AnchorId,
     /// The peer addresses of the anchors that are available.
     addresses: BTreeMap<AnchorId, Address>,
-    /// The addresses that a peer is sent when it joins.
+    /// The latest review found one that the peers here may not know.
+    pub(super) has_new_address: bool,
+    /// The addresses that a newcomer is sent if it cannot stay.
     welcome: Vec<Address>,
     /// This anchor has too many peers, so new ones are sent on to the anchors in `welcome`.
     crowded: bool,
@@ -38,6 +40,7 @@ impl Redirects {
         Self {
             anchor,
             addresses,
+            has_new_address: false,
             welcome,
             crowded,
             useful: now,
@@ -58,12 +61,14 @@ impl Redirects {
         let own = members.iter().find(|member| member.id == self.anchor);
         let (draining, streams) = own.map_or((false, 0), |it| (it.draining, it.streams));
         let at_work = members.iter().filter(|member| member.is_available());
+        let known = self.available();
         self.addresses = at_work.map(|it| (it.id, it.peer_address.clone())).collect();
+        self.has_new_address = self.addresses.values().any(|address| !known.contains(address));
         let has_others = self.addresses.keys().any(|&id| id != self.anchor);
         let emptier = self.emptier(shares);
         self.crowded = !emptier.is_empty() || (draining && has_others);
         self.welcome = match emptier.is_empty() {
-            true => self.addresses.values().cloned().collect(),
+            true => self.available(),
             false => emptier.into_iter().filter_map(|anchor| self.address(anchor)).collect(),
         };
         let stranded = now - self.useful > STRANDED_AFTER;
@@ -87,6 +92,10 @@ impl Redirects {
 
     pub(super) fn address(&self, anchor: AnchorId) -> Option<Address> {
         self.addresses.get(&anchor).cloned()
+    }
+
+    pub(super) fn available(&self) -> Vec<Address> {
+        self.addresses.values().cloned().collect()
     }
 
     pub(super) fn welcome(&self) -> Vec<Address> {

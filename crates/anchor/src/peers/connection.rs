@@ -24,6 +24,9 @@ use super::{CloseReason, PeerEvent, PeerServer, Socket};
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// A peer has this many ping intervals in which to answer a ping.
 const MISSED_PINGS: u32 = 3;
+/// An interval in which this many ordered drafts were read does not count as one of those. The answer
+/// may be queued behind more of them, since the anchor limits how fast it reads.
+const BUSY_DRAFTS: usize = 100;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After dismissing a peer, how long the anchor keeps reading, and for how many messages, so that
 /// the peer can close first.
@@ -49,6 +52,8 @@ const ANSWERED: u64 = 0;
 struct Asked {
     ping: AtomicU64,
     steps: AtomicUsize,
+    /// How many drafts have been taken since the last ping.
+    drafts: AtomicUsize,
 }
 
 impl Asked {
@@ -60,6 +65,7 @@ impl Asked {
 
     fn takes(&self, draft: &Draft) -> bool {
         let left = self.steps.load(Relaxed).checked_sub(draft.steps.len().max(1));
+        self.drafts.fetch_add(left.is_some().into(), Relaxed);
         left.inspect(|&left| self.steps.store(left, Relaxed)).is_some()
     }
 
@@ -112,9 +118,10 @@ async fn speak(
         let message = tokio::select! {
             biased;
             _ = pings.tick() => {
+                let is_busy = asked.drafts.swap(0, Relaxed) >= BUSY_DRAFTS;
                 if asked.ping.compare_exchange(ANSWERED, sent_bytes, Relaxed, Relaxed).is_ok() {
                     unanswered_for = 0;
-                } else {
+                } else if !is_busy {
                     unanswered_for += 1;
                 }
                 if unanswered_for == MISSED_PINGS {

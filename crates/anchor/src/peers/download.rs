@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
 use protocol::download::{Answer, Holding};
-use secrets::Kind;
+use secrets::Grant;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use super::throttle::UnparsedBytes;
-use super::{CloseReason, JoinRules, Socket, WRONG_TOKEN};
+use super::{CloseReason, JoinRules, PeerServer, Socket};
 use crate::draft_models::{CHUNK_BYTES, DraftModels, Listing, OpenFile};
 
 /// A download gives up its turn after this long, so that slow readers block no one.
@@ -35,6 +35,7 @@ const IO_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct Download {
     pub(super) socket: Socket,
     pub(super) unparsed: UnparsedBytes,
+    pub(super) grant: Arc<Grant>,
 }
 
 impl Download {
@@ -42,16 +43,13 @@ impl Download {
     pub(super) async fn serve(
         mut self,
         first: &[u8],
-        rules: &JoinRules,
+        server: &PeerServer,
     ) -> Result<(), CloseReason> {
-        let (join_token, version) = decode_parts::<String, u32>(first)?;
-        let Some(grant) = rules.keyring.find(Kind::JoinToken, &join_token) else {
-            let refusal = Answer::Err(WRONG_TOKEN.into());
-            self.write(Message::binary(protocol::encode(&refusal))).await?;
-            return Err(CloseReason::Refused);
-        };
+        let (rules, (_, version)) = (&server.rules, decode_parts::<String, u32>(first)?);
         let (given, all) = match &rules.draft_models {
-            Some(models) => (models.given().await, models.all().await),
+            Some(models) => {
+                (models.given().await, models.allowed(rules.ledger.shared_weights()).await)
+            }
             None => (Listing::EMPTY, Listing::EMPTY),
         };
         // A peer of version 2 has no limit on its memory, so it is never offered the target. Nor can
@@ -66,38 +64,60 @@ impl Download {
         } else if !given.is_complete {
             return Err(CloseReason::Dismissed);
         }
+        // The question is answered even if there is no place for a download, since a terminal that has
+        // its models needs only the answer.
+        let (grant, place) = (self.grant.clone(), server.downloads.try_take(self.grant.token_id()));
+        server.report_sockets();
         self.write(Message::binary(answer)).await?;
 
-        let Some(models) = &rules.draft_models else { return Ok(()) };
-        let Ok(Message::Binary(request)) = self.read().await else { return Ok(()) };
-        let (offset, digest) = decode_parts::<u64, [u8; 32]>(&request)?;
-        let digest = digest.or(offer.map(|offer| offer.file.digest));
-        let wanted = all.files.into_iter().find(|open| Some(open.offer.file.digest) == digest);
+        let Some((models, mut place)) = rules.draft_models.as_ref().zip(place) else {
+            return Ok(());
+        };
+        let sending = async {
+            let Ok(Message::Binary(request)) = self.read().await else { return Ok(()) };
+            let (offset, digest) = decode_parts::<u64, [u8; 32]>(&request)?;
+            let digest = digest.or(offer.map(|offer| offer.file.digest));
+            let wanted = all.files.into_iter().find(|open| Some(open.offer.file.digest) == digest);
+            self.send_in_turn(rules, models, wanted.ok_or(CloseReason::Dismissed)?, offset).await
+        };
         tokio::select! {
-            sent = self.send(models, wanted.ok_or(CloseReason::Dismissed)?, offset) => sent,
-            () = rules.keyring.until_revoked(&grant) => Err(CloseReason::Revoked),
+            biased;
+            reason = rules.until_invalid(&grant) => Err(reason),
+            () = place.until_lost() => Err(CloseReason::Displaced),
+            sent = sending => sent,
+        }
+    }
+
+    async fn send_in_turn(
+        &mut self,
+        rules: &JoinRules,
+        models: &DraftModels,
+        open: Arc<OpenFile>,
+        from: u64,
+    ) -> Result<(), CloseReason> {
+        let mut turn = open.turns.claim(self.grant.token_id());
+        while timeout(KEEPALIVE_EVERY, turn.until_granted()).await.is_err() {
+            // Keep the waiting connection alive with a pong, which unlike a ping needs no answer.
+            self.write(Message::Pong(<_>::default())).await?;
+        }
+        tokio::select! {
+            biased;
+            () = turn.until_lost() => Err(CloseReason::Displaced),
+            sent = self.send(rules, models, &open, from) => sent,
         }
     }
 
     async fn send(
         &mut self,
+        rules: &JoinRules,
         models: &DraftModels,
-        open: Arc<OpenFile>,
+        open: &Arc<OpenFile>,
         from: u64,
     ) -> Result<(), CloseReason> {
-        let mut queued = std::pin::pin!(open.turns.acquire());
-        let _turn = loop {
-            tokio::select! {
-                turn = &mut queued => break turn,
-                // Keep the waiting connection alive with a pong, which unlike a ping needs no
-                // answer.
-                () = sleep(KEEPALIVE_EVERY) => self.write(Message::Pong(<_>::default())).await?,
-            }
-        };
         let (bytes, mut turn_ends) = (open.offer.file.bytes, Instant::now() + TURN);
         let idle_round_trip = self.round_trip(None).await?.min(LONGEST_IDLE_ROUND_TRIP);
         for offset in (from..bytes).step_by(CHUNK_BYTES as usize) {
-            if Instant::now() > turn_ends {
+            if Instant::now() > turn_ends || !open.is_allowed(rules.ledger.shared_weights()) {
                 break;
             }
             models.pace().await;

@@ -5,22 +5,22 @@ use std::sync::Arc;
 
 use futures::{SinkExt, StreamExt};
 use link::Io;
-use model::Fingerprint;
+use protocol::download::Answer;
 use protocol::drafting::{
-    FromPeer, Hello, MAX_MESSAGE_BYTES, OLDEST_VERSION, Ready, Ticket, ToPeer, VERSION,
+    ADDRESSES_HEADER, FromPeer, Hello, MAX_MESSAGE_BYTES, OLDEST_VERSION, Ready, ToPeer, VERSION,
 };
-use protocol::terminals::{Absence, CHECK_IN_PATH};
-use secrets::{Grant, Kind};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use protocol::terminals::CHECK_IN_PATH;
+use secrets::Grant;
 use tokio_tungstenite::accept_hdr_async_with_config;
 use tokio_tungstenite::tungstenite::handshake::server::Request;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 
 use super::download::Download;
 use super::introduction::{self, Release};
 use super::throttle::{Throttled, UnparsedBytes};
-use super::{CloseReason, JoinRules, Socket, WRONG_TOKEN};
+use super::{CloseReason, JoinRules, Socket, TokenError};
 use crate::terminals::Introduction;
 
 /// The size of a WebSocket's buffers. The library's default is 128 KiB, which would add up over
@@ -45,16 +45,13 @@ pub(super) struct Admitted {
     pub(super) socket: Socket,
     pub(super) unparsed: UnparsedBytes,
     pub(super) terminal: Introduction,
-    pub(super) ticket: Option<Ticket>,
-    pub(super) ready: Ready,
+    pub(super) hello: Box<Hello>,
     pub(super) grant: Arc<Grant>,
-    pub(super) slot: OwnedSemaphorePermit,
 }
 
 pub(super) async fn admit(
     io: Throttled<Box<dyn Io>>,
     rules: &JoinRules,
-    slots: &Arc<Semaphore>,
 ) -> Result<Accepted, CloseReason> {
     let limits = WebSocketConfig::default()
         .read_buffer_size(BUFFER_BYTES)
@@ -64,68 +61,82 @@ pub(super) async fn admit(
         .max_message_size(Some(MAX_MESSAGE_BYTES));
     let unparsed = io.unparsed.clone();
     let io = rules.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
-    let (mut path, mut release) = (String::new(), Release::default());
+    let (mut path, mut release, mut wants_addresses) = (String::new(), Release::default(), false);
     let read_request = |request: &Request, response| {
         (path, release) = (request.uri().path().into(), Release::of(request));
+        wants_addresses = request.headers().contains_key(ADDRESSES_HEADER);
         Ok(response)
     };
     let mut socket = accept_hdr_async_with_config(io, read_request, Some(limits)).await?;
     let Message::Binary(first) = socket.next().await.ok_or(CloseReason::Closed)?? else {
         return Err(CloseReason::Malformed);
     };
-    if path == protocol::download::PATH {
-        return Ok(Accepted::Download(Download { socket, unparsed }, first));
-    }
-    if path == CHECK_IN_PATH {
-        return introduction::check_in(&first, release, rules).map(|()| Accepted::CheckIn);
-    }
-    let answer = match judge(&first, release, rules)? {
-        Ok((Hello { ticket, ready, vocabulary, .. }, terminal, grant)) => {
-            match find_slot(&terminal, vocabulary, ticket.is_some(), rules, slots) {
-                Ok(slot) => {
-                    let admitted =
-                        Admitted { socket, unparsed, terminal, ticket, ready, grant, slot };
-                    return Ok(Accepted::Peer(admitted));
-                }
-                Err(answer) => *answer,
-            }
+    let check_token = async |socket: &mut Socket, secret: &str| {
+        let verdict = rules.check_token(secret).await;
+        if wants_addresses && verdict != Err(TokenError::Wrong) {
+            let addresses = [rules.ledger.addresses(), rules.other_cells.fallbacks()].concat();
+            socket.feed(Message::text(addresses.join("\n"))).await?;
         }
-        Err(refusal) => refusal,
+        Ok::<_, tungstenite::Error>(verdict)
     };
-    refuse(&mut socket, &answer).await?;
-    let is_referral = matches!(answer, ToPeer::Welcome { .. });
-    Err(if is_referral { CloseReason::Referred } else { CloseReason::Refused })
+    if path == protocol::download::PATH || path == CHECK_IN_PATH {
+        let secret: String = protocol::decode(&first).or(Err(CloseReason::Malformed))?;
+        let grant = match check_token(&mut socket, &secret).await? {
+            Ok(grant) => grant,
+            Err(error) => return Err(turn_away(&mut socket, &path, error).await?),
+        };
+        if path == protocol::download::PATH {
+            return Ok(Accepted::Download(Download { socket, unparsed, grant }, first));
+        }
+        introduction::check_in(&first, release, &grant, rules)?;
+        socket.close(None).await.ok();
+        return Ok(Accepted::CheckIn);
+    }
+
+    // Decode only the tag and the version first. They are the only parts of a Hello that are sure
+    // to be the same in every release.
+    let Ok((0, version)) = protocol::decode::<(u32, u32)>(&first) else {
+        return Err(CloseReason::Malformed);
+    };
+    let release = release.or_protocol(version);
+    if !(OLDEST_VERSION..=VERSION).contains(&version) {
+        introduction::note_wrong_version(&first, release, rules).await;
+        let reason = format!(
+            "this anchor speaks protocol version {VERSION} and the peer speaks {version}; \
+             install the same release on both"
+        );
+        refuse(&mut socket, &ToPeer::Refused { reason, lasting: true }).await?;
+        return Err(CloseReason::Refused);
+    }
+    let hello = Box::new(decode_hello(&first, version)?);
+    match check_token(&mut socket, &hello.join_token).await? {
+        Ok(grant) => {
+            let terminal = release.introduce(&hello.name, &grant);
+            Ok(Accepted::Peer(Admitted { socket, unparsed, terminal, hello, grant }))
+        }
+        Err(error) => Err(turn_away(&mut socket, &path, error).await?),
+    }
 }
 
-/// Fails with the last message for a peer that cannot stay: the anchors that it should try, or a refusal.
-fn find_slot(
-    terminal: &Introduction,
-    vocabulary: Fingerprint,
-    was_sent: bool,
-    rules: &JoinRules,
-    slots: &Arc<Semaphore>,
-) -> Result<OwnedSemaphorePermit, Box<ToPeer>> {
-    let (slot, fits) = (slots.clone().try_acquire_owned(), vocabulary == rules.vocabulary);
-    if !(was_sent && fits && slot.is_ok()) {
-        let anchors = rules.other_cells.referral(vocabulary, rules.in_use(slots), slot.is_err());
-        if !anchors.is_empty() {
-            return Err(ToPeer::Welcome { anchors }.into());
+/// Tells a peer that its join token is not accepted, in the form that the WebSocket's `path` calls for.
+async fn turn_away(
+    socket: &mut Socket,
+    path: &str,
+    error: TokenError,
+) -> tungstenite::Result<CloseReason> {
+    let (reason, lasting) = (error.to_string(), error == TokenError::Wrong);
+    match path {
+        protocol::download::PATH if lasting => {
+            socket.send(Message::binary(protocol::encode(&Answer::Err(reason)))).await?;
         }
+        // A peer takes any refusal in an `Answer` to be lasting, but asks elsewhere after a hang-up.
+        protocol::download::PATH | CHECK_IN_PATH => {
+            let code = if lasting { CloseCode::Policy } else { CloseCode::Again };
+            socket.close(Some(CloseFrame { code, reason: reason.into() })).await?;
+        }
+        _ => refuse(socket, &ToPeer::Refused { reason, lasting }).await?,
     }
-    let reason = match (fits, slot) {
-        (true, Ok(slot)) => return Ok(slot),
-        (true, Err(_)) => format!("this anchor is full: it takes {} peers", rules.max_peers),
-        (false, _) => format!(
-            "the peer's vocabulary is not the anchor's, which is {:032x}; \
-             check the anchors' --model, that their --draft-model is of its family, and that \
-             both sides have the same --corpus",
-            u128::from_be_bytes(rules.vocabulary.0)
-        ),
-    };
-    let absence = if fits { Absence::AnchorFull } else { Absence::WrongModel };
-    rules.terminals.hear(terminal.clone(), absence);
-    // It may be this anchor that has the wrong model, so the peer should keep asking.
-    Err(ToPeer::Refused { reason, lasting: false }.into())
+    Ok(if lasting { CloseReason::Refused } else { CloseReason::NoQuorum })
 }
 
 pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite::Result<()> {
@@ -133,25 +144,7 @@ pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite
     socket.close(None).await
 }
 
-/// A peer's `Hello`, who it says that it is, and its token's grant, or else the refusal to send.
-type Judgement = Result<(Hello, Introduction, Arc<Grant>), ToPeer>;
-
-/// Checks a peer's first message.
-fn judge(first: &[u8], release: Release, rules: &JoinRules) -> Result<Judgement, CloseReason> {
-    // Decode only the tag and the version first. They are the only parts of a Hello that are sure
-    // to be the same in every release.
-    let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
-        return Err(CloseReason::Malformed);
-    };
-    let release = release.or_protocol(version);
-    if !(OLDEST_VERSION..=VERSION).contains(&version) {
-        introduction::note_wrong_version(first, release, rules);
-        let reason = format!(
-            "this anchor speaks protocol version {VERSION} and the peer speaks {version}; \
-             install the same release on both"
-        );
-        return Ok(Err(ToPeer::Refused { reason, lasting: true }));
-    }
+fn decode_hello(first: &[u8], version: u32) -> Result<Hello, CloseReason> {
     // The oldest version's Hello ends before its last field.
     let missing =
         if version == OLDEST_VERSION { protocol::encode(&Ready::default()) } else { vec![] };
@@ -160,11 +153,5 @@ fn judge(first: &[u8], release: Release, rules: &JoinRules) -> Result<Judgement,
         _ => return Err(CloseReason::Malformed),
     };
     let ticket = hello.ticket.filter(|ticket| ticket.body.len() <= MAX_TICKET_BYTES);
-    Ok(match rules.keyring.find(Kind::JoinToken, &hello.join_token) {
-        None => Err(ToPeer::Refused { reason: WRONG_TOKEN.into(), lasting: true }),
-        Some(grant) => {
-            let terminal = release.introduce(&hello.name, &grant);
-            Ok((Hello { ticket, ..hello }, terminal, grant))
-        }
-    })
+    Ok(Hello { ticket, ..hello })
 }

@@ -2,7 +2,7 @@
 
 use model::Fingerprint;
 use protocol::terminals::{AGENT_PREFIX, Absence, CheckIn, TerminalId, max_names};
-use secrets::{Grant, Kind};
+use secrets::Grant;
 use tokio_tungstenite::tungstenite::handshake::server::Request;
 use tokio_tungstenite::tungstenite::http::header::USER_AGENT;
 
@@ -44,20 +44,19 @@ impl Release {
 pub(super) fn check_in(
     message: &[u8],
     release: Release,
+    grant: &Grant,
     rules: &JoinRules,
 ) -> Result<(), CloseReason> {
-    let CheckIn { join_token, name, notice } =
-        protocol::decode(message).or(Err(CloseReason::Malformed))?;
-    let grant = rules.keyring.find(Kind::JoinToken, &join_token).ok_or(CloseReason::Refused)?;
-    rules.terminals.hear(release.introduce(&name, &grant), Absence::Said(notice));
+    let CheckIn { name, notice, .. } = protocol::decode(message).or(Err(CloseReason::Malformed))?;
+    rules.terminals.hear(release.introduce(&name, grant), Absence::Said(notice));
     Ok(())
 }
 
 /// Lists a peer whose version is refused, if its `Hello` begins as those of this version do.
-pub(super) fn note_wrong_version(hello: &[u8], release: Release, rules: &JoinRules) {
+pub(super) async fn note_wrong_version(hello: &[u8], release: Release, rules: &JoinRules) {
     if let Ok((_, _, join_token, _, name)) =
         protocol::decode::<(u32, u32, String, Fingerprint, String)>(hello)
-        && let Some(grant) = rules.keyring.find(Kind::JoinToken, &join_token)
+        && let Ok(grant) = rules.check_token(&join_token).await
     {
         rules.terminals.hear(release.introduce(&name, &grant), Absence::WrongVersion);
     }

@@ -21,6 +21,10 @@ const CLAIM_EVERY: Duration = Duration::from_millis(100);
 /// How long a peer's claim may wait for the ledger. It is less than a peer waits for its welcome.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A token with this many more peers here than twice its limit has any further one refused at once, so
+/// that those which wait cannot take all of the anchor's sockets.
+const SPARE_WAITERS: usize = 16;
+
 /// The peers of one anchor whose tokens are limited.
 #[derive(Default)]
 pub struct TerminalLimits {
@@ -81,7 +85,9 @@ impl TerminalLimits {
             let mut tokens = self.tokens();
             let holders =
                 tokens.entry(grant.token_id()).or_insert(Holders { limit, peers: vec![] });
-            holders.peers.push(decision);
+            if holders.peers.len() < 2 * limit as usize + SPARE_WAITERS {
+                holders.peers.push(decision);
+            }
             self.arrival.notify_one();
             (limit, decided)
         }))

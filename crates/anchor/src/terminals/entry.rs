@@ -22,6 +22,8 @@ pub(super) struct Entry {
     /// When the ledger was last sent its row, or else when the entry was made.
     pub(super) written_ms: u64,
     prompt_writes: u8,
+    /// Its tokens are to be written at once.
+    pub(super) is_hastened: bool,
 }
 
 impl Entry {
@@ -33,6 +35,7 @@ impl Entry {
             connections: Vec::new(),
             written_ms: now_ms,
             prompt_writes: 0,
+            is_hastened: false,
         }
     }
 
@@ -69,6 +72,9 @@ impl Entry {
 
     /// Whether the ledger, which has the row `saved`, should be sent this one.
     pub(super) fn is_due(&self, saved: Option<&Terminal>, is_stopping: bool, now_ms: u64) -> bool {
+        if self.is_hastened {
+            return true;
+        }
         let (own, is_rested) = (&self.terminal, is_stopping || self.is_rested(now_ms));
         // The peer may be about to say that a patron has sat down, and that time must not be written.
         let awaits_notice = own.absence == Absence::HungUp && self.silence_ms(now_ms) < NOTICE_MS;
@@ -88,8 +94,9 @@ impl Entry {
 
     /// The row for the ledger, which takes over the count of tokens.
     pub(super) fn take_row(&mut self, now_ms: u64) -> Terminal {
-        self.prompt_writes = if self.is_rested(now_ms) { 1 } else { self.prompt_writes + 1 };
-        self.written_ms = now_ms;
+        self.prompt_writes =
+            if self.is_rested(now_ms) { 1 } else { self.prompt_writes.saturating_add(1) };
+        (self.written_ms, self.is_hastened) = (now_ms, false);
         let tokens = std::mem::take(&mut self.terminal.tokens);
         Terminal { tokens, absence: self.lasting_absence(), ..self.terminal.clone() }
     }

@@ -129,6 +129,14 @@ impl Recent {
         });
     }
 
+    pub(super) fn hasten_tokens(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.is_hastened = entry.terminal.tokens > 0);
+    }
+
+    pub(super) fn has_hastened_tokens(&self) -> bool {
+        self.entries.values().any(|entry| entry.is_hastened)
+    }
+
     /// Up to `limit` rows that the ledger should have. Join tokens take turns, so that none can delay
     /// another's. An anchor that `is_stopping` holds back nothing.
     pub(super) fn take_sightings(
@@ -138,9 +146,10 @@ impl Recent {
         now_ms: u64,
     ) -> Vec<Sighting> {
         let (mut due, mut finished) = (Vec::new(), Vec::new());
-        for (&id, entry) in &self.entries {
+        for (&id, entry) in &mut self.entries {
             let saved = self.saved.get(id);
             if saved.is_none() && self.saved.names(id.token) >= entry.max_names {
+                entry.is_hastened = false;
                 finished.extend(entry.connections.is_empty().then_some(id));
             } else if entry.is_due(saved, is_stopping, now_ms) {
                 due.push((id.token, entry.written_ms, id));
@@ -179,9 +188,10 @@ impl Recent {
 
     pub(super) fn forget(&mut self, retirements: &[Retirement], now_ms: u64) {
         for &Retirement { id, last_seen_ms } in retirements {
-            let is_retired = |entry: &Entry| {
-                entry.presence(now_ms) == Presence::Gone
-                    && entry.terminal.last_seen_ms <= last_seen_ms
+            // This anchor may still expect a terminal back that another has heard from since.
+            let is_retired = |entry: &Entry| match entry.presence(now_ms) {
+                Presence::Gone => entry.terminal.last_seen_ms <= last_seen_ms,
+                _ => entry.connections.is_empty() && entry.terminal.last_seen_ms < last_seen_ms,
             };
             if self.entries.get(&id).is_some_and(is_retired) {
                 self.remove(id);

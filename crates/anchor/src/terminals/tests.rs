@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use ledger::TerminalList;
 use protocol::report::{PeerState, PeerStats};
-use protocol::terminals::{Notice, Presence, Sighting, Terminal, TerminalId};
+use protocol::terminals::{Notice, Presence, Retirement, Sighting, Terminal, TerminalId};
 use protocol::{JoinTokenId, Privacy};
 
 use super::entry::{MAX_PROMPT_WRITES, REFRESH_MS};
@@ -224,4 +226,16 @@ fn a_terminal_is_retired_by_age_unless_it_comes_back_first() {
     cluster.list.apply(ListChanges { expired, ..ListChanges::default() }, RETIRE_AFTER);
     assert_eq!(Vec::from_iter(cluster.list.after(None).map(|it| it.0)), [peer(7, "desk").id]);
     assert_eq!(cluster.list.names(JoinTokenId(8)), 0);
+}
+
+#[test]
+fn a_terminal_is_forgotten_even_by_an_anchor_that_refused_it_shortly_before_its_last_sighting() {
+    for absence in [Absence::OverLimit, Absence::AnchorFull, Absence::WrongVersion, IN_USE] {
+        for (heard_ms, rows_left) in [(1_000, 0), (3_000, 1)] {
+            let (mut recent, id) = (Recent::default(), peer(1, "desk").id);
+            recent.hear(peer(1, "desk"), absence, heard_ms);
+            recent.forget(&[Retirement { id, last_seen_ms: 2_000 }], 4_000);
+            assert_eq!(recent.page(None, 4_000).len(), rows_left, "{absence:?}");
+        }
+    }
 }

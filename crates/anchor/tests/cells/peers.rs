@@ -10,7 +10,10 @@ use peer::{Dialer, Downloader};
 use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsRequest};
 use protocol::drafting::{Hello, VERSION};
-use tokio::time::sleep;
+use protocol::keys::{Grant, KeyAction, KeyLimits, Kind};
+use secrets::remote::Reading;
+use stand_in::Weights;
+use tokio::time::{sleep, timeout};
 
 use crate::service::*;
 
@@ -122,5 +125,77 @@ fn new_terminals_fetch_either_models_drafters_and_keep_to_them_after_a_restart()
             assert_eq!(Some(&start().await), vocabularies.last());
         }
         assert!(vocabularies.iter().any(|it| *it != vocabularies[0]));
+    });
+}
+
+/// Cuts the first anchor off from the rest of its cluster. Peers can still reach it.
+fn cut_off_first(service: &mut Service) {
+    (1..3).for_each(|other| service.sim.partition(host(0), host(other)));
+}
+
+async fn change_keys(action: KeyAction) {
+    let attempt = async || {
+        let mut reading = Reading::of_first(&links(), &addresses(0)[1..], None).await.ok()?;
+        reading.send(reading.request_for(action.clone())).await.ok()
+    };
+    eventually(attempt).await.unwrap();
+}
+
+fn stand_in_dialer(token: &str) -> Dialer {
+    dialer(token, Weights::built_in().tokenizer().fingerprint(), 0)
+}
+
+/// A cluster whose first anchor has missed `action`, and may have restarted since.
+fn with_stale_anchor(action: KeyAction, restarts: bool) -> Service {
+    let mut service = Service::apart();
+    service.run(async {
+        stand_in_dialer("token").join().await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+    });
+    cut_off_first(&mut service);
+    service.run(change_keys(action));
+    if restarts {
+        service.restart(0..1);
+    }
+    service.run(async { sleep(Duration::from_secs(2)).await });
+    service
+}
+
+#[test]
+fn an_anchor_that_missed_a_revocation_gives_that_token_nothing() {
+    for restarts in [false, true] {
+        with_stale_anchor(KeyAction::Revoke("token".into()), restarts).run(async {
+            let (cache, limit) = (tempfile::tempdir().unwrap(), Duration::from_secs(15));
+            let downloader = Downloader::new(stand_in_dialer("token"), cache.path().into());
+            assert!(!matches!(timeout(limit, downloader.catalog()).await, Ok(Ok(_))));
+            assert!(!matches!(timeout(limit, stand_in_dialer("token").join()).await, Ok(Ok(_))));
+        });
+    }
+}
+
+#[test]
+fn an_anchor_that_missed_a_new_token_sends_its_terminals_on_to_those_that_serve() {
+    for restarts in [false, true] {
+        let grant = Grant::new("new", Kind::JoinToken, KeyLimits::default(), "new");
+        with_stale_anchor(KeyAction::Add(grant), restarts).run(async {
+            let cache = tempfile::tempdir().unwrap();
+            for token in ["new", "token"] {
+                Downloader::new(stand_in_dialer(token), cache.path().into())
+                    .catalog()
+                    .await
+                    .unwrap();
+                assert_ne!(*stand_in_dialer(token).join().await.unwrap().anchor(), peer_address(0));
+            }
+        });
+    }
+}
+
+#[test]
+fn an_anchor_that_is_cut_off_hangs_up_on_its_peers_within_two_seconds() {
+    Service::apart().run(async {
+        let mut connection = stand_in_dialer("token").join().await.unwrap();
+        (1..3).for_each(|other| turmoil::partition(host(0), host(other)));
+        let until_hung_up = async { while connection.next_job().await.is_ok() {} };
+        timeout(Duration::from_millis(2_010), until_hung_up).await.unwrap();
     });
 }

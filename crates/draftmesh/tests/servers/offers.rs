@@ -29,7 +29,9 @@ async fn until_doctor_says(server: &Server, finding: &str) {
 async fn every_server_offers_the_draft_models_that_were_last_given_and_the_target() {
     let scratch = Server::bare();
     let [a, b, c, target, next] = [101, 102, 103, 110, 111].map(|size| padded(&scratch, size));
-    let servers = cluster(&format!("--model {target} --draft-model {b} --draft-model {a}")).await;
+    let servers =
+        cluster(&format!("--model {target} --draft-model {b} --draft-model {a} --share-model all"))
+            .await;
     until_doctor_says(&servers[2], "offered models of 101, 102, 110 MB").await;
 
     let refusal = servers[1].refusal(&format!("draft-model {a} {b} {c} {a} {b}")).await;
@@ -47,7 +49,8 @@ async fn every_server_offers_the_draft_models_that_were_last_given_and_the_targe
 async fn a_server_whose_settings_are_from_an_earlier_release_does_not_share_its_target() {
     let scratch = Server::bare();
     let [draft, target] = [101, 110].map(|size| padded(&scratch, size));
-    let mut servers = cluster(&format!("--model {target} --draft-model {draft}")).await;
+    let mut servers =
+        cluster(&format!("--model {target} --draft-model {draft} --share-model all")).await;
     for index in 0..servers.len() {
         let file = servers[index].path("/here.toml");
         let settings = fs::read_to_string(&file).unwrap();
@@ -59,6 +62,15 @@ async fn a_server_whose_settings_are_from_an_earlier_release_does_not_share_its_
             until_doctor_says(&servers[1], "the anchors offer different draft models").await;
         }
     }
+    until_doctor_says(&servers[1], "offered models of 101 MB").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn init_does_not_share_a_target_from_a_local_file() {
+    let scratch = Server::bare();
+    let [draft, target] = [101, 110].map(|size| padded(&scratch, size));
+    let servers = cluster(&format!("--model {target} --draft-model {draft}")).await;
+    assert!(!fs::read_to_string(servers[0].path("/here.toml")).unwrap().contains("share-model"));
     until_doctor_says(&servers[1], "offered models of 101 MB").await;
 }
 

@@ -315,3 +315,47 @@ async fn a_missing_terminal_keeps_its_row_and_its_tokens_when_its_cell_is_remove
     assert_eq!(operate(CellsRequest::List).await.layout.stage(CellId(0)), None);
     assert_eq!(library.until_row("desk", |_| true).await, before);
 }
+
+/// Has a terminal supply tokens until its anchor is saving some up, and then pause. Returns its process,
+/// its count and that anchor's name.
+async fn terminal_with_unsaved_tokens(library: &Library) -> (Child, u64, String) {
+    let pause_file = library.folder.path().join("pause");
+    let desk = library.named("desk").arg("--pause-file").arg(&pause_file).spawn().unwrap();
+    let load = library.load();
+    library.until_row("desk", |it| it.tokens_supplied > 0).await;
+    library.until_saved().await;
+    let saved = library.until_row("desk", |_| true).await.tokens_supplied;
+    let row = library
+        .until_row("desk", |it| it.tokens_supplied > saved + 50 && it.anchor.is_some())
+        .await;
+    load.stop().await;
+    fs::write(&pause_file, "").unwrap();
+    let tokens = library.until_shown("desk", State::Paused, "").await.tokens_supplied;
+    let anchor = library.cluster.manifest().nodes.remove(row.anchor.unwrap().0 as usize);
+    (desk, tokens, anchor.name)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_an_anchor_loses_none_of_the_tokens_that_its_terminals_supplied() {
+    let library = Library::relying_on_peers(3, Topology::default()).await;
+    let (_desk, tokens, anchor) = terminal_with_unsaved_tokens(&library).await;
+    library.cluster.administer("remove", &anchor).await.unwrap();
+    library.cluster.until_exited(&anchor).await.unwrap();
+    assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopping_every_anchor_in_turn_loses_none_of_the_tokens_that_terminals_supplied() {
+    let library = Library::relying_on_peers(3, Topology::default()).await;
+    let (_desk, tokens, last) = terminal_with_unsaved_tokens(&library).await;
+    let mut anchors = library.cluster.manifest().nodes;
+    anchors.retain(|node| node.role == Role::Anchor);
+    anchors.sort_by_key(|node| node.name == last);
+    for anchor in &anchors {
+        library.cluster.signal(&anchor.name, Signal::SIGTERM).unwrap();
+        library.cluster.until_exited(&anchor.name).await.unwrap();
+    }
+    anchors.iter().for_each(|anchor| library.cluster.restart(&anchor.name).unwrap());
+    library.cluster.until_serving().await;
+    assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
+}

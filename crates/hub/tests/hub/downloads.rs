@@ -159,3 +159,19 @@ fn a_gguf_file_is_used_as_it_is_and_comes_with_its_other_parts() {
     hub.state().refusal = Some(503);
     assert_eq!(hub.resolve("owner/tiny/tiny.gguf"), Ok(file));
 }
+
+#[test]
+fn only_weights_that_the_hub_serves_without_a_token_are_public() {
+    for is_gated in [false, true] {
+        let mut hub = Mock::start(llama());
+        hub.settings.token = Some("secret".into());
+        hub.state().is_gated = is_gated;
+        let local_file = hub.resolve(NAME).unwrap();
+        assert!(!draftmesh_hub::is_public(&local_file, &hub.settings));
+        assert_eq!(draftmesh_hub::is_public(NAME.as_ref(), &hub.settings), !is_gated);
+
+        let requests = hub.state().requests;
+        assert_eq!(draftmesh_hub::is_public(NAME.as_ref(), &hub.settings), !is_gated);
+        assert_eq!(hub.state().requests, requests, "a later start used the network");
+    }
+}

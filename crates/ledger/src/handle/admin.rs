@@ -136,6 +136,9 @@ impl Ledger {
     /// vote and its replica, and last its entry in the state is deleted.
     async fn remove(&self, anchor: AnchorId, anchors: &[AnchorInfo]) -> Result<(), AdminError> {
         let joined = self.members().iter().any(|member| member.id == anchor);
+        // A drained anchor sends its peers on and saves their counts, and only then reports none.
+        let has_peers = (self.local.state().anchors().get(anchor))
+            .is_some_and(|it| it.member.alive && it.peers.connected > 0);
         let voters = anchors.iter().filter(|info| info.voter).count();
         match anchors.iter().find(|info| info.id == anchor) {
             None if joined => self.change_anchor(anchor, AnchorChange::Forget).await,
@@ -143,7 +146,7 @@ impl Ledger {
             Some(info) if anchors.len() <= 2 && (info.voter || voters > 1) => {
                 Err(AdminError::TooFew)
             }
-            Some(info) if joined && (!info.draining || info.streams > 0) => {
+            Some(info) if joined && (!info.draining || info.streams > 0 || has_peers) => {
                 self.change_anchor(anchor, AnchorChange::Drain).await
             }
             _ => match self.replica.remove(anchor).await.map_err(unavailable)? {

@@ -1,19 +1,47 @@
-//! Reading the list of terminals, and taking retired ones off it.
+//! What the ledger knows of terminals: their list, and the other anchors that take them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use protocol::Address;
 use protocol::serving::Refusal;
 use protocol::terminals::{ListRequest, ListRow, PAGE_ROWS, Presence};
+use replication::Preview;
 
 use super::Ledger;
 use crate::TerminalList;
 use crate::command::{Command, Outcome};
+use crate::local::Applier;
 
 impl Ledger {
     /// The list as this replica has it, and the time by the clock that its rows' ages are measured on.
     pub fn terminal_list(&self) -> (TerminalList, Duration) {
         let state = self.local.state();
         (state.terminal_list().clone(), state.clocks().expiry())
+    }
+
+    /// Whether any other anchor had peers when it was last heard from.
+    pub fn others_have_peers(&self) -> bool {
+        let state = self.local.state();
+        state.anchors().iter().any(|it| it.member.id != self.settings.id && it.peers.connected > 0)
+    }
+
+    /// Where the other anchors took peers, going by this anchor's disk alone. There are none once it
+    /// has rejoined.
+    pub async fn stored_peer_addresses(&self) -> Vec<Address> {
+        let own = self.settings.id;
+        let read = move |Preview { snapshot, commands }: Preview<Applier>| {
+            let members = snapshot.anchors().members().map(|it| (it.id, it.peer_address.clone()));
+            let mut addresses = BTreeMap::from_iter(members);
+            for command in commands {
+                if let Command::Join(join) = command {
+                    addresses.insert(join.anchor, join.peer_address);
+                }
+            }
+            addresses.remove(&own);
+            addresses.into_values().collect()
+        };
+        self.replica.preview(read).await.unwrap_or_default()
     }
 
     /// Answers a gateway.

@@ -54,9 +54,13 @@ pub(super) struct FirstServer {
     #[arg(long, value_name = "MODEL")]
     pub draft_model: Vec<PathBuf>,
     /// What terminals may fetch of --model itself, to draft with. Anyone who uses a terminal can then
-    /// copy it [default: all; for `restore`, what the backup says]
+    /// copy it [default: all if anyone could download the model from the hub, and otherwise none; for
+    /// `restore`, any choice that the backup has]
     #[arg(long, value_name = "WHAT")]
     pub share_model: Option<Share>,
+    /// The digest of --model, if anyone could download it.
+    #[arg(skip)]
+    public_model: Option<String>,
     #[command(flatten)]
     pub inviting: Inviting,
 }
@@ -73,7 +77,11 @@ pub(super) struct Inviting {
 impl FirstServer {
     /// Downloads or converts the models that need it. The other servers get the files from this one.
     pub(super) fn resolve_models(&mut self) -> Result<()> {
+        let given = self.model.clone();
         cli::models::resolve("--model", &mut self.model)?;
+        if self.share_model.is_none() && given.as_deref().is_some_and(cli::drafters::is_public) {
+            self.public_model = self.model.as_deref().and_then(cli::drafters::shareable_digest);
+        }
         cli::drafters::resolve("--draft-model", &mut self.draft_model)
     }
 
@@ -106,12 +114,19 @@ impl FirstServer {
     /// Records --share-model in `settings`, and tells the operator if that gives out the weights.
     fn with_sharing(&self, mut settings: Table) -> Table {
         let anchor = settings.get_mut("anchor").and_then(toml::Value::as_table_mut);
-        if let Some((anchor, share)) = anchor.zip(self.share_model) {
-            anchor.insert("share-model".into(), share.to_string().into());
-            if share != Share::None && self.model.is_some() {
+        let (name, value) = match (self.share_model, &self.public_model) {
+            (Some(share), _) => ("share-model", share.to_string()),
+            // This holds only for these weights, so a later model is not given out by default.
+            (None, Some(digest)) => ("public-model", digest.clone()),
+            (None, None) => return settings,
+        };
+        if let Some(anchor) = anchor {
+            anchor.insert(name.into(), value.into());
+            let share = anchor.get("share-model").and_then(toml::Value::as_str);
+            if share != Some("none") && self.model.is_some() {
                 println!(
                     "Terminals may fetch the model's weights, to draft with. To keep them on the \
-                     servers, set `share-model = \"none\"` on each before you install any terminal.\n"
+                     servers, set `share-model = \"none\"` before you install any terminal.\n"
                 );
             }
         }
