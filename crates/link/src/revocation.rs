@@ -65,6 +65,10 @@ impl Floor {
         self.0.fetch_max(seen.oldest_valid, Relaxed);
     }
 
+    pub(crate) fn get(&self) -> u32 {
+        self.0.load(Relaxed)
+    }
+
     /// Refuses a connection whose other end has `shown` a revoked certificate, now or at a later read.
     pub(crate) fn guard(&self, shown: Generation, io: impl Io) -> io::Result<Box<dyn Io>> {
         self.raise(shown);

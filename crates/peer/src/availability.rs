@@ -7,7 +7,7 @@ use jiff::ZonedDateTime;
 use protocol::terminals::Notice;
 use tokio::time::sleep;
 
-use crate::{Hours, user_activity};
+use crate::{Activity, Hours};
 
 /// How often the reasons to pause are checked. Polling works the same on every system, and copes
 /// with a clock that is reset or a machine that has slept.
@@ -20,9 +20,8 @@ pub struct Availability {
     pub hours: Vec<Hours>,
     /// While this file exists, a patron has the machine.
     pub pause_file: Option<PathBuf>,
-    /// The folder in which `watch-input` records input, and how long after the last input the
-    /// machine counts as in use.
-    pub activity: Option<(PathBuf, Duration)>,
+    /// The input that `watch-input` records.
+    pub activity: Option<Activity>,
 }
 
 impl Availability {
@@ -42,6 +41,8 @@ impl Availability {
 
     /// Why the peer may not work now, if it may not: what its anchor is told, and what its log says.
     pub(crate) fn reason_to_pause(&self) -> Option<(Notice, String)> {
+        // Input is timed from when it is noticed, so look for it even while there is another reason.
+        let input = self.activity.as_ref().map(|it| (&it.folder, it.was_recent()));
         if let Some(file) = &self.pause_file {
             match file.try_exists() {
                 Ok(false) => {}
@@ -53,8 +54,8 @@ impl Availability {
                 }
             }
         }
-        if let Some((folder, idle_after)) = &self.activity {
-            match user_activity::was_recent(folder, *idle_after) {
+        if let Some((folder, was_recent)) = input {
+            match was_recent {
                 Ok(false) => {}
                 Ok(true) => return Some((Notice::InUse, "someone is using this machine".into())),
                 // On Linux the folder is deleted when the watcher stops.

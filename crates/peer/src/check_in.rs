@@ -3,14 +3,12 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::{SinkExt, StreamExt};
 use protocol::Address;
 use protocol::terminals::{CHECK_IN_PATH, CheckIn, Notice};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_tungstenite::tungstenite::Message;
 
-use crate::connection::{JOIN_TIMEOUT, open_socket};
+use crate::connection::{JOIN_TIMEOUT, ask, open_socket};
 use crate::{Dialer, Disconnect};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -62,8 +60,8 @@ async fn check_in(dialer: &Dialer, notice: Notice, time_limit: Duration) -> bool
 async fn send(dialer: &Dialer, anchor: &Address, notice: Notice) -> Result<(), Disconnect> {
     let (join_token, name) = (dialer.hello.join_token.clone(), dialer.hello.name.clone());
     let mut socket = open_socket(&*dialer.network, anchor, CHECK_IN_PATH).await?;
-    socket.send(Message::binary(protocol::encode(&CheckIn { join_token, name, notice }))).await?;
-    // The anchor hangs up once it has read the message.
-    socket.next().await;
-    Ok(())
+    // The anchor lists the others, and hangs up.
+    ask(&mut socket, protocol::encode(&CheckIn { join_token, name, notice }), &dialer.book)
+        .await
+        .map(drop)
 }

@@ -9,14 +9,18 @@ use std::time::Duration;
 use futures::{SinkExt, StreamExt};
 use link::{Io, Network};
 use protocol::Address;
-use protocol::drafting::{Draft, FromPeer, Hello, Job, Ready, Slot, Ticket, ToPeer};
+use protocol::drafting::{
+    ADDRESSES_HEADER, Draft, FromPeer, Hello, Job, Ready, Slot, Ticket, ToPeer,
+};
 use protocol::terminals::AGENT_PREFIX;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::http::header::{HeaderValue, USER_AGENT};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+
+use crate::address_book::AddressBook;
 
 /// An anchor pings every second, so one that is quiet for this long is dead, paused or cut off.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -113,13 +117,37 @@ pub(crate) async fn open_socket(
     let io = network.connect(anchor).await?;
     let mut request = format!("ws://{anchor}{path}").into_client_request()?;
     request.headers_mut().extend(AGENT.get().map(|agent| (USER_AGENT, agent.clone())));
+    request.headers_mut().insert(ADDRESSES_HEADER, HeaderValue::from(1));
     Ok(client_async_with_config(request, io, Some(limits)).await?.0)
+}
+
+/// Sends the first message of a connection, and returns the anchor's answer, if it gives any.
+pub(crate) async fn ask(
+    socket: &mut Socket,
+    question: Vec<u8>,
+    book: &AddressBook,
+) -> Result<Option<Bytes>, Disconnect> {
+    socket.send(Message::binary(question)).await?;
+    loop {
+        match socket.next().await {
+            Some(Ok(Message::Binary(answer))) => return Ok(Some(answer)),
+            Some(Ok(Message::Text(addresses))) => book.learn(addresses.lines()),
+            Some(Ok(Message::Close(Some(frame)))) => {
+                return Err(Disconnect::Refused {
+                    reason: frame.reason.to_string(),
+                    lasting: false,
+                });
+            }
+            _ => return Ok(None),
+        }
+    }
 }
 
 /// A peer's connection to an anchor.
 pub struct Connection {
     socket: Socket,
     silence: Pin<Box<Sleep>>,
+    book: Arc<AddressBook>,
     /// The anchor that it leads to.
     pub(crate) anchor: Address,
     /// Every anchor, as this one last listed them.
@@ -138,13 +166,14 @@ impl Connection {
         network: Arc<dyn Network>,
         anchor: Address,
         hello: Hello,
+        book: Arc<AddressBook>,
     ) -> Result<Self, Disconnect> {
         let joining = async {
             let socket = open_socket(&*network, &anchor, "/").await?;
             let silence = Box::pin(sleep(SILENCE_TIMEOUT));
             let (anchors, standby, working, referable) = Default::default();
             let mut connection =
-                Self { socket, silence, anchor, anchors, standby, working, referable };
+                Self { socket, silence, book, anchor, anchors, standby, working, referable };
             connection.write(&FromPeer::Hello(hello)).await?;
             match connection.read().await? {
                 None => Ok(connection),
@@ -197,7 +226,8 @@ impl Connection {
                 Message::Binary(bytes) => break bytes,
                 Message::Ping(_) | Message::Pong(_) => {}
                 Message::Close(_) => return Err(Disconnect::Closed),
-                Message::Text(_) | Message::Frame(_) => return Err(Disconnect::ProtocolViolation),
+                Message::Text(addresses) => self.book.learn(addresses.lines()),
+                Message::Frame(_) => return Err(Disconnect::ProtocolViolation),
             }
         };
         match protocol::decode(&bytes).map_err(|_| Disconnect::ProtocolViolation)? {
@@ -209,6 +239,7 @@ impl Connection {
                 Ok(None)
             }
             ToPeer::Welcome { anchors } => {
+                self.book.learn(anchors.iter().map(String::as_str));
                 self.anchors = anchors;
                 Ok(None)
             }

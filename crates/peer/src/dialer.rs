@@ -1,7 +1,6 @@
 //! Which anchor to try next, and when.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::mem::replace;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::address_book::AddressBook;
 use crate::{Connection, Disconnect};
 
 /// After a lost connection, a peer waits a random time of up to this long, so that a dead anchor's
@@ -28,8 +28,6 @@ pub(crate) const MAX_JITTER: Duration = Duration::from_secs(4);
 /// quickest to answer. Drawing them at random keeps it from always picking the same one.
 const CANDIDATES: usize = 4;
 const RACE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The most addresses that are kept on disk.
-const MAX_REMEMBERED: usize = 16;
 /// How the reason begins when an anchor refuses a peer's vocabulary.
 const OTHER_VOCABULARY: &str = "the peer's vocabulary";
 
@@ -49,9 +47,10 @@ pub struct Dialer {
     pub(crate) hello: Hello,
     /// The addresses that the operator gave. They are never forgotten, whatever anchors say.
     given: Vec<Address>,
+    /// Those that the last anchor listed, and after a failure all that are in the book.
     learned: Vec<Address>,
-    /// A file in which learned addresses outlive this process.
-    memory: Option<PathBuf>,
+    /// All of a peer's dialers share it.
+    pub(crate) book: Arc<AddressBook>,
     /// Whether the next choice is from `learned` alone. An anchor may list only the anchors that
     /// need peers, so its list is preferred once, just after it has been received.
     prefers_learned: bool,
@@ -77,7 +76,7 @@ impl Dialer {
             hello,
             given: anchors,
             learned: Vec::new(),
-            memory: None,
+            book: Arc::default(),
             prefers_learned: false,
             redirect: None,
             ticket: None,
@@ -92,19 +91,19 @@ impl Dialer {
     /// Keeps the addresses that it learns in `file`, if its folder exists. After a restart it can then find the cluster
     /// even if the anchors that it was given are down, or have been replaced.
     pub(crate) fn remembering_in(self, file: PathBuf) -> Self {
-        Self { memory: Some(file), ..self }
+        Self { book: Arc::new(AddressBook::kept_in(file)), ..self }
     }
 
     /// A dialer that starts as this one did, for a connection that is made beside this one's.
     pub(crate) fn another(&self) -> Self {
         let (network, hello) = (self.network.clone(), self.hello.clone());
         let fresh = Self::new(network, self.given.clone(), hello, rand::random());
-        Self { memory: self.memory.clone(), last_anchor: self.last_anchor.clone(), ..fresh }
+        Self { book: self.book.clone(), last_anchor: self.last_anchor.clone(), ..fresh }
     }
 
     /// The anchors that it was given, and those that it remembers.
     pub(crate) fn all_anchors(&self) -> BTreeSet<Address> {
-        self.known().cloned().chain(self.remembered()).collect()
+        self.given.iter().chain(&self.learned).cloned().chain(self.book.all()).collect()
     }
 
     /// Changes what its `Hello` says of the peer's models.
@@ -127,28 +126,12 @@ impl Dialer {
     /// Tries anchors until one welcomes this peer.
     pub async fn join(&mut self) -> Result<Connection, Refused> {
         let hello = Hello { ticket: self.ticket.take(), ..self.hello.clone() };
-        let open = |network, anchor| Connection::open(network, anchor, hello.clone());
+        let book = self.book.clone();
+        let open = |network, anchor| Connection::open(network, anchor, hello.clone(), book.clone());
         let connection = self.dial(open).await?;
         self.set_mismatched(false);
         self.last_anchor.send_replace(Some(connection.anchor.clone()));
-        self.remember(&connection.anchors);
         Ok(connection)
-    }
-
-    fn remembered(&self) -> Vec<Address> {
-        let text = self.memory.as_ref().and_then(|file| fs::read_to_string(file).ok());
-        text.unwrap_or_default().lines().take(MAX_REMEMBERED).map(Into::into).collect()
-    }
-
-    /// An anchor may name only some of the others, so earlier addresses are kept, after the new ones.
-    fn remember(&self, anchors: &[Address]) {
-        let (Some(file), mut earlier) = (&self.memory, self.remembered()) else { return };
-        if anchors.iter().any(|anchor| !earlier.contains(anchor)) {
-            earlier.retain(|anchor| !anchors.contains(anchor));
-            let mut all = [anchors, &earlier].concat();
-            all.truncate(MAX_REMEMBERED);
-            fs::write(file, all.join("\n")).ok();
-        }
     }
 
     /// Tries `open` at one anchor after another, until it succeeds.
@@ -180,12 +163,11 @@ impl Dialer {
             self.recover(anchor.clone(), &cause);
             if let Disconnect::Refused { reason, lasting: true } = cause {
                 refusers.insert(anchor.clone());
-                if self.known().all(|known| refusers.contains(known)) {
+                if self.all_anchors().is_subset(&refusers) {
                     return Err(Refused { anchor, reason });
                 }
-            } else if self.learned.is_empty() {
-                self.learned = self.remembered();
             }
+            self.learned = self.all_anchors().into_iter().collect();
         }
     }
 
@@ -225,10 +207,6 @@ impl Dialer {
             Disconnect::Moved(anchor) => self.redirect = Some(anchor.clone()),
             _ => self.jitter = (self.jitter * 2).clamp(FIRST_JITTER, MAX_JITTER),
         }
-    }
-
-    fn known(&self) -> impl Iterator<Item = &Address> {
-        self.given.iter().chain(&self.learned)
     }
 
     async fn choose(&mut self) -> Address {

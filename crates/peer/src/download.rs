@@ -55,7 +55,7 @@ pub struct Downloader {
 }
 
 impl Downloader {
-    /// Keeps models in `cache`, which is made only when one is fetched.
+    /// Keeps models in `cache`, which is made only when one is offered.
     pub fn new(dialer: Dialer, cache: PathBuf) -> Self {
         Self {
             dialer,
@@ -92,10 +92,11 @@ impl Downloader {
             self.download(file).await?;
             let path = self.cache.path(file);
             if describe(&path).await.is_ok_and(|found| found == file) {
+                self.cache.mark_in_use(file);
                 return Ok(path);
             }
             tracing::warn!("{} has the wrong digest", path.display());
-            fs::remove_file(path).ok();
+            self.cache.discard(file);
         }
         Err(DownloadError::Damaged)
     }
@@ -163,8 +164,8 @@ impl Downloader {
             let mut socket = connection::open_socket(&*network, &anchor, PATH).await?;
             let question =
                 protocol::encode(&(&self.dialer.hello.join_token, VERSION, self.holding()));
-            socket.send(Message::binary(question)).await?;
-            let answer = socket.next().await.ok_or(Disconnect::Closed)??.into_data();
+            let answer = connection::ask(&mut socket, question, &self.dialer.book).await?;
+            let answer = answer.ok_or(Disconnect::Closed)?;
             if let Ok(Err(reason)) = protocol::decode::<Answer>(&answer) {
                 return Err(Disconnect::Refused { reason, lasting: true });
             }

@@ -1,12 +1,13 @@
 //! `draftmesh-peer`: drafts tokens on a terminal while it is free.
 //!
 //! A peer dials out, so it needs no open port, and it has no identity to keep. A [`Dialer`] finds it
-//! an anchor, and a [`Downloader`] fetches the draft models. It writes only those models and a list
-//! of the anchors' addresses.
+//! an anchor, and a [`Downloader`] fetches the draft models. It writes only those models, the anchors'
+//! addresses, and which certificates have been revoked.
 //!
 //! A [`Connection`] carries jobs in and drafts out, and [`run`] puts a model behind them for as long
 //! as its [`Availability`] allows. The program has several models, which `supply.rs` chooses and loads.
 
+mod address_book;
 mod availability;
 mod check_in;
 mod connection;
@@ -18,6 +19,8 @@ mod model_cache;
 mod model_thread;
 mod program;
 mod proxy;
+mod revocations;
+mod small_files;
 mod source;
 mod supply;
 mod user_activity;
@@ -34,5 +37,6 @@ pub use hours::Hours;
 pub use main_loop::run;
 pub use program::{JoinFlags, main};
 pub use proxy::{Proxy, UnusableProxy};
+pub use user_activity::Activity;
 #[cfg(windows)]
 pub use windows::lower_priority;

@@ -16,6 +16,11 @@ use crate::Disconnect;
 /// and a step on a starved machine may take many seconds.
 const QUEUED_JOBS: usize = 4096;
 const QUEUED_DRAFTS: usize = 16;
+/// The shortest mean time between drafts. An anchor reads only 500 messages a second, and any more would
+/// queue up until they were too late to use. Steps that are made meanwhile go into the next draft.
+const DRAFT_GAP: Duration = Duration::from_micros(2_500);
+/// How far a burst of drafts may run ahead of that rate. An anchor allows more than twice as much.
+const DRAFT_BURST: Duration = Duration::from_millis(100);
 
 /// A handle to the thread, which ends when the last handle is dropped.
 #[derive(Clone)]
@@ -85,6 +90,7 @@ impl ModelThread {
 fn run(commands: &blocking::Receiver<Command>, limits: &DraftLimits) {
     let (mut slots, mut rest) = (Slots::default(), Duration::MAX);
     let (mut drafts, _) = mpsc::channel(1);
+    let mut paid_until = Instant::now();
     loop {
         // Handle every waiting message before the next step, so that the step does not extend a
         // text that has since grown.
@@ -102,7 +108,7 @@ fn run(commands: &blocking::Receiver<Command>, limits: &DraftLimits) {
                 limits.set_interrupted(false);
             }
             Err(RecvTimeoutError::Timeout) => {
-                rest = step(&mut slots, &drafts);
+                rest = step(&mut slots, &drafts, &mut paid_until);
                 continue;
             }
             Err(RecvTimeoutError::Disconnected) => return,
@@ -112,8 +118,9 @@ fn run(commands: &blocking::Receiver<Command>, limits: &DraftLimits) {
 }
 
 /// Runs one step if there is any to run, and sends the drafts that are due. Returns how long the
-/// thread may sleep if no message comes.
-fn step(slots: &mut Slots, drafts: &mpsc::Sender<Draft>) -> Duration {
+/// thread may sleep if no message comes. `paid_until` is when the drafts so far would all have been
+/// sent, at one for each [`DRAFT_GAP`].
+fn step(slots: &mut Slots, drafts: &mpsc::Sender<Draft>, paid_until: &mut Instant) -> Duration {
     let began = Instant::now();
     let worked = slots.begin_step(began).is_some();
     let now = Instant::now();
@@ -122,13 +129,18 @@ fn step(slots: &mut Slots, drafts: &mpsc::Sender<Draft>) -> Duration {
     }
     // If a draft would fall due during the next step, send it now: that step would not finish in
     // time to be part of it.
-    while let Some(draft) = slots.poll_draft(now + (now - began)) {
+    while *paid_until <= now + DRAFT_BURST
+        && let Some(draft) = slots.poll_draft(now + (now - began))
+    {
+        *paid_until = now.max(*paid_until) + DRAFT_GAP;
         // This fails once the connection has ended, and then a message that ends the jobs follows.
         drafts.blocking_send(draft).ok();
     }
     match slots.due() {
         _ if worked => Duration::ZERO,
-        Some(due) => due.saturating_duration_since(now),
+        Some(due) => {
+            (due + DRAFT_BURST).max(*paid_until).saturating_duration_since(now + DRAFT_BURST)
+        }
         None => Duration::MAX,
     }
 }

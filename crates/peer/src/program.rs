@@ -25,7 +25,9 @@ pub use self::join_flags::JoinFlags;
 use crate::main_loop::{Metrics, work};
 use crate::model_thread::ModelThread;
 use crate::supply::{Settings, Supply};
-use crate::{Availability, Dialer, Downloader, Hours, Proxy, check_in, connection, user_activity};
+use crate::{
+    Activity, Availability, Dialer, Downloader, Hours, Proxy, check_in, connection, user_activity,
+};
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
@@ -153,7 +155,12 @@ impl Flags {
 
     async fn draft(&self, own_models: Vec<PathBuf>, stop: impl Future) -> Result<()> {
         anyhow::ensure!((0.0..=1.0).contains(&self.agreement), "--agreement must be from 0 to 1");
-        let network = self.joining.secure(self.network().context("cannot use --proxy")?)?;
+        let network = self.network().context("cannot use --proxy")?;
+        let network = self.joining.secure_across_restarts(network, &self.cache())?;
+        // A peer that fetches nothing still needs the folder, for the anchors' addresses.
+        if self.cache.is_some() || !own_models.is_empty() {
+            std::fs::create_dir_all(self.cache()).ok();
+        }
         let join_token = self.joining.token()?;
         let name = self.name.clone().unwrap_or(gethostname::gethostname().display().to_string());
         // The main loop fills these in once a model is loaded. Downloading takes only the join token.
@@ -202,7 +209,10 @@ impl Flags {
             availability: Availability {
                 hours: self.hours.clone(),
                 pause_file: self.pause_file.clone(),
-                activity: self.activity.clone().map(|folder| (folder, self.idle_after)),
+                activity: self
+                    .activity
+                    .clone()
+                    .map(|folder| Activity::new(folder, self.idle_after)),
             },
             hardware: self.hardware,
             memory_bytes: self.memory_mib.map_or_else(|| Memory::measure().total / 2, bytes),

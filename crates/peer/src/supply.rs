@@ -154,7 +154,7 @@ impl<'a> Supply<'a> {
         stand_in: MakeStandIn<'_>,
     ) -> Result<Infallible> {
         if catalog.files.is_empty() && catalog.is_complete {
-            downloader.cache.delete_others(&[], 0);
+            downloader.cache.delete_others(&[], &[], 0);
             self.unload_all_but(&[STAND_IN]);
             if self.loaded.is_empty() {
                 let (model, vocabulary) = stand_in()?;
@@ -183,7 +183,8 @@ impl<'a> Supply<'a> {
 
     /// The models of `catalog` that fit. It deletes those that are withdrawn, or take too much disk.
     fn choose<'c>(&self, catalog: &'c Catalog, downloader: &Downloader) -> &'c [ModelFile] {
-        let sizes = catalog.files.iter().map(|file| file.bytes).take(MAX_DRAFTERS);
+        let most = downloader.cache.count_storable(&catalog.files).min(MAX_DRAFTERS);
+        let sizes = catalog.files.iter().map(|file| file.bytes).take(most);
         let usual = || downloader.cache.usual_limit().max(sizes.clone().next().unwrap_or(0));
         let disk_bytes = self.settings.disk_bytes.unwrap_or_else(usual);
         let storable = &catalog.files[..count_within(sizes, disk_bytes)];
@@ -191,7 +192,11 @@ impl<'a> Supply<'a> {
         let awaits_successor =
             !self.loaded.is_empty() && !storable.iter().any(|file| self.has(file));
         let is_settled = catalog.is_complete && !awaits_successor;
-        downloader.cache.delete_others(storable, if is_settled { 0 } else { spare_bytes });
+        downloader.cache.delete_others(
+            storable,
+            &catalog.files,
+            if is_settled { 0 } else { spare_bytes },
+        );
         let chosen = &storable[..self.count_in_memory(storable.iter())];
         self.limit_caches(chosen.iter());
         if chosen.is_empty() && !catalog.files.is_empty() {

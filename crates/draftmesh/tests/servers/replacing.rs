@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::rig::{Server, cluster, until};
+use crate::rig::{Server, cluster, pilot, until};
 
 async fn until_three_serve(server: &Server) {
     until(async || server.http("GET /health", "", "").await.1["anchors_serving"] == 3).await;
@@ -68,4 +68,29 @@ async fn starting_afresh_founds_the_cluster_with_a_replacement_and_not_with_the_
 #[tokio::test(flavor = "multi_thread")]
 async fn starting_afresh_works_if_the_replacement_has_the_old_servers_number() {
     start_afresh_after_a_replacement(2, |_| String::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn joined_and_paused_terminals_keep_the_address_of_a_server_that_is_added() {
+    let (mut first, mut new) = (pilot().await, Server::bare());
+    let (token, pause_file) = (first.read("join-token"), first.path("/pause"));
+    let start = |name: &str, flags: &str| {
+        let (host, cache) = (&first.name, first.path(&format!("/{name}")));
+        let peer = format!("peer --join {host}:7401 --join-token {token} --check-every 1h {flags}");
+        first.command(&peer).args(["--name", name, "--cache"]).arg(cache).spawn().unwrap()
+    };
+    let pausing = format!("--activity /absent --pause-file {}", pause_file.display());
+    let _terminals = [start("at-work", ""), start("at-rest", &pausing)];
+    until(async || first.metric("draftmesh_peers").await == 1.0).await;
+    until(async || first.run("terminals").await.contains("at-rest")).await;
+
+    first.invite(&format!("invite {}", new.name), std::slice::from_mut(&mut new)).await;
+    until(async || new.metric("draftmesh_serving").await == 1.0).await;
+    // A new reason to pause brings the next check-in forward.
+    fs::write(&pause_file, "").unwrap();
+    for name in ["at-work", "at-rest"] {
+        let known =
+            || fs::read_to_string(first.path(&format!("/{name}/anchors"))).unwrap_or_default();
+        until(async || known().contains(&format!("{}:7401", new.name))).await;
+    }
 }

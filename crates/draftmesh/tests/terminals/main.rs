@@ -2,7 +2,9 @@
 
 mod list;
 
+use std::cell::Cell;
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -160,15 +162,26 @@ async fn a_peer_leaves_at_a_key_press_and_returns_once_the_machine_is_idle() {
     let mut watcher = library.command(env!("CARGO_BIN_EXE_draftmesh-peer"));
     watcher.arg("watch-input").arg(activity.path()).arg("--devices").arg(devices.path());
     let _watcher = watcher.spawn().unwrap();
-    let _peer = library.peer().arg("--activity").arg(activity.path()).spawn().unwrap();
+    let _peer = library
+        .peer()
+        .args(["--idle-after=5s", "--activity"])
+        .arg(activity.path())
+        .spawn()
+        .unwrap();
     library.until("it join", |seen| seen.sum("draftmesh_peers") == 1.0).await;
 
-    fs::write(&keyboard, "a key").unwrap();
-    library.until("it leave", |seen| seen.sum("draftmesh_peers") == 0.0).await;
+    let (keys, last_key) =
+        (fs::File::options().append(true).open(&keyboard).unwrap(), Cell::new(Instant::now()));
+    let type_until_gone = |seen: &Metrics| {
+        last_key.set(Instant::now());
+        write!(&keys, "a key").unwrap();
+        seen.sum("draftmesh_peers") == 0.0
+    };
+    library.until("it leave", type_until_gone).await;
     let record = fs::File::open(activity.path().join("input")).unwrap();
     assert_eq!(record.metadata().unwrap().len(), 0);
-    record.set_modified(std::time::SystemTime::now() - Duration::from_secs(301)).unwrap();
     library.until("it return", |seen| seen.sum("draftmesh_peers") == 1.0).await;
+    assert!(last_key.get().elapsed() >= Duration::from_secs(5));
     drop(activity);
     library.until("it leave unwatched", |seen| seen.sum("draftmesh_peers") == 0.0).await;
 }

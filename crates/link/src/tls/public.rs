@@ -17,7 +17,7 @@ use super::config::{
     BadCertificate, SYSTEM_CLOCK, anchor_name, certificate_in, client, connector, is_distrust,
     public_acceptor, read, roots, shown,
 };
-use crate::revocation::Floor;
+use crate::revocation::{Floor, Generation};
 use crate::{Io, Listener, Network};
 
 /// The first byte of every TLS connection, and of no HTTP request.
@@ -118,6 +118,16 @@ impl ToAnchors {
     pub fn new(network: Arc<dyn Network>, authority: Vec<u8>) -> Result<Self, BadCertificate> {
         let client = client(roots(authority)?, SYSTEM_CLOCK)?;
         Ok(Self { network, tls: connector(client.with_no_client_auth()), floor: Floor::default() })
+    }
+
+    /// The oldest generation of certificates that it still accepts.
+    pub fn oldest_valid(&self) -> u32 {
+        self.floor.get()
+    }
+
+    /// Also refuses the generations before `oldest_valid`.
+    pub fn revoke_before(&self, oldest_valid: u32) {
+        self.floor.raise(Generation { number: oldest_valid, oldest_valid });
     }
 }
 

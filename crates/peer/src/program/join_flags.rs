@@ -1,7 +1,7 @@
 //! How real and simulated peers alike find a cluster and prove that they may join it.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -11,6 +11,10 @@ use protocol::Address;
 use stand_in::Weights;
 
 use cli::{models, scraping};
+
+use crate::revocations::KeptRevocations;
+
+const DAMAGED: &str = "the join token is damaged; copy the whole of it, some 500 characters";
 
 /// The flags that real and simulated peers share.
 #[derive(clap::Args)]
@@ -51,10 +55,22 @@ impl JoinFlags {
 
     /// `network`, with TLS to the anchors of the join token's cluster and to no one else.
     pub fn secure(&self, network: Arc<dyn Network>) -> anyhow::Result<Arc<dyn Network>> {
-        let authority = secrets::authority_in(&self.token()?);
-        let secured = authority.and_then(|authority| ToAnchors::new(network, authority).ok());
-        let damaged = "the join token is damaged; copy the whole of it, some 500 characters";
-        Ok(Arc::new(secured.context(damaged)?))
+        Ok(Arc::new(ToAnchors::new(network, self.authority()?).ok().context(DAMAGED)?))
+    }
+
+    /// The same, and what it learns of revoked certificates is kept in `cache`.
+    pub(super) fn secure_across_restarts(
+        &self,
+        network: Arc<dyn Network>,
+        cache: &Path,
+    ) -> anyhow::Result<Arc<dyn Network>> {
+        let authority = self.authority()?;
+        let anchors = ToAnchors::new(network, authority.clone()).ok().context(DAMAGED)?;
+        Ok(Arc::new(KeptRevocations::new(anchors, &authority, cache)))
+    }
+
+    fn authority(&self) -> anyhow::Result<Vec<u8>> {
+        secrets::authority_in(&self.token()?).context(DAMAGED)
     }
 
     /// The stand-in model that the anchors run.
