@@ -228,6 +228,15 @@ fn add_unreachable(cluster: &mut Cluster, newcomer: usize, leader: usize) {
     cluster.until(|cluster| cluster.members(leader)[1] == [newcomer]);
 }
 
+/// Erases the last anchor, and starts it under the next id.
+fn return_under_a_new_id(cluster: &mut Cluster, anchor: usize) {
+    cluster.configure(anchor, |settings| {
+        settings.id.0 += 1;
+        settings.anchors = [(settings.id, format!("anchor-{anchor}:1"))].into();
+    });
+    cluster.restart_after(anchor, MemoryDisk::wipe);
+}
+
 #[test]
 fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_under_a_new_id() {
     // One that loses power at once has not even heard that it was added.
@@ -247,11 +256,7 @@ fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_under_a_new_
         cluster.always(ms(2_000), is_unlisted);
         assert_eq!(cluster.failure(3), Some(Error::Removed));
 
-        cluster.configure(3, |settings| {
-            settings.id = protocol::AnchorId(4);
-            settings.anchors = [(settings.id, "anchor-3:1".into())].into();
-        });
-        cluster.restart_after(3, MemoryDisk::wipe);
+        return_under_a_new_id(&mut cluster, 3);
         cluster.recovers();
     }
 }
@@ -361,8 +366,8 @@ fn a_lone_anchor_restarts_without_a_newcomer_that_it_never_reached_and_can_remov
     assert_eq!(cluster.members(0), [vec![0], vec![1]]);
     cluster.tell(0, Action::Remove(1));
     cluster.until(|cluster| cluster.members(0) == [vec![0], vec![]]);
-    cluster.restart_after(1, MemoryDisk::wipe);
-    cluster.until(|cluster| cluster.members(0)[0] == [0, 1]);
+    return_under_a_new_id(&mut cluster, 1);
+    cluster.until(|cluster| cluster.members(0)[0] == [0, 2]);
 }
 
 #[test]
