@@ -4,7 +4,8 @@
 //! which is the same at every gateway, so its turns find their prefixes cached. It goes to the first that is
 //! not much busier than the rest. See journal/routing.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ const FREE_ATTEMPTS: usize = 3;
 /// The budget earns one detour from this many requests.
 const REQUESTS_PER_DETOUR: u32 = 4;
 const MOST_SAVED_DETOURS: u32 = 1024;
+/// Once the budget is spent, a cell is taken to be full for this long after it has refused any request.
+const FULL_FOR: Duration = Duration::from_secs(1);
 /// A key that may run no more streams than this has too few places to lease some to every cell. Its chats
 /// all rank the cells in the order in which the directory leases them, so that they seldom wait for a place.
 const FEW_PLACES: u32 = 32;
@@ -35,6 +38,8 @@ const LONGEST_SEARCH_FOR_PLACES: Duration = Duration::from_secs(4);
 pub(super) struct Budget {
     /// In requests.
     debt: AtomicU32,
+    /// When each cell last refused a request for want of room.
+    refusals: Mutex<BTreeMap<CellId, Instant>>,
 }
 
 /// The cells that one request may still try.
@@ -68,6 +73,14 @@ impl Budget {
     fn spend(&self) -> bool {
         let most = MOST_SAVED_DETOURS * REQUESTS_PER_DETOUR;
         self.change_debt(|debt| Some(debt + REQUESTS_PER_DETOUR).filter(|&debt| debt <= most))
+    }
+
+    /// Notes that `cell` has no room, and returns all the cells that have just said so.
+    fn note_full(&self, cell: CellId) -> Vec<CellId> {
+        let mut refusals = self.refusals.lock().expect("no holder panics");
+        refusals.retain(|_, time| time.elapsed() < FULL_FOR);
+        refusals.insert(cell, Instant::now());
+        refusals.keys().copied().collect()
     }
 
     fn change_debt(&self, change: impl Fn(u32) -> Option<u32>) -> bool {
@@ -146,7 +159,11 @@ impl Candidates {
             }
             // This says nothing of the service's load, and any one cell may have the key's places.
             Refusal::Full { limit: Limit::Lease, .. } => _ = self.refusal.get_or_insert(refusal),
-            Refusal::Full { .. } if self.excluded.len() < FREE_ATTEMPTS || budget.spend() => {
+            Refusal::Full { .. } => {
+                let full = budget.note_full(cell);
+                if self.excluded.len() >= FREE_ATTEMPTS && !budget.spend() {
+                    self.excluded.extend(full);
+                }
                 self.refusal = Some(refusal);
             }
             _ => return Err(refusal),
@@ -214,6 +231,21 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn with_no_budget_left_a_request_skips_only_the_cells_that_have_just_refused_another() {
+        let budget = Budget::default();
+        while budget.spend() {}
+        budget.note_full(CellId(3));
+        tokio::time::sleep(FULL_FOR).await;
+        budget.note_full(CellId(4));
+        let mut candidates = Candidates::of_model(None, 0);
+        for cell in 0..3 {
+            let full = Refusal::Full { limit: Limit::KvCache, retry_after: Duration::ZERO };
+            assert_eq!(candidates.leave(CellId(cell), full, &budget), Ok(()));
+        }
+        assert_eq!(candidates.excluded, [0, 1, 2, 4].map(CellId).into());
     }
 
     #[test]
