@@ -77,7 +77,7 @@ pub struct Operator(pub(crate) CallerId, pub(crate) Arc<Permit>);
 impl Operator {
     /// Brings the gateway's keys and page up to date, and fails if this key is no longer in force.
     pub(crate) async fn confirm(&self, gateway: &Gateway) -> Result<(), ApiError> {
-        gateway.service.catch_up().await.map_err(|_| gateway.unavailable())?;
+        gateway.service.catch_up_fully().await.map_err(|_| gateway.unavailable())?;
         gateway.keys.is_operator(self.0).then_some(()).ok_or_else(Self::refusal)
     }
 
@@ -120,7 +120,7 @@ async fn await_grant(
     if bearer_token(request)
         .is_some_and(|secret| looks_like_key(secret) && !gateway.keys.knows(secret))
     {
-        gateway.service.catch_up_unmetered().await.map_err(|_| gateway.unavailable())?;
+        gateway.service.catch_up_fully().await.map_err(|_| gateway.unavailable())?;
     }
     Ok(find_grant(request, gateway, kind))
 }

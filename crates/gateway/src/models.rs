@@ -51,7 +51,7 @@ pub(crate) async fn list(
 ) -> Result<Json<ModelList>, ApiError> {
     gateway.catch_up_for(caller.id).await?;
     let for_anthropic = is_anthropics_client(&headers);
-    let mut names = Vec::from_iter(gateway.service.models().await?);
+    let mut names = Vec::from_iter(gateway.service.latest_models().await?);
     // It comes last, since many clients chat with the first model. Anthropic's API has no embeddings.
     let embeddings = gateway.embeddings.iter().filter(|_| !for_anthropic);
     names.extend(embeddings.map(|queue| queue.model.name.clone()));

@@ -29,7 +29,7 @@ pub(crate) use self::names::{Location, StreamName, key_prefix, stream_id};
 pub(crate) use self::opening::Opening;
 
 use self::candidates::Budget;
-use self::catch_up::CatchUps;
+use self::catch_up::{CatchUps, Need};
 use self::cells::Linker;
 use self::randomness::Randomness;
 use self::usage::Unreported;
@@ -80,7 +80,9 @@ impl Service {
             live_chats: LiveChats::default(),
             unreported: Unreported::default(),
         });
-        tasks.spawn(catch_up::serve(service.clone()));
+        for need in [Need::WhatAllCellsHave, Need::Everything] {
+            tasks.spawn(catch_up::serve(service.clone(), need));
+        }
         tasks.spawn(service.clone().follow_layout());
         (service, tasks)
     }
@@ -163,7 +165,7 @@ impl Service {
         self.clusters().iter().filter_map(|cluster| cluster.awaited()).max()
     }
 
-    /// The chat page's settings, with every change that was committed before the call.
+    /// The chat page's settings, with every change that succeeded before the call.
     pub(crate) async fn page(&self) -> Result<Arc<KnownPage>, Refusal> {
         self.catch_up().await.map(|()| self.known_page())
     }

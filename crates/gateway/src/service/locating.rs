@@ -137,7 +137,7 @@ impl Service {
         stream: StreamId,
         caller: CallerId,
     ) -> Result<(), Refusal> {
-        match self.holder(cell).await {
+        match self.holder_for_key(cell).await {
             Err(Refusal::Erased) => Ok(()),
             holder => holder?.upstream.erase(stream, caller, routing).await,
         }
@@ -171,12 +171,23 @@ impl Service {
     /// The way to a cell. The streams of one that is not in the service count as erased.
     pub(super) async fn holder(&self, cell: CellId) -> Result<Holder, Refusal> {
         if cell >= self.cells_now().layout.next_cell && self.cells_now().get(cell).is_none() {
-            // The cell may be new. The directory answers only once it knows of all, and sends its layout first.
-            let request = RouteRequest { account: Default::default(), claim: None, turn: None };
-            self.ask_directory(request).await?;
+            // The cell may be new.
+            self.catch_up_fully().await?;
         }
         let upstream = self.cells_now().get(cell).ok_or(Refusal::Erased)?.upstream.clone();
         Ok(Holder { cell: Some(cell), upstream })
+    }
+
+    /// The same, for a request that would start or erase a stream. A key that names a cell which is yet to
+    /// come cannot count as erased, since that cell will have no record of it.
+    pub(super) async fn holder_for_key(&self, cell: CellId) -> Result<Holder, Refusal> {
+        match self.holder(cell).await {
+            Err(Refusal::Erased) if !self.cells_now().layout.has_forgotten(cell) => {
+                let message = format!("this key names {cell}, which the service does not have");
+                Err(Refusal::Invalid { field: "Idempotency-Key".into(), message })
+            }
+            holder => holder,
+        }
     }
 
     /// The directory, unless it has yet to take in the records of this gateway's own cluster. This gateway's
@@ -209,8 +220,29 @@ impl Service {
         }
     }
 
-    /// Asks the directory. If it does not answer promptly, the cells are searched while it is waited for.
+    /// Where a stream belongs. A directory that has been replaced answers too, and lacks the later claims. So
+    /// its word is checked if it has no claim, or if no cell in reach is known to obey it.
     pub(super) async fn route(&self, request: RouteRequest) -> Result<Route, Refusal> {
+        let route = self.ask_or_search(request).await?;
+        if let Route::Directed(Routing { generation: Some(generation), claim, .. }) = route
+            && request.claim.is_some_and(|it| it.cell.is_none())
+        {
+            let obeys = |it: &LinkedCell| {
+                let directory = self.shared.directory_of(it.cell.description.cluster);
+                directory.is_some_and(|directory| directory.generation == generation)
+            };
+            if claim.is_none() || !self.cells_now().iter().any(obeys) {
+                self.catch_up_fully().await?;
+            }
+            if self.cells_now().layout.directory.generation != generation {
+                return Err(Refusal::Unavailable);
+            }
+        }
+        Ok(route)
+    }
+
+    /// Asks the directory. If it does not answer promptly, the cells are searched while it is waited for.
+    async fn ask_or_search(&self, request: RouteRequest) -> Result<Route, Refusal> {
         if let Some(routing) = self.route_briefly(request).await? {
             return Ok(Route::Directed(routing));
         }

@@ -13,7 +13,7 @@ use super::candidates::Candidates;
 use crate::upstream::Upstream;
 
 impl Service {
-    /// The names of the models for which new streams can be started.
+    /// The names of the models for which new streams can be started, as far as this gateway has heard.
     pub(crate) async fn models(&self) -> Result<BTreeSet<String>, Refusal> {
         Ok(match self.await_cells().await? {
             Some(cells) => cells.models(),
@@ -21,9 +21,20 @@ impl Service {
         })
     }
 
+    /// The same, with those of every cell that was added or resumed before the call.
+    pub(crate) async fn latest_models(&self) -> Result<BTreeSet<String>, Refusal> {
+        if self.await_cells().await?.is_some() {
+            self.catch_up_fully().await?;
+        }
+        self.models().await
+    }
+
     /// The name of the model that is `wanted`, if it is served.
     pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, Refusal> {
         let mut served = self.models().await?;
+        if wanted.is_some_and(|wanted| !served.contains(wanted)) {
+            served = self.latest_models().await?;
+        }
         match wanted {
             Some(wanted) => served.take(wanted).ok_or_else(|| Refusal::unknown_model(served)),
             None => self.known_model().ok_or(Refusal::Unavailable),

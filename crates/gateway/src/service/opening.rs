@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cells::{ClaimRequest, RouteRequest, Routing};
-use protocol::serving::{OpenStream, Opened, Refusal, StreamAction};
+use protocol::serving::{OpenStream, Opened, Refusal, StreamAction, first_turn};
 use protocol::{CellId, Position};
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +39,17 @@ struct Attempt {
 impl Attempt {
     fn candidates(&self) -> Candidates {
         Candidates::of(&self.opening.request, self.turn.as_ref())
+    }
+}
+
+/// A directory that has lost records of private chats answers without a level, so that the stream runs as
+/// private. A chat that has had no reply yet had no record to lose.
+fn with_first_turns_level(routing: Routing, request: &OpenStream) -> Routing {
+    let messages = request.callers_messages();
+    let is_first = routing.generation.is_some() && first_turn(messages).len() == messages.len();
+    Routing {
+        chat_privacy: routing.chat_privacy.or(is_first.then_some(request.privacy)),
+        ..routing
     }
 }
 
@@ -112,18 +123,26 @@ impl Service {
         }
     }
 
-    /// A cell that takes no new streams is only asked whether it has this one.
+    /// A cell that could not start the stream is only asked whether it has it.
     async fn place_in(&self, cell: CellId, attempt: &mut Attempt) -> Result<Placed, Refusal> {
-        self.holder(cell).await?;
-        let is_serving = self.cells_now().serving().any(|it| it.id == cell);
-        let routing = match is_serving && !attempt.opening.request.resuming {
+        self.holder_for_key(cell).await?;
+        let routing = match self.could_start(cell, attempt) && !attempt.opening.request.resuming {
             true => self.route_without_claim(&attempt.opening).await,
             false => Err(Refusal::Fenced),
         };
         match self.open_at(cell, routing.clone().ok(), attempt).await {
-            Err(Refusal::Fenced) => routing.and(Err(Refusal::Fenced)),
+            // One cell cannot say which models the service has.
+            Err(Refusal::Fenced | Refusal::UnknownModel { .. }) => {
+                self.model(attempt.opening.request.model.as_deref()).await?;
+                routing.and(Err(Refusal::Fenced))
+            }
             outcome => outcome,
         }
+    }
+
+    fn could_start(&self, cell: CellId, attempt: &Attempt) -> bool {
+        let model = attempt.opening.request.model.as_deref();
+        self.cells_now().serving_model(model).any(|it| it.id == cell)
     }
 
     async fn place_by_claim(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
@@ -133,6 +152,7 @@ impl Service {
         // A repeat is found even if no cell could start the stream now.
         let cell = candidates.best(&self.cells_now()).and_then(Result::ok).filter(|_| !resuming);
         let mut claim = ClaimRequest { stream, cell, fenced: None };
+        let mut fenced_by = None;
         for _ in 0..MOST_REROUTES + self.cells_now().layout.cells.len() {
             let route = self.route(RouteRequest { account, claim: Some(claim), turn }).await;
             let (cell, routing) = match route.map(Route::destination) {
@@ -145,7 +165,19 @@ impl Service {
                 Err(refusal) => return Err(refusal),
             };
             let mut is_fenced = match self.open_at(cell, routing, attempt).await {
-                Err(Refusal::Fenced) => true,
+                Err(Refusal::Fenced) => {
+                    // The first claim may only have been too old. A cell that fences a new one declines it.
+                    if fenced_by.replace(cell) == Some(cell) {
+                        candidates.exclude(cell);
+                    }
+                    true
+                }
+                // An earlier request left the claim there, and that cell's model is no judge of this one.
+                Err(Refusal::Invalid { .. } | Refusal::TooLong { .. })
+                    if !self.could_start(cell, attempt) =>
+                {
+                    false
+                }
                 Err(refusal) => candidates.leave(cell, refusal, &self.detours).map(|()| false)?,
                 placed => return placed,
             };
@@ -174,6 +206,7 @@ impl Service {
         if holder.upstream.is_down() {
             return Err(Refusal::Unavailable);
         }
+        let routing = routing.map(|routing| with_first_turns_level(routing, &opening.request));
         (opening.request.routing, *has_been_sent) = (routing, true);
         let choices = holder.upstream.start_or_find(&opening.request, *reading, *arrived).await?;
         Ok((holder, choices))
@@ -211,7 +244,12 @@ impl Service {
 
     /// The cell to try next. If all are out of reach, it waits for the first to return.
     pub(super) async fn choose(&self, candidates: &Candidates) -> Result<CellId, Refusal> {
-        self.poll(|| candidates.best(&self.cells_now())).await?
+        let best = || self.poll(|| candidates.best(&self.cells_now()));
+        match best().await? {
+            Err(Refusal::UnknownModel { .. }) => self.catch_up_fully().await?,
+            chosen => return chosen,
+        }
+        best().await?
     }
 
     /// The first thing that `look` finds, unless that takes longer than a request waits for a quorum.

@@ -1,11 +1,12 @@
 //! What a gateway has one of, however many clusters it is linked to: above all the layout, the keys and
 //! the page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use link::Delays;
 use protocol::cells::{Layout, Stage};
+use protocol::cluster::LedgerId;
 use protocol::keys::Grants;
 use protocol::serving::Status;
 use protocol::{Address, ClusterId, StreamId};
@@ -33,6 +34,8 @@ pub(crate) struct Shared {
     pub(super) outbox_capacity: usize,
     /// The layout that each cluster has, while it serves.
     copies: Mutex<BTreeMap<ClusterId, Arc<Layout>>>,
+    /// The generations of the directories that some cell has been heard to obey.
+    obeyed: Mutex<BTreeSet<u64>>,
     page: Mutex<Arc<KnownPage>>,
     unread: Mutex<Unread>,
     has_heard_anchor: SetOnce<()>,
@@ -48,6 +51,7 @@ impl Shared {
             keys: settings.keys.clone(),
             outbox_capacity: SPARE_MESSAGES + MESSAGES_PER_STREAM * streams,
             copies: Mutex::default(),
+            obeyed: Mutex::default(),
             page: Mutex::default(),
             unread: Mutex::default(),
             has_heard_anchor: SetOnce::new(),
@@ -86,17 +90,31 @@ impl Shared {
         }
     }
 
+    /// The directory in a cluster's own copy of the layout, while that cluster serves.
+    pub(crate) fn directory_of(&self, cluster: ClusterId) -> Option<LedgerId> {
+        lock(&self.copies).get(&cluster).map(|layout| layout.directory)
+    }
+
     /// Takes the latest layout that any cluster has. A directory that has been recovered or replaced may count
     /// from a lower revision, so a layout is also given up once every cluster in reach has left its directory.
     pub(super) fn hear_layout(&self, cluster: ClusterId, layout: Option<Arc<Layout>>) {
         let mut copies = lock(&self.copies);
         copies.remove(&cluster);
         copies.extend(layout.map(|layout| (cluster, layout)));
-        let Some(latest) = copies.values().max_by_key(|layout| layout.revision) else { return };
+        let of_cells = copies.iter().filter(|&(&holder, it)| holder != it.directory.cluster);
+        let directories = Vec::from_iter(of_cells.map(|(_, layout)| layout.directory));
+        let mut obeyed = lock(&self.obeyed);
+        obeyed.extend(directories.iter().map(|it| it.generation));
+        // A directory that was replaced and also recovered can have the highest revision, and no cell.
+        let layouts = Vec::from_iter(copies.values().filter(|layout| {
+            obeyed.contains(&layout.directory.generation)
+                || directories.iter().all(|it| it.cluster == layout.directory.cluster)
+        }));
+        let Some(&latest) = layouts.iter().max_by_key(|layout| layout.revision) else { return };
         self.layout.send_if_modified(|known| {
             let is_news = known.as_ref().is_none_or(|known| {
                 known.revision < latest.revision
-                    || copies.values().all(|copy| copy.directory != known.directory)
+                    || layouts.iter().all(|copy| copy.directory != known.directory)
             });
             if is_news {
                 *known = Some(latest.clone());
