@@ -14,6 +14,7 @@ use crate::gateways::{MAX_UNANSWERED, SEND_TIMEOUT, next_result};
 
 /// Serves one gateway until its link ends.
 pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory, link: Link) {
+    let version = link.version();
     let (mut sender, mut requests) = link.split();
     let mut announcements =
         Announcements::new(ledger.clone(), Status { anchor, ..Status::default() });
@@ -29,7 +30,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             }
             request = requests.recv(), if answers.len() < MAX_UNANSWERED => {
                 let Ok(request) = request else { return };
-                answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request));
+                answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request, version));
             }
         }
         for message in messages {
@@ -45,6 +46,7 @@ async fn answer(
     ledger: Ledger,
     directory: Directory,
     request: FromGateway,
+    link_version: u8,
 ) -> Option<ToGateway> {
     // Until it has read every cell, a recovered directory may lack a key or its revocation.
     let is_partial = || !ledger.is_directory_whole();
@@ -85,7 +87,10 @@ async fn answer(
         }
         FromGateway::ChangePage { request_id, change } => {
             let outcome = match ledger.change_page(change).await {
-                Ok(Ok(())) if !directory.copy_to_cells().await => Err(Refusal::Unavailable),
+                Ok(Ok(())) => match directory.confirm_page().await {
+                    Err(_) if link_version < 15 => Err(Refusal::Unavailable),
+                    outcome => Ok(outcome),
+                },
                 outcome => outcome,
             };
             ToGateway::PageChanged { request_id, outcome }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use directory::Directory;
 use ledger::Ledger;
 use link::Link;
+use protocol::cells::operating::CellsError;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request};
 use secrets::{Folder, Keyring};
@@ -93,6 +94,9 @@ async fn answer(
         Request::ReadFolder => read(Folder::export_with_all_revocations).await,
         Request::CloseFolder => read(Folder::close).await,
         _ if !ledger.has_joined() => Err(unavailable().into()),
+        _ if directory.is_some() && !ledger.is_directory_whole() => {
+            Err(CellsError::Importing.into())
+        }
         Request::ReadLedger { known } => {
             let changes = ledger.catch_up().await.map_err(|_| unavailable())?;
             let own = ledger.membership().ok_or_else(unavailable)?;

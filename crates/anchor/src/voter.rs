@@ -70,7 +70,8 @@ impl Voter {
         };
         let mut parts = JoinSet::new();
         let directory = (settings.role == Role::Directory).then(|| {
-            let (directory, work) = Directory::new(ledger.clone(), links, registry);
+            let origin = secrets.as_ref().and_then(secrets::Folder::origin);
+            let (directory, work) = Directory::new(ledger.clone(), links, origin, registry);
             parts.spawn(async { match work.await {} });
             directory
         });

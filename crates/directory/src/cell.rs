@@ -6,6 +6,7 @@ use protocol::AnchorId;
 use protocol::cells::enrolment::{CellReply, CellRequest, ToCell};
 use protocol::cells::peers::{Census, PeerFigures};
 use protocol::serving::Refusal;
+use protocol::usage::{Day, Request};
 
 /// Why the directory gets no answer.
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +71,10 @@ async fn answer(
                 replies.send(&CellReply::Records(records)).await?;
             }
             CellReply::Settings(inventory.former_layout(), ledger.export().into())
+        }
+        CellRequest::Usage(from) => {
+            let today = ledger.today();
+            CellReply::Usage(ledger.usage(Request::Read { from, to: Day::LAST }).await?, today)
         }
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)

@@ -32,7 +32,7 @@ pub(crate) enum Failure {
     WrongReply,
     #[error("it did not answer in time")]
     Late,
-    #[error("no serving cell has taken over its records")]
+    #[error("no other cell has taken over its records")]
     NoTaker,
     #[error(transparent)]
     Directory(#[from] CellsError),
@@ -158,6 +158,7 @@ pub(crate) struct CellLink {
     address: Address,
     cluster: Option<ClusterId>,
     generation: u64,
+    version: u8,
     requests: Sender<ToCell>,
     replies: mpsc::Receiver<Result<CellReply, link::Error>>,
     /// The link is read even while it is idle. Otherwise its keep-alives would seem to have been delayed.
@@ -166,13 +167,17 @@ pub(crate) struct CellLink {
 
 impl CellLink {
     fn new(link: Link, address: Address, cluster: Option<ClusterId>, generation: u64) -> Self {
+        let version = link.version();
         let ((requests, mut incoming), (received, replies)) = (link.split(), mpsc::channel(1));
         let mut reading = JoinSet::new();
         reading.spawn(async move { while received.send(incoming.recv().await).await.is_ok() {} });
-        Self { address, cluster, generation, requests, replies, _reading: reading }
+        Self { address, cluster, generation, version, requests, replies, _reading: reading }
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
+        if matches!(request, CellRequest::Usage(_)) && self.version < 15 {
+            return Err(failure_at(&self.address, "it has yet to be upgraded"));
+        }
         let message = ToCell { cluster: self.cluster, generation: self.generation, request };
         let sent = timeout(ANSWER_TIMEOUT, self.requests.send(&message)).await;
         sent.or(Err(Failure::Late))?.map_err(|error| failure_at(&self.address, error))

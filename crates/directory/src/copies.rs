@@ -1,9 +1,11 @@
 //! Sends cells their copies of the layout, the keys and the chat page's settings.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use protocol::CellId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate};
-use protocol::cells::{Cell, CellDescription};
+use protocol::cells::{CellDescription, Stage};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
 
@@ -13,18 +15,26 @@ pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<Ce
     cells.commit(cell, update).await
 }
 
-/// Returns the cells that have not committed it in time.
-pub(crate) async fn send_to_all(cells: &CellLinks) -> Vec<CellId> {
-    let attempts = cells.ledger.directory().layout.cells.into_iter().map(|(id, cell)| async move {
+/// Sends a copy to each cell that is `wanted`, and returns those that have not committed it in time.
+pub(crate) async fn send_to(cells: &CellLinks, wanted: impl Fn(CellId) -> bool) -> Vec<CellId> {
+    let listed = cells.ledger.directory().layout.cells.into_iter().filter(|&(id, _)| wanted(id));
+    let attempts = listed.map(|(id, cell)| async move {
         promptly(send(cells, &cell.description)).await.is_err().then_some(id)
     });
     join_all(attempts).await.into_iter().flatten().collect()
 }
 
-/// Sends every cell its copy. Returns whether a cell that `counts` has committed it, or there is no such cell.
-pub(crate) async fn reach_any(cells: &CellLinks, counts: impl Fn(&Cell) -> bool) -> bool {
-    let mut counted = cells.ledger.directory().layout.cells;
-    counted.retain(|_, cell| counts(cell));
-    let behind = send_to_all(cells).await;
-    counted.is_empty() || counted.keys().any(|cell| !behind.contains(cell))
+/// Returns the cells that may lack a change which this replica held at the call.
+pub(crate) async fn send_to_all(cells: &CellLinks) -> Vec<CellId> {
+    // A cell that has yet to be read may know of keys and cells that the directory lacks.
+    let mut behind = BTreeSet::from_iter(cells.ledger.directory().unread);
+    behind.extend(send_to(cells, |_| true).await);
+    behind.into_iter().collect()
+}
+
+/// Sends every cell its copy. Returns whether one that has joined has committed it.
+pub(crate) async fn reach_any(cells: &CellLinks) -> bool {
+    let listed = cells.ledger.directory().layout.cells;
+    let behind = send_to(cells, |_| true).await;
+    listed.iter().any(|(id, cell)| cell.stage != Stage::Joining && !behind.contains(id))
 }

@@ -8,7 +8,9 @@
 //! |---|---|---|
 //! | `routes` | answers gateways, in batches | every node |
 //! | `operators` | lists, adds, drains and removes cells | every node |
-//! | `copies` | has every cell commit a change of the keys before it is confirmed | every node |
+//! | `copies` | has every cell commit a change of the keys or the page before it is confirmed | every node |
+//! | `hand_over` | gives other cells what is known of a cell, before that one is forgotten | every node |
+//! | `usage` | keeps a copy of every cell's daily totals | the leader |
 //! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
 //! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
 //! | `leases` | divides each key's and join token's limit among the cells | the leader, and [`Borrower`] on every anchor |
@@ -20,6 +22,7 @@ pub mod cell;
 mod cell_links;
 mod census;
 mod copies;
+mod hand_over;
 mod leases;
 mod metrics;
 mod node;
@@ -27,6 +30,7 @@ mod operators;
 mod routes;
 mod sweep;
 mod upkeep;
+mod usage;
 
 pub use leases::Borrower;
 pub use node::Directory;

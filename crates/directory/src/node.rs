@@ -1,14 +1,15 @@
 //! [`Directory`], through which a node serves gateways and operators.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use ledger::Ledger;
 use link::{Link, Links};
 use prometheus_client::registry::Registry;
+use protocol::ClusterId;
 use protocol::cells::{RouteRequest, Routing};
 use protocol::keys::{KeyAction, KeyRefusal};
+use protocol::page::PageRefusal;
 use protocol::serving::Refusal;
 use tokio::sync::mpsc;
 
@@ -16,7 +17,7 @@ use crate::cell_links::CellLinks;
 use crate::leases::{Lender, Question};
 use crate::metrics::Metrics;
 use crate::routes::Routes;
-use crate::{census, copies, leases, operators, sweep, upkeep};
+use crate::{census, copies, leases, operators, sweep, upkeep, usage};
 
 /// One node's share of the directory's work.
 #[derive(Clone)]
@@ -24,13 +25,18 @@ pub struct Directory {
     cells: Arc<CellLinks>,
     routes: Routes,
     lender: Lender,
+    origin: Option<ClusterId>,
 }
 
 impl Directory {
     /// Also returns the work that must run for as long as the node does.
+    ///
+    /// `origin` is the cluster whose keys this node's secrets were copied from, if that is known. No other
+    /// cluster may found a service here, since the first would go on with the same keys and miss its revocations.
     pub fn new(
         ledger: Ledger,
         links: Links,
+        origin: Option<ClusterId>,
         registry: &mut Registry,
     ) -> (Self, impl Future<Output = Infallible> + use<>) {
         let metrics = Metrics::new(registry);
@@ -39,7 +45,7 @@ impl Directory {
         // Requests wait for leases, so those have links of their own.
         let lease_links = CellLinks::new(ledger.clone(), links.clone());
         let cells = Arc::new(CellLinks::new(ledger.clone(), links));
-        let directory = Self { cells: cells.clone(), routes, lender };
+        let directory = Self { cells: cells.clone(), routes, lender, origin };
         let work = async move {
             tokio::select! {
                 biased;
@@ -58,7 +64,7 @@ impl Directory {
 
     /// Serves an operator's link until it ends.
     pub async fn serve_operator(&self, link: Link) {
-        operators::serve(&self.cells, link).await;
+        operators::serve(&self.cells, self.origin, link).await;
     }
 
     /// Serves an anchor that asks for places, until its link ends or this node does not lead.
@@ -66,14 +72,16 @@ impl Directory {
         self.lender.serve(&self.cells.ledger, link).await;
     }
 
-    /// Sends every cell the keys and the page, and returns whether any has committed them. A change that only
-    /// the directory has would be lost if this one has been replaced.
-    pub async fn copy_to_cells(&self) -> bool {
-        copies::reach_any(&self.cells, |_| true).await
+    /// What the operator is told of a change of the page that the directory's ledger has made. It succeeds only
+    /// once every cell has it, since a site that is cut off goes on serving patrons with its own copy.
+    pub async fn confirm_page(&self) -> Result<(), PageRefusal> {
+        let behind = copies::send_to_all(&self.cells).await;
+        if behind.is_empty() { Ok(()) } else { Err(PageRefusal::Unconfirmed(behind)) }
     }
 
     /// What the operator is told of a change of keys that had this `outcome` in the directory's ledger.
     ///
+    /// A new key must reach one cell, since it would be lost if this directory has been replaced.
     /// A revocation succeeds only once every cell has it. One that is repeated finds no such name, and must
     /// still name the cells that lack it.
     pub async fn confirm(
@@ -82,18 +90,12 @@ impl Directory {
         outcome: Result<(), KeyRefusal>,
     ) -> Result<(), KeyRefusal> {
         match (action, &outcome) {
-            (KeyAction::Add(_), Ok(())) if !self.copy_to_cells().await => {
+            (KeyAction::Add(_), Ok(())) if !copies::reach_any(&self.cells).await => {
                 Err(KeyRefusal::NotCopied)
             }
             (KeyAction::Revoke(_), Ok(()) | Err(KeyRefusal::NoSuchName)) => {
-                // A cell that has yet to be read may know of keys and cells that the directory lacks.
-                let mut behind = BTreeSet::from_iter(self.cells.ledger.directory().unread);
-                behind.extend(copies::send_to_all(&self.cells).await);
-                if behind.is_empty() {
-                    outcome
-                } else {
-                    Err(KeyRefusal::Unconfirmed(Vec::from_iter(behind)))
-                }
+                let behind = copies::send_to_all(&self.cells).await;
+                if behind.is_empty() { outcome } else { Err(KeyRefusal::Unconfirmed(behind)) }
             }
             _ => outcome,
         }
@@ -115,6 +117,7 @@ async fn lead(
             never = upkeep::run(cells) => return never,
             never = sweep::run(cells) => return never,
             never = leases::run(lease_links, &mut shortages) => return never,
+            never = usage::run(cells) => return never,
             never = census::run(cells) => return never,
         }
     }

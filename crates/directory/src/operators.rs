@@ -3,38 +3,84 @@
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
-use protocol::cells::operating::{CellsError, CellsRequest, ServiceStatus};
-use protocol::{Address, ClusterId};
+use protocol::cells::Stage;
+use protocol::cells::enrolment::CellStatus;
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
+use protocol::{Address, CellId, ClusterId};
 
-use crate::cell_links::{CellLinks, promptly};
+use crate::cell_links::{CellLinks, Failure, promptly};
+use crate::{copies, hand_over};
 
-/// Answers each request, until the link ends.
-pub(crate) async fn serve(cells: &CellLinks, link: Link) {
+/// Answers each request, until the link ends. `origin` is as for [`Directory::new`](crate::Directory::new).
+pub(crate) async fn serve(cells: &CellLinks, origin: Option<ClusterId>, link: Link) {
+    let version = link.version();
     let (mut answers, mut requests) = link.split();
     while let Ok(request) = requests.recv().await
-        && answers.send(&answer(cells, request).await).await.is_ok()
+        && let answer = answer(cells, origin, request).await.map_err(|it| it.for_link(version))
+        && answers.send(&answer).await.is_ok()
     {}
 }
 
-async fn answer(cells: &CellLinks, request: CellsRequest) -> Result<ServiceStatus, CellsError> {
+async fn answer(
+    cells: &CellLinks,
+    origin: Option<ClusterId>,
+    request: CellsRequest,
+) -> Result<ServiceStatus, CellsError> {
     if !cells.ledger.has_joined() || cells.ledger.catch_up().await.is_err() {
         return Err(CellsError::Unavailable);
     }
-    let mut added = None;
+    let (mut added, is_change) = (None, matches!(request, CellsRequest::Change(..)));
     match request {
         CellsRequest::List => {}
-        CellsRequest::Add(anchors) => added = Some(add(cells, &anchors).await?),
-        CellsRequest::Change(cell, change) => {
-            cells.ledger.change_directory(DirectoryCommand::Change(cell, change)).await?;
+        CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
+        CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
+    }
+    Ok(survey(cells, added, is_change).await)
+}
+
+async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(), CellsError> {
+    let view = cells.ledger.directory();
+    // A cell that is removed before it serves goes at once, but may have taken over another's records.
+    let may_be_taker =
+        view.layout.stage(cell) == Some(Stage::Joining) && view.imported.contains(&cell);
+    if change == CellChange::Forget || change == CellChange::Remove && may_be_taker {
+        return hand_over::forget(cells, cell, change).await.map_err(|failure| match failure {
+            Failure::Directory(error) => error,
+            _ => CellsError::NotHandedOver(cell),
+        });
+    }
+    cells.ledger.change_directory(DirectoryCommand::Change(cell, change)).await
+}
+
+/// The status of the cluster that all of `anchors` belong to.
+async fn cluster_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus, CellsError> {
+    let status = status_at(cells, anchors).await?;
+    let found = &status.description;
+    // The cluster may list an anchor under another name than the operator gave.
+    for address in anchors.iter().filter(|it| anchors.len() > 1 && !found.anchors.contains(it)) {
+        let other = status_at(cells, std::slice::from_ref(address)).await?.description;
+        // Lone anchors may share an id.
+        if other.cluster != found.cluster
+            || !other.anchors.iter().any(|it| found.anchors.contains(it))
+        {
+            return Err(CellsError::SeveralClusters(address.clone()));
         }
     }
-    Ok(survey(cells, added).await)
+    Ok(status)
+}
+
+async fn status_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus, CellsError> {
+    let dialled = promptly(cells.dial(anchors, None)).await;
+    dialled.map(|(_, status)| status).map_err(|it| CellsError::Unreachable(it.to_string()))
 }
 
 /// Only records the cell. The leader then enrols it.
-async fn add(cells: &CellLinks, anchors: &[Address]) -> Result<ClusterId, CellsError> {
-    let dialled = promptly(cells.dial(anchors, None)).await;
-    let (_, status) = dialled.map_err(|failure| CellsError::Unreachable(failure.to_string()))?;
+async fn add(
+    cells: &CellLinks,
+    origin: Option<ClusterId>,
+    anchors: &[Address],
+) -> Result<ClusterId, CellsError> {
+    let status = cluster_at(cells, anchors).await?;
     let (cluster, description) = (status.description.cluster, status.description);
     let layout = cells.ledger.directory().layout;
     if let Some(other) = layout.cell_of(cluster).filter(|_| cluster == ClusterId::default())
@@ -44,14 +90,23 @@ async fn add(cells: &CellLinks, anchors: &[Address]) -> Result<ClusterId, CellsE
         return Err(CellsError::SameId(other));
     }
     let enrolled = status.copy;
+    if layout.is_new() && enrolled.is_none() && origin.is_some_and(|origin| origin != cluster) {
+        return Err(CellsError::NotFirst);
+    }
     cells.ledger.change_directory(DirectoryCommand::Add { description, enrolled }).await?;
     Ok(cluster)
 }
 
-async fn survey(cells: &CellLinks, added: Option<ClusterId>) -> ServiceStatus {
+/// Each cell decides by its own copy of the layout which streams it starts, so it is sent one after a change.
+async fn survey(cells: &CellLinks, added: Option<ClusterId>, is_change: bool) -> ServiceStatus {
     let view = cells.ledger.directory();
+    let imported = &view.imported;
     let statuses = view.layout.cells.iter().map(|(&id, cell)| async move {
-        (id, promptly(cells.status(&cell.description)).await.map_err(|it| it.to_string()))
+        let status = match is_change && imported.contains(&id) {
+            true => promptly(copies::send(cells, &cell.description)).await,
+            false => promptly(cells.status(&cell.description)).await,
+        };
+        (id, status.map_err(|it| it.to_string()))
     });
     ServiceStatus {
         cells: join_all(statuses).await.into_iter().collect(),

@@ -11,13 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, DirectoryView, Ledger};
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
-use protocol::cells::operating::CellChange;
-use protocol::cells::{CellDescription, Stage};
+use protocol::cells::{CellDescription, Layout, Stage};
 use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
 
 use crate::cell_links::{CellLinks, Failure};
-use crate::copies;
+use crate::{copies, hand_over};
 
 /// How often each cell is asked for its status, if the layout does not change.
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -92,10 +91,9 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
         status = copies::send(cells, &cell.description).await?;
     }
     match cell.stage {
-        Stage::Joining => promote(cells, id).await,
+        Stage::Joining => promote(cells, id, &view.layout).await,
         Stage::Leaving if status.running_streams + status.kept_streams == 0 => {
-            hand_over(cells, &cell.description).await?;
-            Ok(ledger.change_directory(DirectoryCommand::Change(id, CellChange::Forget)).await?)
+            hand_over::finish_removal(cells, id, &cell.description).await
         }
         _ => Ok(()),
     }
@@ -131,29 +129,13 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     Ok(())
 }
 
-/// Spreads a leaving cell's records over the cells that stay. A directory that is recovered or replaced knows
-/// only what the cells know. It would otherwise run an erased request again, or show a private chat to peers.
-async fn hand_over(cells: &CellLinks, leaving: &CellDescription) -> Result<(), Failure> {
-    let ((records, ..), layout) =
-        (cells.inventory(leaving).await?, cells.ledger.directory().layout);
-    let silent = copies::send_to_all(cells).await;
-    let takers = Vec::from_iter(layout.serving().filter(|(id, _)| !silent.contains(id)));
-    let mut turns = takers.iter().cycle();
-    for records in records {
-        let (_, taker) = turns.next().ok_or(Failure::NoTaker)?;
-        cells.commit(&taker.description, CellUpdate::TakeOver(records)).await?;
-    }
-    // A cell that has begun to leave meanwhile may have handed its own records over before it got these.
-    cells.ledger.catch_up().await.or(Err(Failure::Late))?;
-    let now = cells.ledger.directory().layout;
-    let all_stay = takers.iter().all(|&(id, _)| now.stage(id) == Some(Stage::Serving));
-    if all_stay { Ok(()) } else { Err(Failure::NoTaker) }
-}
-
 /// Lets a new cell serve, once an older one knows of it. A directory that is recovered from an old copy
 /// could otherwise miss the cell, and grant second claims for its streams.
-async fn promote(cells: &CellLinks, id: CellId) -> Result<(), Failure> {
-    if copies::reach_any(cells, |cell| cell.stage != Stage::Joining).await {
+async fn promote(cells: &CellLinks, id: CellId, layout: &Layout) -> Result<(), Failure> {
+    if layout.is_founding() && id != CellId(0) {
+        hand_over::to_only_cell(cells, id, &layout.cells[&id].description).await?;
+    }
+    if cells.ledger.directory().layout.is_founding() || copies::reach_any(cells).await {
         cells.ledger.change_directory(DirectoryCommand::Promote(id)).await?;
     }
     Ok(())

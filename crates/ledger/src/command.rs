@@ -19,7 +19,7 @@ use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::terminals::Retirement;
-use protocol::usage::{BatchId, Lines, Sheet, Supply, Today};
+use protocol::usage::{BatchId, Day, Lines, Sheet, Supply, Today};
 use protocol::{
     AccountId, Address, AnchorId, Append, CallerId, CellId, JoinTokenId, LoadReport, PeerSupply,
     Site, StreamId,
@@ -77,6 +77,8 @@ pub(crate) enum Command {
     KeepUsage(Vec<Sheet>),
     /// Takes terminals off the list, if the operator's key is still in force.
     ForgetTerminals(CallerId, Vec<Retirement>),
+    /// A `Submit` in a cell, for a caller who asked for the model `default`. From version 21.
+    SubmitForDefault(StreamRequest),
 }
 
 /// A change to a directory's ledger.
@@ -128,6 +130,8 @@ pub enum DirectoryCommand {
         /// The streams.
         streams: Vec<StreamId>,
     },
+    /// Notes that the directory has copied a cell's totals for every day before this one. From version 21.
+    NoteCopiedUsage(CellId, Day),
 }
 
 /// A change to one lease.
@@ -166,7 +170,7 @@ pub(crate) enum Outcome {
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
     /// The operator's change is so old that the ledger cannot tell whether it has applied a copy, or
-    /// it has reached a cell that now leaves such changes to its directory.
+    /// it has reached a cell, or a directory that has yet to read its cells.
     TooLate,
     AnchorChanged(Result<(), AdminError>),
     /// The new anchor's number.

@@ -113,6 +113,11 @@ impl Layout {
         self.cells.iter().filter(|(_, it)| it.stage == Stage::Serving).map(|(&id, it)| (id, it))
     }
 
+    /// Whether no cell has ever been added.
+    pub fn is_new(&self) -> bool {
+        self.cells.is_empty() && self.next_cell == CellId(0)
+    }
+
     /// Whether the first cell has yet to join.
     pub fn is_founding(&self) -> bool {
         self.cells.values().all(|cell| cell.stage == Stage::Joining)

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::CellId;
 use crate::changes::ChangeId;
 
 const MAX_LANGUAGES: usize = 32;
@@ -60,7 +61,7 @@ pub struct PageChange {
 }
 
 /// Why a [`PageChange`] was not made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PageRefusal {
     /// The request's operator key is unknown or has been revoked.
     NotAnOperator,
@@ -68,6 +69,8 @@ pub enum PageRefusal {
     Stale,
     /// It fails [`Page::check`].
     Invalid,
+    /// The directory has the change, and will send it to these cells when they answer. From link version 15.
+    Unconfirmed(Vec<CellId>),
 }
 
 impl Page {

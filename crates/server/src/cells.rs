@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::cells::operating::CellsRequest;
 use protocol::{Address, CellId};
 
 use crate::service::targets::{self, Job};
@@ -84,7 +84,7 @@ pub(crate) async fn run(Flags { verb, directory, secrets, wait }: Flags) -> Resu
         Verb::List => changes()?.directory.send(&CellsRequest::List).await,
         Verb::Add { anchors } => changes()?.add(anchors.into_iter().map(with_port).collect()).await,
         Verb::Drain { cell } => changes()?.drain(CellId(cell)).await,
-        Verb::Resume { cell } => changes()?.order(CellId(cell), CellChange::Resume).await,
+        Verb::Resume { cell } => changes()?.resume(CellId(cell)).await,
         Verb::Remove { cell } => changes()?.remove(CellId(cell)).await,
         Verb::Forget { cell, yes } => changes()?.forget(CellId(cell), yes).await,
         Verb::Default { cells } => {

@@ -1,6 +1,6 @@
 //! `draftmesh usage`: the daily totals, as a table, CSV or JSON.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, ensure};
 use gateway::usage::{Report, Row};
 use protocol::keys::check_name;
 
@@ -29,13 +29,18 @@ pub(crate) struct Flags {
     api: OperatorApi,
 }
 
-/// Prints the totals. Fails afterwards if a cell's are missing, so that a script can tell.
+/// Prints the totals. Fails afterwards if a cell's are missing, so that a script can tell. What was lost
+/// with a forgotten cell is only remarked on, since no later run would find it.
 pub(crate) async fn run(Flags { from, to, per, by, output, api }: Flags) -> Result<()> {
     let query = [("from", from), ("to", to), ("per", per), ("by", by)];
     let report: Report = api.get("usage", &query).await?;
-    let warning = report.warning();
+    let (warning, is_final) = (report.warning(), report.missing.is_empty());
     output.print(report, Report::to_csv, page)?;
-    warning.map_or(Ok(()), |warning| Err(anyhow!(warning)))
+    if let Some(warning) = warning {
+        ensure!(is_final, warning);
+        eprintln!("{warning}");
+    }
+    Ok(())
 }
 
 fn page(mut report: Report) -> String {

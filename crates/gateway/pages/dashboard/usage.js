@@ -7,7 +7,7 @@ import { count, row, words } from "./format.js";
 import { shown } from "./keys.js";
 
 /** @typedef {{ period: string, name?: string } & Record<string, any>} Row */
-/** @typedef {{ by: string | null, rows: Row[], total: Row, missing: string[], time_zones: string[] }} Report */
+/** @typedef {{ by: string | null, rows: Row[], total: Row, missing: string[], forgotten: string[], time_zones: string[] }} Report */
 
 const REFRESH_EVERY_MS = 60_000;
 /** More would make the page slow. The file has them all. */
@@ -36,7 +36,7 @@ const heading = (className, text) =>
   Object.assign(element("th", className, text), { scope: "col" });
 
 /** @param {Report} report */
-function draw({ by, rows, total, missing, time_zones }) {
+function draw({ by, rows, total, missing, forgotten, time_zones }) {
   const columns = Object.entries({
     ...(by !== "branch" && OF_CALLERS),
     ...(by !== "key" && OF_TERMINALS),
@@ -60,11 +60,12 @@ function draw({ by, rows, total, missing, time_zones }) {
       ? ` These are the last ${MAX_ROWS} rows. The file has all ${count(rows.length)}.`
       : "";
   setText(byId("usage-note"), `Days end at midnight in ${time_zones.join(" or ")}.${cut}`);
-  warn(
-    missing.length
-      ? `These totals are incomplete: no answer came from ${missing.join(" or ")}.`
-      : "",
-  );
+  const warnings = [
+    missing.length && `These totals are incomplete: no answer came from ${missing.join(" or ")}.`,
+    forgotten.length &&
+      `Some use may have been lost with a forgotten cell: ${forgotten.join(", ")}.`,
+  ];
+  warn(warnings.filter(Boolean).join(" "));
 }
 
 /** @param {string} text */

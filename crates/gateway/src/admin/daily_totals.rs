@@ -4,7 +4,7 @@ mod question;
 pub mod report;
 mod sums;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
@@ -31,9 +31,15 @@ pub(crate) async fn read(
 ) -> Result<Response, ApiError> {
     let Question { days, per, by, is_csv } = Question::parse(&fields)?;
     let (mut sums, mut time_zones) = (Sums::new(per, by), BTreeSet::new());
+    let mut forgotten = BTreeMap::new();
     let reading = gateway.service.read_usage(days, |part| {
         let before = sums.len();
         for sheet in &part.sheets {
+            if let Some(cell) = sheet.lost_cell() {
+                let day = sheet.id.day;
+                forgotten.entry(cell).or_insert((day, day)).1 = day;
+                continue;
+            }
             sums.add(sheet);
             if sums.len() > MAX_ROWS {
                 let rule = format!(
@@ -49,7 +55,12 @@ pub(crate) async fn read(
     // An anchor sends any change of the keys ahead of its answer, so the gateway's are now up to date.
     gateway.check_key(operator).map_err(|_| Operator::refusal())?;
     let (rows, total) = sums.into_rows(gateway.keys.all().iter());
-    let report = Report { per, by, time_zones, missing, rows, total };
+    let gap = |(cell, (first, last))| match first == last {
+        true => format!("{cell} on {first}"),
+        false => format!("{cell} from {first} to {last}"),
+    };
+    let forgotten = forgotten.into_iter().map(gap).collect();
+    let report = Report { per, by, time_zones, missing, forgotten, rows, total };
     Ok(if is_csv {
         let kind = [(header::CONTENT_TYPE, "text/csv; charset=utf-8")];
         (NO_STORE, kind, report.to_csv()).into_response()

@@ -4,6 +4,7 @@
 //! operator's key, when it applies the change.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -12,6 +13,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use protocol::cluster::names;
 use protocol::page::{Page, PageRefusal};
 use serde_json::{Value, json};
 
@@ -57,6 +59,16 @@ pub(crate) async fn replace(
     match outcome.map_err(|_| gateway.unavailable())? {
         Ok(()) => Ok(StatusCode::NO_CONTENT),
         Err(PageRefusal::NotAnOperator) => Err(Operator::refusal()),
+        Err(PageRefusal::Unconfirmed(cells)) => {
+            let message = format!(
+                "the settings are saved, but {} did not answer, and may use the former ones until they \
+                 can be reached. Repeat this to check",
+                names(&cells)
+            );
+            let error =
+                ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "cells_unreachable", message);
+            Err(error.retry_after(Duration::from_secs(1)))
+        }
         Err(PageRefusal::Stale | PageRefusal::Invalid) => {
             let message = "someone else has changed these settings; open them again";
             Err(ApiError::new(StatusCode::CONFLICT, "settings_changed", message))

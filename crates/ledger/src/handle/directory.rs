@@ -1,17 +1,21 @@
 //! How a node of the directory reads and changes its ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use protocol::cells::enrolment::Records;
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::serving::Refusal;
-use protocol::{CellId, StreamId};
+use protocol::usage::{Day, Sheet, SheetId};
+use protocol::{AccountId, CellId, Privacy, StreamId};
 use replication::Status;
 use tokio::time::timeout;
 
+use super::enrolment::{in_parts, private_chats};
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, DirectoryCommand, Outcome};
 use crate::placement::check_room_in_directory;
+use crate::state::LOST_CHATS;
 
 /// The directory as one replica has it, without the claims themselves.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +32,8 @@ pub struct DirectoryView {
     pub claims: u64,
     /// The number that the next claim will get.
     pub next_claim: u64,
+    /// For each cell, the first day for which the directory's copy of its totals may be short.
+    pub usage_copied_until: BTreeMap<CellId, Day>,
 }
 
 impl Ledger {
@@ -41,6 +47,7 @@ impl Ledger {
             unread: directory.unread().collect(),
             claims: directory.claims().len() as u64,
             next_claim: directory.claims().next_number(),
+            usage_copied_until: directory.usage_copied_until().clone(),
         });
         view.unwrap_or_default()
     }
@@ -56,6 +63,40 @@ impl Ledger {
         let generation = directory.layout().directory.generation;
         let held = directory.claims().starting_at(first).take(count);
         held.map(|(id, it)| (id, Claim { generation, number: it.number, cell: it.cell })).collect()
+    }
+
+    /// The records that no cell but `lost` may have: the claims on it and on the cells that are forgotten, and
+    /// all private chats, since the directory does not know where those ran.
+    pub async fn records_without(&self, lost: Option<CellId>) -> Vec<Records> {
+        let state = self.local.state().clone();
+        let Some(directory) = state.directory() else { return Vec::new() };
+        let is_gone = |cell| Some(cell) == lost || !directory.layout().cells.contains_key(&cell);
+        let mut streams = Vec::new();
+        for part in in_parts(directory.claims().starting_at(StreamId(0))) {
+            let claims = part.into_iter().filter(|(_, claim)| is_gone(claim.cell));
+            streams.extend(claims.map(|(stream, claim)| (stream, claim.account)));
+            // There may be millions of claims.
+            tokio::task::yield_now().await;
+        }
+        in_parts(streams.into_iter()).map(Records::Streams).chain(private_chats(&state)).collect()
+    }
+
+    /// Records that no one knows which chats were private in `cell`.
+    pub async fn note_lost_chats(&self, cell: CellId) -> Result<(), CellsError> {
+        let chats =
+            Records::PrivateChats(vec![(LOST_CHATS, Privacy::Private, AccountId::default())]);
+        self.change_directory(DirectoryCommand::ImportRecords(cell, chats)).await
+    }
+
+    /// The sheets of daily totals that this replica has, from `first` on.
+    pub fn sheets_from(&self, first: SheetId) -> Vec<Sheet> {
+        let totals = self.local.state().daily_totals().clone();
+        totals.sheets_from(first).collect()
+    }
+
+    /// The day for which this replica is counting use.
+    pub fn today(&self) -> Day {
+        self.local.state().daily_totals().today().day
     }
 
     /// Resolves once this replica serves as the leader, or with `false`, once it does not.

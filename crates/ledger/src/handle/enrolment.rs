@@ -6,16 +6,16 @@ use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
-use protocol::serving::{CellLoad, Refusal, Traces};
+use protocol::serving::{CellLoad, Refusal, StreamAction, Traces};
 use protocol::terminals::{Sighting, Terminal, max_names};
 use protocol::usage::{self, SheetId};
 use protocol::{CallerId, ChatTurn, Privacy, Site, StreamId};
 use tokio::sync::watch;
 
 use super::Ledger;
-use crate::Member;
 use crate::command::Command;
 use crate::state::State;
+use crate::{Lookup, Member};
 
 /// The records in one part of an inventory. The directory applies a part in about 10 ms.
 const RECORDS_PER_PART: usize = 4096;
@@ -27,12 +27,10 @@ impl Inventory {
     /// The records, in parts that are small enough to send and to commit.
     pub fn records(&self) -> impl Iterator<Item = Records> {
         let streams = self.0.streams().completions();
-        let chats = self.0.settings().private_chats().iter();
-        let chats = chats.map(|(chat, entry)| (chat, *entry.value.verified(), entry.account));
         let sheets = self.0.daily_totals().sheets_from(SheetId::default());
         in_parts(streams)
             .map(Records::Streams)
-            .chain(in_parts(chats).map(Records::PrivateChats))
+            .chain(private_chats(&self.0))
             .chain(usage::in_parts(sheets).map(Records::Usage))
             .chain(in_parts(self.terminals()).map(Records::Terminals))
     }
@@ -54,7 +52,13 @@ impl Inventory {
     }
 }
 
-fn in_parts<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
+pub(super) fn private_chats(state: &State) -> impl Iterator<Item = Records> {
+    let chats = state.settings().private_chats().iter();
+    let chats = chats.map(|(chat, entry)| (chat, *entry.value.verified(), entry.account));
+    in_parts(chats).map(Records::PrivateChats)
+}
+
+pub(super) fn in_parts<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
     let parts =
         std::iter::repeat_with(move || Vec::from_iter(items.by_ref().take(RECORDS_PER_PART)));
     parts.take_while(|part| !part.is_empty())
@@ -122,6 +126,16 @@ impl Ledger {
             has_stream: stream.is_some_and(|stream| state.streams().has_record_of(stream)),
             has_privacy: turn.is_some_and(|turn| recorded(turn) >= turn.privacy),
         })
+    }
+
+    /// Turns away a request that the layout does not let this cell start. A later layout might, so the
+    /// gateway is told that its claim is fenced only once that has been committed.
+    pub(super) async fn decline(&self, request: Lookup) -> Refusal {
+        let Lookup { stream, account, routing, .. } = request;
+        let is_fenced = routing.is_none_or(|it| it.claim.is_none())
+            || self.act(stream, StreamAction::Fence, account, None, routing).await
+                == Err(Refusal::Fenced);
+        if is_fenced { Refusal::Fenced } else { Refusal::Unavailable }
     }
 
     /// Commits an update from this generation of the directory. Fails with [`Refusal::Fenced`] if the

@@ -20,6 +20,8 @@ use crate::{Follower, Lookup, NO_LEASE, StreamRequest};
 /// What this replica knows of a request that it would not refuse.
 enum Standing {
     New,
+    /// It is new, and the layout does not let this cell start it.
+    Declined,
     Pending,
     Repeat(Vec<Opened>),
 }
@@ -56,19 +58,25 @@ impl Ledger {
     async fn submit(&self, mut request: StreamRequest) -> Result<Vec<Opened>, Refusal> {
         let date = self.settings.started + self.started.elapsed();
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let is_for_default = request.routing.is_some() && request.model_name.is_none();
         request.bind_to(self.local.model.fingerprint, &self.local.model.name);
         request.ticket_key =
             TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));
-        let (lookup, mut standing) = (request.lookup(), self.standing_of(&request));
+        let (lookup, mut standing) = (request.lookup(), self.standing_of(&request, is_for_default));
         // Only the log orders a new request. Any other answer must come from a replica that is not behind.
         if !matches!(standing, Ok(Standing::New)) {
             self.catch_up().await?;
-            standing = self.standing_of(&request);
+            standing = self.standing_of(&request, is_for_default);
         }
+        let command = match is_for_default && self.version() >= 21 {
+            true => Command::SubmitForDefault,
+            false => Command::Submit,
+        };
         match standing? {
             Standing::Repeat(choices) => Ok(choices),
             Standing::Pending => self.await_decision(lookup).await,
-            Standing::New => match self.replica.propose(Command::Submit(request)).await {
+            Standing::Declined => Err(self.decline(lookup).await),
+            Standing::New => match self.replica.propose(command(request)).await {
                 Ok(Outcome::Found(answer)) => answer,
                 Ok(_) => self.await_decision(lookup).await,
                 Err(_) => Err(Refusal::Unavailable),
@@ -77,11 +85,16 @@ impl Ledger {
     }
 
     /// Fails with a refusal if this anchor's own planner would refuse the request.
-    fn standing_of(&self, request: &StreamRequest) -> Result<Standing, Refusal> {
+    fn standing_of(
+        &self,
+        request: &StreamRequest,
+        is_for_default: bool,
+    ) -> Result<Standing, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
         match state.find(request.lookup())? {
             Some(choices) => Ok(Standing::Repeat(choices)),
             None if state.streams().is_pending(request.stream) => Ok(Standing::Pending),
+            None if state.declines(is_for_default) => Ok(Standing::Declined),
             None => {
                 state.settings().target().check(request, &self.local.model.name)?;
                 planner.check(&state, request).map(|()| Standing::New)

@@ -3,16 +3,21 @@
 use std::sync::Arc;
 
 use protocol::cells::enrolment::{CellUpdate, PrivateChat, Records};
-use protocol::cells::{ClaimRequest, Layout, RouteRequest, Routing, Stage};
+use protocol::cells::operating::{CellChange, CellsError};
+use protocol::cells::{Claim, ClaimRequest, Layout, RouteRequest, Routing, Stage};
 use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::Refusal;
 use protocol::terminals::ListChanges;
-use protocol::{CellId, StreamId};
+use protocol::{CellId, ChatId, ChatTurn, Privacy, StreamId};
 
 use super::{Directory, Enrolment, Parts};
 use crate::command::{DirectoryCommand, Outcome};
+
+/// The record of this chat stands for all that were lost with a cell which the directory had not read. It is
+/// handed over, imported and expired as they would have been.
+pub(crate) const LOST_CHATS: ChatId = ChatId(u64::MAX);
 
 impl Parts {
     /// The layout of the service, if this is the ledger of a cell or of a directory.
@@ -29,6 +34,16 @@ impl Parts {
             (Some(_), None) => Err(Refusal::Fenced),
             (Some(enrolment), Some(routing)) => enrolment.admits(routing),
         }
+    }
+
+    /// Whether this is a cell that may not start such a stream now.
+    pub(crate) fn declines(&self, is_for_default: bool) -> bool {
+        self.enrolment().is_some_and(|it| it.declines(is_for_default))
+    }
+
+    /// Whether this is a directory whose cells may have keys, revocations or a page that it lacks.
+    pub(crate) fn is_partial_directory(&self) -> bool {
+        self.directory().is_some_and(|it| !it.is_whole())
     }
 
     /// Ignores an update from any directory but the cell's own, or one that has replaced it.
@@ -107,8 +122,17 @@ impl Parts {
         Routing {
             generation: self.directory().map(|it| it.layout().directory.generation),
             claim: request.claim.and_then(|it| self.directory()?.claim_of(it.stream)),
-            chat_privacy: request.turn.map(|turn| self.settings.level_of(turn)),
+            chat_privacy: request.turn.and_then(|turn| self.known_level_of(turn)),
         }
+    }
+
+    fn known_level_of(&self, turn: ChatTurn) -> Option<Privacy> {
+        let level = self.settings.level_of(turn);
+        if self.version() < 21 || self.settings.private_chats().get(LOST_CHATS).is_none() {
+            return Some(level);
+        }
+        // The record that was lost may have been stricter than the one that is left.
+        (level > Privacy::Open).then_some(Privacy::Private)
     }
 
     pub(super) fn route(&mut self, request: &RouteRequest) -> Result<Routing, Refusal> {
@@ -124,15 +148,26 @@ impl Parts {
     }
 
     pub(super) fn change_directory(&mut self, command: DirectoryCommand) -> Outcome {
+        let version = self.version();
         let directory = self.directory.get_or_insert_default();
         match command {
             DirectoryCommand::Add { description, enrolled } => {
                 return Outcome::CellsChanged(directory.add(description, enrolled));
             }
+            // A cell that has yet to be read may know of later orders, which would undo this one.
+            DirectoryCommand::Change(_, change)
+                if version >= 21
+                    && change != CellChange::Forget
+                    && directory.unread().next().is_some() =>
+            {
+                return Outcome::CellsChanged(Err(CellsError::Importing));
+            }
             DirectoryCommand::Change(cell, change) => {
                 return Outcome::CellsChanged(directory.change(cell, change));
             }
-            DirectoryCommand::Begin { ledger, replaced } => directory.begin(ledger, replaced),
+            DirectoryCommand::Begin { ledger, replaced } => {
+                directory.begin(ledger, replaced, version)
+            }
             DirectoryCommand::SetNodes(addresses) => directory.set_nodes(addresses),
             DirectoryCommand::Describe(description) => _ = directory.describe(description),
             DirectoryCommand::Promote(cell) => directory.promote(cell),
@@ -145,7 +180,11 @@ impl Parts {
             }
             DirectoryCommand::ImportRecords(cell, Records::Streams(streams)) => {
                 for (stream, account) in streams {
-                    if directory.claim_of(stream).is_none() {
+                    // An old copy of the directory may first have read the cell under a former number.
+                    let is_void = |it: Claim| {
+                        version >= 21 && !directory.layout().cells.contains_key(&it.cell)
+                    };
+                    if directory.claim_of(stream).is_none_or(is_void) {
                         directory.grant(stream, cell, account);
                     }
                 }
@@ -154,10 +193,11 @@ impl Parts {
                 self.keep_private(chats);
             }
             DirectoryCommand::ImportRecords(_, Records::Usage(_) | Records::Terminals(_)) => {}
+            DirectoryCommand::NoteCopiedUsage(cell, day) => directory.note_copied_usage(cell, day),
             DirectoryCommand::FinishImport { cell, former_layout, export } => {
                 let is_newcomer =
                     cell != CellId(0) && directory.layout().stage(cell) == Some(Stage::Joining);
-                directory.finish_import(cell, former_layout);
+                directory.finish_import(cell, former_layout, version);
                 self.import_settings(*export, is_newcomer);
             }
         }

@@ -23,7 +23,8 @@ impl Parts {
         match command {
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
-            Command::Submit(request) => self.submit(request),
+            Command::Submit(request) => self.submit(request, false),
+            Command::SubmitForDefault(request) => self.submit(request, true),
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, account, routing) => {
                 Outcome::Answer(self.act(stream, action, account, routing))
@@ -36,6 +37,11 @@ impl Parts {
                 Outcome::KeysChanged(Err(KeyRefusal::AskDirectory))
             }
             Command::ChangePage(_) if self.enrolment.is_some() => Outcome::TooLate,
+            Command::ChangeKeys(_) | Command::ChangeKeysAsServer(_) | Command::ChangePage(_)
+                if self.version() >= 21 && self.is_partial_directory() =>
+            {
+                Outcome::TooLate
+            }
             Command::ChangeKeys(change) => self.settings.change_keys(change),
             Command::ChangeKeysAsServer(change) => self.settings.change_keys_as_server(change),
             Command::ChangePage(change) => self.settings.change_page(change),
@@ -143,9 +149,13 @@ impl Parts {
         Outcome::Alive(self.anchors.join(join, self.clocks.now()))
     }
 
-    fn submit(&mut self, request: StreamRequest) -> Outcome {
+    fn submit(&mut self, request: StreamRequest, is_for_default: bool) -> Outcome {
         if let Some(answer) = self.answer_at_once(&request) {
             return Outcome::Found(answer);
+        }
+        // The layout changed while the request was on its way to the log. The gateway's retry is fenced.
+        if self.version() >= 21 && self.declines(is_for_default) {
+            return Outcome::Found(Err(Refusal::Unavailable));
         }
         self.streams.submit(request);
         Outcome::Pending

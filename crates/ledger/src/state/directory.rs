@@ -3,7 +3,7 @@
 mod claims;
 mod leases;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use protocol::cells::enrolment::CopyStatus;
@@ -13,6 +13,8 @@ use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
 use protocol::cluster::LedgerId;
 use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grant, Grants};
+use protocol::usage::Day;
+use protocol::versioned::Since;
 use protocol::{AccountId, Address, CellId, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,10 @@ pub(crate) struct Directory {
     imported: BTreeSet<CellId>,
     claims: Claims,
     leases: LeaseTable,
+    /// The revision of the latest layout of an earlier generation whose orders this layout has.
+    inherited_revision: Since<21, u64>,
+    /// For each cell, the first day for which the directory's copy of its totals may be short.
+    usage_copied_until: Since<21, BTreeMap<CellId, Day>>,
 }
 
 impl Directory {
@@ -56,6 +62,15 @@ impl Directory {
 
     pub(crate) fn imported(&self) -> &BTreeSet<CellId> {
         &self.imported
+    }
+
+    pub(crate) fn usage_copied_until(&self) -> &BTreeMap<CellId, Day> {
+        &self.usage_copied_until
+    }
+
+    pub(super) fn note_copied_usage(&mut self, cell: CellId, day: Day) {
+        self.usage_copied_until.insert(cell, day);
+        self.usage_copied_until.retain(|id, _| self.layout.cells.contains_key(id));
     }
 
     /// Whether every stream and private chat of the service is on record here. A cell that is joining has
@@ -109,9 +124,12 @@ impl Directory {
 
     /// Notes which ledger this is. A new generation may have lost the latest claims, so it trusts none,
     /// and asks the cells what they have.
-    pub(super) fn begin(&mut self, ledger: LedgerId, replaced: Vec<u64>) {
+    pub(super) fn begin(&mut self, ledger: LedgerId, replaced: Vec<u64>, version: u32) {
         let former = std::mem::replace(&mut self.generation, ledger.generation);
         if self.layout.verified().directory != ledger {
+            if version >= 21 && self.is_whole() {
+                *self.inherited_revision = self.layout.revision;
+            }
             replaced.into_iter().chain([former]).for_each(|it| self.add_ancestor(it));
             (self.imported, self.claims, self.leases) = Default::default();
             self.edit(|layout| {
@@ -174,7 +192,7 @@ impl Directory {
         let cell = |stage| Cell { description, stage, is_default };
         match foreign {
             // The service has lost its directory. The other cells are found in this one's layout.
-            Some(copy) if self.is_new() => {
+            Some(copy) if self.layout.is_new() => {
                 self.replace_directory_of(&copy);
                 self.edit(|layout| layout.cells.insert(copy.cell, cell(Stage::Serving)));
             }
@@ -197,15 +215,15 @@ impl Directory {
         self.edit(|layout| layout.revision = layout.revision.max(revision_after(copy.layout)));
     }
 
-    fn is_new(&self) -> bool {
-        self.layout.cells.is_empty() && self.layout.next_cell == CellId(0)
-    }
-
     /// Notes that a cell's records have been taken in. The `former` layout that it had may list cells
     /// which were added in a part of the log that a recovery has lost.
-    pub(super) fn finish_import(&mut self, cell: CellId, former: Option<Layout>) {
+    pub(super) fn finish_import(&mut self, cell: CellId, former: Option<Layout>, version: u32) {
+        let has_served = self.unread().any(|it| it == cell);
         self.imported.insert(cell);
         let Some(mut former) = former else { return };
+        if version >= 21 && has_served {
+            self.inherit_orders(&former);
+        }
         self.edit(|layout| {
             for (id, mut missed) in former.cells.split_off(&layout.next_cell) {
                 assume_joined(&mut missed);
@@ -217,6 +235,21 @@ impl Directory {
             }
             layout.next_cell = layout.next_cell.max(former.next_cell);
             layout.revision = layout.revision.max(former.revision) + 1;
+        });
+    }
+
+    /// Repeats the operator's orders that a cell has heard of, and that a recovery may have lost.
+    fn inherit_orders(&mut self, former: &Layout) {
+        let is_later = former.revision > *self.inherited_revision;
+        *self.inherited_revision = former.revision.max(*self.inherited_revision);
+        self.edit(|layout| {
+            layout.cells.retain(|&id, _| !former.has_forgotten(id));
+            for (id, ordered) in former.cells.iter().filter(|_| is_later) {
+                if let Some(cell) = layout.cells.get_mut(id) {
+                    (cell.stage, cell.is_default) = (ordered.stage, ordered.is_default);
+                    assume_joined(cell);
+                }
+            }
         });
     }
 
@@ -268,7 +301,17 @@ fn assume_joined(cell: &mut Cell) {
 
 impl Checksummed for Directory {
     fn checksum(&self) -> u64 {
-        let Self { generation, ancestors, imported, claims, leases, layout: _ } = self;
-        checksum(&(generation, ancestors, imported, claims.next_number(), leases.checksum()))
+        let Self {
+            generation,
+            ancestors,
+            imported,
+            claims,
+            leases,
+            layout: _,
+            inherited_revision,
+            usage_copied_until,
+        } = self;
+        let progress = (imported, inherited_revision, usage_copied_until);
+        checksum(&(generation, ancestors, progress, claims.next_number(), leases.checksum()))
     }
 }

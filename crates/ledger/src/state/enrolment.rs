@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use protocol::CellId;
 use protocol::cells::enrolment::CopyStatus;
-use protocol::cells::{Claim, Layout, Routing, Stage};
+use protocol::cells::{Cell, Claim, Layout, Routing, Stage};
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::Refusal;
 use serde::{Deserialize, Serialize};
@@ -79,15 +79,20 @@ impl Enrolment {
             }
             Some(claim) if !is_ours(claim) => Err(Refusal::Unavailable),
             Some(claim) if is_fenced(claim) => Err(Refusal::Fenced),
-            _ if self.is_leaving() => Err(Refusal::Fenced),
+            _ if self.is_listed_as(|it| it.stage == Stage::Leaving) => Err(Refusal::Fenced),
             _ => Ok(()),
         }
     }
 
+    /// Whether the operator's orders bar a new stream here, whatever claim it has.
+    pub(super) fn declines(&self, is_for_default: bool) -> bool {
+        self.is_listed_as(|it| it.stage == Stage::Draining || is_for_default && !it.is_default)
+    }
+
     /// The layout can be large, so it is verified only before a request is turned away.
-    fn is_leaving(&self) -> bool {
-        let is_leaving = |layout: &Layout| layout.stage(self.cell) == Some(Stage::Leaving);
-        is_leaving(&self.layout) && is_leaving(self.layout.verified())
+    fn is_listed_as(&self, condition: impl Fn(&Cell) -> bool) -> bool {
+        let holds = |layout: &Layout| layout.cells.get(&self.cell).is_some_and(&condition);
+        holds(&self.layout) && holds(self.layout.verified())
     }
 
     pub(super) fn fence(&mut self, claim: Claim) {

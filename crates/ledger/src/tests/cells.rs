@@ -1,6 +1,7 @@
 //! A cell's fences, and a directory's claims and layout.
 
 mod leases;
+mod orders;
 
 use protocol::cells::enrolment::{CellUpdate, CopyStatus, Records};
 use protocol::cells::operating::{CellChange, CellsError};
@@ -11,6 +12,7 @@ use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::page::Page;
 use protocol::serving::Limit;
+use protocol::usage::Day;
 use protocol::{CellId, ClusterId};
 
 use super::*;
@@ -129,6 +131,8 @@ impl Cluster {
         (0..3).for_each(|number| {
             drop(self.open_routed(900 + u128::from(number), under_claim(number)))
         });
+        let routed = OpenStream { routing: under_claim(3), ..opening(903) };
+        self.apply(Command::SubmitForDefault(request(&routed)));
         self.become_directory();
         let (claim, layout) = (self.claim(900, FIRST, None), self.layout());
         self.claim(900, SECOND_CELL, Some(claim));
@@ -141,6 +145,7 @@ impl Cluster {
             DirectoryCommand::SetNodes(vec!["directory:7400".into()]),
             DirectoryCommand::Describe(description(FIRST, "large")),
             DirectoryCommand::Change(FIRST, CellChange::Remove),
+            DirectoryCommand::NoteCopiedUsage(FIRST, Day(20_270_109)),
         ] {
             self.direct(command).unwrap();
         }

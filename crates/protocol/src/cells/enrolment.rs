@@ -7,7 +7,7 @@ use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
 use crate::terminals::Sighting;
-use crate::usage::Sheet;
+use crate::usage::{Day, Sheet, SheetId, Sheets};
 use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
 
 /// A message from the directory to any anchor of a cell.
@@ -42,6 +42,8 @@ pub enum CellRequest {
     Peers(Census),
     /// Answered by [`CellReply::Leases`].
     Leases(LeaseRequest),
+    /// Asks for the daily totals from this sheet on, from link version 15. Answered by [`CellReply::Usage`].
+    Usage(SheetId),
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -85,6 +87,8 @@ pub enum CellReply {
     Leases(LeaseReport),
     /// Why there is no answer. A change may still be made.
     Failed(String),
+    /// The first of those sheets, and the day for which the cell is now counting.
+    Usage(Sheets, Day),
 }
 
 /// Some of a cell's records, each with any account that is charged for it.

@@ -30,7 +30,7 @@ pub enum CellChange {
     Resume,
     /// Drain it for good. The directory forgets it by itself, once its replies have expired.
     Remove,
-    /// Forget it at once, since it is lost. Its replies count as erased.
+    /// Forget it, since it is lost, once other cells have what is known of it. Its replies count as erased.
     Forget,
     /// Say whether it answers requests for the model `default`.
     SetDefault(bool),
@@ -69,7 +69,7 @@ pub enum CellsError {
     /// A removal cannot be undone.
     #[error("{0} is being removed; once it has gone, it can be added again")]
     Leaving(CellId),
-    /// The directory may not know of every cell yet, so it cannot number a new one.
+    /// The directory may not know of every cell yet, so it cannot number a new one or change an old one.
     #[error(
         "the directory is still reading its cells; `draftmesh cells list` shows which it awaits"
     )]
@@ -89,4 +89,32 @@ pub enum CellsError {
     /// The request may or may not have been carried out.
     #[error("the directory has no quorum")]
     Unavailable,
+    /// What the directory knows of the cell would be lost with the directory.
+    #[error(
+        "no other cell has taken over the idempotency keys, private chats and daily totals of {0}; \
+         start or add one, and run this again"
+    )]
+    NotHandedOver(CellId),
+    /// The anchor at this address is in another cluster than the others that were named.
+    #[error("{0} is not in the same cluster as the other addresses; add one cluster at a time")]
+    SeveralClusters(Address),
+    /// The cluster would found a second service with the keys of the first.
+    #[error(
+        "this directory's secrets are those of another cluster, which no revocation would reach; add \
+         that cluster first, or any cell of its service. If all of them are gone, found the directory \
+         again with `draftmesh secrets copy` from this cluster"
+    )]
+    NotFirst,
+}
+
+impl CellsError {
+    /// The nearest error that a link of this version can carry.
+    pub fn for_link(self, version: u8) -> Self {
+        match self {
+            Self::NotHandedOver(_) | Self::SeveralClusters(_) | Self::NotFirst if version < 15 => {
+                Self::Unreachable(self.to_string())
+            }
+            _ => self,
+        }
+    }
 }

@@ -25,6 +25,11 @@ impl Day {
         };
         Some((first.into(), last.into()))
     }
+
+    /// The day before. `None` if this is no date.
+    pub fn previous(self) -> Option<Self> {
+        self.to_string().parse::<Date>().ok()?.yesterday().ok().map(Self::from)
+    }
 }
 
 impl From<Date> for Day {

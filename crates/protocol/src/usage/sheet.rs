@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Day, Lines, Subject};
+use crate::CellId;
 
 /// About how many bytes of sheets go in one message or command. Tokens may have to wait behind it.
 const PART_BYTES: u64 = 256 << 10;
@@ -38,6 +39,17 @@ impl Sheet {
     /// A sheet with these lines.
     pub fn new(id: SheetId, revision: u64, lines: &Lines) -> Self {
         Self { id, revision, lines: crate::encode(lines).into_boxed_slice().into() }
+    }
+
+    /// An empty sheet which records that some of a forgotten cell's counts for `day` may be lost. Being a
+    /// sheet, it goes wherever the totals go, backups included.
+    pub fn gap(day: Day, cell: CellId) -> Self {
+        Self::new(SheetId { day, ledger: !u64::from(cell.0) }, 0, &Lines::default())
+    }
+
+    /// The forgotten cell, if this is a [gap](Self::gap).
+    pub fn lost_cell(&self) -> Option<CellId> {
+        (!self.id.ledger).try_into().ok().filter(|_| self.revision == 0).map(CellId)
     }
 
     /// Its lines. A sheet that was not made by [`Self::new`] may have none.

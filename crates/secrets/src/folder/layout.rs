@@ -1,10 +1,12 @@
 //! A folder's record of the service that its cluster is part of.
 
-use protocol::Address;
 use protocol::cells::Layout;
+use protocol::{Address, ClusterId};
 
 use super::{ANCHORS, CLUSTER, EXPORT, Folder, GATEWAY_LAYOUT, LAYOUT};
 use crate::Error;
+
+const ORIGIN: &str = "origin.json";
 
 impl Folder {
     /// The layout that an anchor which uses this folder last had. `None` for a cluster on its own.
@@ -14,7 +16,25 @@ impl Folder {
 
     /// Records the layout that the ledger has.
     pub fn set_layout(&self, layout: &Layout) -> Result<(), Error> {
+        // A new directory must remember whose secrets it has until it has taken that service over.
+        if layout.is_new() {
+            self.set_origin(self.origin())?;
+        }
         self.write_layout(LAYOUT, layout)
+    }
+
+    /// The only cluster that can found a service with these secrets, and leave out no other that has them.
+    /// For the secrets of several cells it is their directory, since none of the cells could.
+    pub fn origin(&self) -> Option<ClusterId> {
+        match self.layout().filter(|layout| !layout.cells.is_empty()) {
+            Some(layout) if layout.cells.len() > 1 => Some(layout.directory.cluster),
+            Some(layout) => layout.cells.values().next().map(|cell| cell.description.cluster),
+            None => serde_json::from_str(&self.read_own(ORIGIN).ok()?).ok()?,
+        }
+    }
+
+    fn set_origin(&self, origin: Option<ClusterId>) -> Result<(), Error> {
+        self.write(ORIGIN, &(serde_json::to_string(&origin).expect("it is a number") + "\n"))
     }
 
     /// The layout that a gateway starts from: the later of the anchor's and its own.
@@ -48,12 +68,13 @@ impl Folder {
         if new.exists() {
             return Err(Error::Exists(new.0.clone()));
         }
-        new.fill(&self.files_for_new_cluster(&[])?)
+        new.fill(&self.files_for_new_cluster(&[])?)?;
+        new.set_origin(new.origin().or(self.cluster()?))
     }
 
     /// Forgets the service, so that a cluster which is founded from this folder is on its own.
     pub(super) fn forget_layouts(&self) {
-        for name in [LAYOUT, GATEWAY_LAYOUT] {
+        for name in [LAYOUT, GATEWAY_LAYOUT, ORIGIN] {
             std::fs::remove_file(self.0.join(name)).ok();
         }
     }

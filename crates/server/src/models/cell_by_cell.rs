@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use protocol::cells::operating::{CellChange, CellsError};
+use protocol::cells::operating::CellsError;
 use protocol::cells::{Layout, Stage};
 use protocol::{Address, CellId};
 
@@ -93,7 +93,7 @@ pub(super) async fn take_out(changes: &Changes, cell: CellId) -> Result<()> {
 /// Has `cell` sent requests again, once the directory knows which model it has.
 pub(super) async fn put_back(changes: &Changes, cell: CellId) -> Result<()> {
     changes.until_described(cell).await?;
-    changes.order(cell, CellChange::Resume).await.map(drop)
+    changes.resume(cell).await.map(drop)
 }
 
 #[cfg(test)]

@@ -40,7 +40,9 @@ impl Changes {
         println!("It is {cell}.");
         let awaited = |status: &ServiceStatus| {
             let joining = (status.layout.stage(cell) == Some(Stage::Joining)).then_some(&cell);
-            let unread = joining.or(status.awaited.first())?;
+            let Some(unread) = joining.or(status.awaited.first()) else {
+                return lag(status, cell, status.layout.revision);
+            };
             let reason = silence(status, *unread).map(|it| format!(", but {it}"));
             Some(format!("the directory must read {unread}{}", reason.unwrap_or_default()))
         };
@@ -54,19 +56,22 @@ impl Changes {
         let revision = status.layout.revision;
         let awaited = |status: &ServiceStatus| match status.cells.get(&cell)? {
             _ if !is_draining(status) => None,
-            Err(_) => silence(status, cell),
-            Ok(it) if it.copy.is_none_or(|copy| copy.layout < revision) => {
-                Some(format!("{cell} has yet to hear of the order"))
+            Ok(it) if it.running_streams > 0 => {
+                Some(format!("replies running in {cell}: {}", it.running_streams))
             }
-            Ok(it) if it.running_streams == 0 => None,
-            Ok(it) => Some(format!("replies running in {cell}: {}", it.running_streams)),
+            _ => lag(status, cell, revision),
         };
         let status = self.watch(status, awaited).await?;
         ensure!(is_draining(&status), "another command has resumed or removed {cell}");
         Ok(status)
     }
 
-    /// Returns once the directory has forgotten the cell.
+    /// Returns once the cell takes requests again.
+    pub(crate) async fn resume(&self, cell: CellId) -> Result<ServiceStatus> {
+        self.until_copied(self.order(cell, CellChange::Resume).await?, |it| it == cell).await
+    }
+
+    /// Returns once the directory has forgotten the cell, and another cell knows that.
     pub(crate) async fn remove(&self, cell: CellId) -> Result<ServiceStatus> {
         let awaited = |status: &ServiceStatus| match status.cells.get(&cell)? {
             Err(_) => silence(status, cell),
@@ -75,7 +80,14 @@ impl Changes {
                 it.running_streams + it.kept_streams
             )),
         };
-        self.watch(self.order(cell, CellChange::Remove).await?, awaited).await
+        let status = self.watch(self.order(cell, CellChange::Remove).await?, awaited).await?;
+        // A directory that replaced this one would otherwise wait for a cell that has been switched off.
+        let revision = status.layout.revision;
+        let unheard = |status: &ServiceStatus| {
+            let lags = status.cells.keys().map(|&other| lag(status, other, revision));
+            lags.collect::<Option<Vec<_>>>()?.pop()
+        };
+        self.watch(status, unheard).await
     }
 
     /// Says what would be lost, asks unless `yes`, and has the directory forget the cell.
@@ -88,11 +100,18 @@ impl Changes {
                 cell.0
             );
             println!(
-                "Every reply in {cell}, running or stored, would count as erased, and only a backup \
-                 could bring its daily totals back. Revocations would no longer reach it, so make sure \
+                "Every reply in {cell}, running or stored, would count as erased, and its latest \
+                 use may be missing from the daily totals. Revocations would no longer reach it, so make sure \
                  that these stay stopped: {}",
                 listed.description.anchors.join(", ")
             );
+            if status.awaited.contains(&cell) {
+                println!(
+                    "This directory has never read {cell}. A repeat of one of its idempotency keys would \
+                     get a new reply, only a backup may have its totals, and for a day no peer would draft \
+                     a chat's later turns."
+                );
+            }
             confirm("forget it", yes)?;
         }
         self.order(cell, CellChange::Forget).await
@@ -113,7 +132,33 @@ impl Changes {
         for &cell in chosen.iter().chain(cells.keys().filter(|cell| !chosen.contains(cell))) {
             status = self.order(cell, CellChange::SetDefault(chosen.contains(&cell))).await?;
         }
-        Ok(status)
+        self.until_copied(status, |_| true).await
+    }
+
+    /// Returns once the cells that are `concerned` have the layout in `status`. If one does not get it soon,
+    /// this fails and names it, since a cell that is cut off goes on under its former orders.
+    async fn until_copied(
+        &self,
+        mut status: ServiceStatus,
+        concerned: impl Fn(CellId) -> bool,
+    ) -> Result<ServiceStatus> {
+        let revision = status.layout.revision;
+        let deadline = Instant::now() + self.wait.min(LONGEST_SILENCE);
+        loop {
+            let cells = status.cells.keys().filter(|&&cell| concerned(cell));
+            let lags = Vec::from_iter(cells.filter_map(|&cell| lag(&status, cell, revision)));
+            if lags.is_empty() {
+                return Ok(status);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the order is not yet in force everywhere: {}. The directory has it, and will pass it on. \
+                 Repeat this to check",
+                lags.join("; ")
+            );
+            sleep(POLL_INTERVAL).await;
+            status = self.directory.send(&CellsRequest::List).await?;
+        }
     }
 
     /// Returns once the layout names the model that the cell now has.
@@ -129,7 +174,7 @@ impl Changes {
     }
 
     /// Returns as soon as the directory has committed the change.
-    pub(crate) async fn order(&self, cell: CellId, change: CellChange) -> Result<ServiceStatus> {
+    async fn order(&self, cell: CellId, change: CellChange) -> Result<ServiceStatus> {
         self.directory.send(&CellsRequest::Change(cell, change)).await
     }
 
@@ -156,6 +201,15 @@ impl Changes {
         }
         Ok(status)
     }
+}
+
+/// Why a cell is not known to have this revision of the layout, if it is not.
+fn lag(status: &ServiceStatus, cell: CellId, revision: u64) -> Option<String> {
+    let Ok(heard) = status.cells.get(&cell)? else { return silence(status, cell) };
+    let is_behind = heard.copy.is_none_or(|copy| {
+        copy.generation != status.layout.directory.generation || copy.layout < revision
+    });
+    is_behind.then(|| format!("{cell} has yet to hear of the order"))
 }
 
 /// Why the directory has had no answer from a cell, if it has had none.

@@ -18,6 +18,9 @@ pub struct Report {
     pub time_zones: BTreeSet<String>,
     /// The cells that did not answer. If there are any, the figures may be too low.
     pub missing: Vec<String>,
+    /// The cells that were lost and forgotten, each with the days for which its figures may be too low for good.
+    #[serde(default)]
+    pub forgotten: Vec<String>,
     /// The rows, oldest first. One that would have no use at all is left out.
     pub rows: Vec<Row>,
     /// All the rows together.
@@ -100,9 +103,16 @@ impl Report {
 
     /// Says which cells are missing, if any are.
     pub fn warning(&self) -> Option<String> {
-        let missing = self.missing.join(" or ");
-        (!missing.is_empty())
-            .then(|| format!("These totals are incomplete: no answer came from {missing}."))
+        let (missing, forgotten) = (self.missing.join(" or "), self.forgotten.join(", "));
+        let mut sentences = Vec::new();
+        if !missing.is_empty() {
+            sentences.push(format!("These totals are incomplete: no answer came from {missing}."));
+        }
+        if !forgotten.is_empty() {
+            sentences
+                .push(format!("Some use may have been lost with a forgotten cell: {forgotten}."));
+        }
+        (!sentences.is_empty()).then(|| sentences.join(" "))
     }
 
     /// The rows as CSV. Any warning is the last row, so that it stays with the file.

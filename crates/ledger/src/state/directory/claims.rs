@@ -22,7 +22,7 @@ pub(crate) struct Claims {
 pub(crate) struct HeldClaim {
     pub number: u64,
     pub cell: CellId,
-    account: AccountId,
+    pub account: AccountId,
 }
 
 impl Claims {
