@@ -10,9 +10,11 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 
-use crate::service::{DIRECTORY, Service, addresses, eventually};
+use crate::service::{DIRECTORY, Service, add, addresses, eventually};
 
 pub(crate) const CHAT: &str = "POST /v1/chat/completions";
+pub(crate) const ERASE: &str = "DELETE /v1/chat/completions";
+pub(crate) const OFFER: &str = "x-draftmesh-key-prefix";
 pub(crate) const RESPOND: &str = "POST /v1/responses";
 
 /// Starts a gateway for each group of nodes, which is told of no others. It keeps its layout over a restart.
@@ -34,6 +36,14 @@ pub(crate) fn start_gateways(service: &mut Service) {
             }
         });
     }
+}
+
+/// Adds both cells, and returns once every gateway is linked to them.
+pub(crate) fn with_gateways(mut service: Service) -> Service {
+    (0..2).for_each(|cell| service.run(add(cell)));
+    start_gateways(&mut service);
+    (0..3).for_each(|gateway| service.run(until_linked(gateway, 6)));
+    service
 }
 
 pub(crate) fn gateway(group: u16) -> String {
@@ -99,10 +109,15 @@ impl Request {
         self.try_send(gateway).await.unwrap()
     }
 
+    /// Sends it until the answer is not 503.
+    pub(crate) async fn insist(&self, gateway: u16) -> Answer {
+        eventually(async || self.try_send(gateway).await.filter(|it| it.status != 503)).await
+    }
+
     async fn try_send(&self, group: u16) -> Option<Answer> {
         let mut io = Simulated.connect(&format!("{}:80", gateway(group))).await.ok()?;
-        let body =
-            if self.head.starts_with("POST") { self.body.to_string() } else { String::new() };
+        let has_body = ["POST", "PUT"].iter().any(|method| self.head.starts_with(method));
+        let body = if has_body { self.body.to_string() } else { String::new() };
         let request = format!("{}content-length: {}\r\n\r\n{body}", self.head, body.len());
         io.write_all(request.as_bytes()).await.ok()?;
         let mut lines = BufReader::new(io).lines();

@@ -1,8 +1,11 @@
 //! What a gateway and an operator see of two cells and their directory.
 
 mod client;
+mod cut_off;
 mod leases;
+mod orders;
 mod peers;
+mod replacement;
 mod routing;
 mod service;
 mod sites;

@@ -7,30 +7,17 @@ use draftmesh_anchor::{KvCacheSettings, Settings};
 use futures::future::join_all;
 use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsRequest};
-use protocol::keys::{Grant, Kind};
+use protocol::keys::Kind;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::client::*;
 use crate::service::*;
 
-const ERASE: &str = "DELETE /v1/chat/completions";
-const OFFER: &str = "x-draftmesh-key-prefix";
 const WHOLE: &str = r#""finish_reason":"length""#;
 
 fn serving() -> Service {
     with_gateways(Service::apart())
-}
-
-fn with_gateways(mut service: Service) -> Service {
-    (0..2).for_each(|cell| service.run(add(cell)));
-    start_gateways(&mut service);
-    (0..3).for_each(|gateway| service.run(until_linked(gateway, 6)));
-    service
-}
-
-async fn change(cell: u16, change: CellChange) {
-    operate(CellsRequest::Change(CellId(cell), change)).await.unwrap();
 }
 
 /// Has only `cell` take new streams.
@@ -264,14 +251,6 @@ fn each_model_is_listed_and_served_by_its_own_cells() {
 
 #[test]
 fn a_key_that_is_added_or_revoked_through_one_gateway_is_so_at_once_through_all() {
-    let with_operator = |_, settings: &mut Settings| {
-        settings.ledger.export.keys.merge([Grant::new(
-            "op",
-            Kind::OperatorKey,
-            Default::default(),
-            "op",
-        )]);
-    };
     with_gateways(Service::apart_with(with_operator)).run(async {
         let new = json!({"name": "new", "kind": Kind::ApiKey});
         let added = Request::by("op", "POST /operator/keys").with(new).send(0).await.json().await;

@@ -14,20 +14,24 @@ use ledger::Role;
 use link::{Identity, Links, Purpose, Simulated};
 use model::{Chat, Message, SimulatedClock};
 use prometheus_client::registry::Registry;
-use protocol::cells::operating::{CellsError, CellsRequest, ServiceStatus};
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
 use protocol::cells::{Claim, ClaimRequest, RouteRequest, Routing, Stage};
 use protocol::export::Export;
 use protocol::keys::{Grant, KeyAction, KeyLimits, KeyRefusal, Kind};
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, ToGateway};
+use protocol::usage::{Day, Today};
 use protocol::{Address, AnchorId, CellId, Site, StreamId};
 use replication::operator::{plan_recovery, recover};
 use replication::{DiskCopy, MemoryDisk};
+use secrets::Folder;
 use secrets::remote::Reading;
 use stand_in::{Target, Weights};
 use tokio::time::sleep;
 
 /// The first two groups of three nodes are the cells of those numbers, and this one is the directory.
 pub(crate) const DIRECTORY: u16 = 2;
+/// This group is started only to replace that directory.
+pub(crate) const SUCCESSOR: u16 = 3;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
@@ -88,7 +92,7 @@ impl Service {
         for (id, disk) in (0..).zip(disks.clone()) {
             let starts = RefCell::new(0..);
             sim.host(host(id), move || {
-                node(id, starts.borrow_mut().next().unwrap(), disk.clone(), setup)
+                node(id, starts.borrow_mut().next().unwrap(), disk.clone(), setup, None)
             });
         }
         Self { sim, setup, disks, clients: 0 }
@@ -136,27 +140,50 @@ impl Service {
         });
     }
 
+    /// Founds a second directory, which has no cells. Its first node may be given a secrets folder.
+    pub(crate) fn found_successor(&mut self, mut secrets: Option<Folder>) {
+        for id in nodes(SUCCESSOR) {
+            let (setup, secrets) = (self.setup, secrets.take());
+            self.sim
+                .host(host(id), move || node(id, 0, MemoryDisk::default(), setup, secrets.clone()));
+        }
+    }
+
+    /// Loses the directory, and has a new one begin to take the service over through `cell`.
+    pub(crate) fn replace_directory(&mut self, cell: u16) {
+        self.cut_power(nodes(DIRECTORY));
+        self.found_successor(None);
+        self.run(insist(SUCCESSOR, CellsRequest::Add(addresses(cell))));
+    }
+
     pub(crate) fn restart(&mut self, ids: Range<u32>) {
         ids.for_each(|id| self.sim.bounce(host(id)));
     }
 }
 
 /// Runs one node, and starts it again whenever its ledger asks for that.
-async fn node(id: u32, start: u64, disk: MemoryDisk, setup: Setup) -> turmoil::Result {
+async fn node(
+    id: u32,
+    start: u64,
+    disk: MemoryDisk,
+    setup: Setup,
+    secrets: Option<Folder>,
+) -> turmoil::Result {
     let (group, cost) = ((id / 3) as u16, Cost::reference());
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
         let ledger = ledger::Settings {
-            role: if group == DIRECTORY { Role::Directory } else { Role::Anchor },
+            role: if group >= DIRECTORY { Role::Directory } else { Role::Anchor },
             site: if setup.has_sites { site(id) } else { Site::default() },
             retention: RETENTION,
+            today: || Today { day: Day(20_270_315), ..Today::default() },
             seed: 10_000 * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
             export: Export::of(grants().into_iter().filter(|_| group == 0)),
             peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
-        match run(ledger, cost, Arc::new(disk.clone()), setup).await {
+        match run(ledger, cost, Arc::new(disk.clone()), setup, secrets.clone()).await {
             Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
             ended => ended?,
         }
@@ -169,12 +196,13 @@ async fn run(
     cost: Cost,
     disk: Arc<MemoryDisk>,
     setup: Setup,
+    secrets: Option<Folder>,
 ) -> Result<(), Error> {
     let (listen, identity) = (ledger.anchors[&ledger.id].clone(), Identity::unchecked());
     let (network, registry, never) =
         (Arc::new(Simulated), &mut Registry::default(), std::future::pending::<()>());
     if ledger.role == Role::Directory {
-        let settings = VoterSettings { ledger, listen, identity, secrets: None };
+        let settings = VoterSettings { ledger, listen, identity, secrets };
         return Voter::start(settings, network, disk, registry).await?.run(never).await;
     }
     let (clock, cell) = (SimulatedClock::default(), (ledger.id.0 / 3) as u16);
@@ -233,6 +261,12 @@ pub(crate) fn key() -> Grant {
 pub(crate) fn limited_key(at_once: u32) -> Grant {
     let limits = KeyLimits { at_once: at_once.try_into().ok(), ..KeyLimits::default() };
     Grant::new(&format!("key-{at_once}"), Kind::ApiKey, limits, &at_once.to_string())
+}
+
+/// Adds an operator key whose secret is "op".
+pub(crate) fn with_operator(_: u16, settings: &mut Settings) {
+    let operator = Grant::new("op", Kind::OperatorKey, KeyLimits::default(), "op");
+    settings.ledger.export.keys.merge([operator]);
 }
 
 /// What the first cell is founded with.
@@ -296,8 +330,24 @@ pub(crate) async fn route(stream: u128, cell: u16, fenced: Option<Claim>) -> Rou
 }
 
 pub(crate) async fn operate(request: CellsRequest) -> Result<ServiceStatus, CellsError> {
+    operate_at(DIRECTORY, request).await
+}
+
+pub(crate) async fn change(cell: u16, change: CellChange) {
+    operate(CellsRequest::Change(CellId(cell), change)).await.unwrap();
+}
+
+/// Repeats a request until this directory has carried it out.
+pub(crate) async fn insist(directory: u16, request: CellsRequest) -> ServiceStatus {
+    eventually(async || operate_at(directory, request.clone()).await.ok()).await
+}
+
+pub(crate) async fn operate_at(
+    directory: u16,
+    request: CellsRequest,
+) -> Result<ServiceStatus, CellsError> {
     let attempt = async {
-        let link = links().dial(&addresses(DIRECTORY)[0], Purpose::Directory).await?;
+        let link = links().dial(&addresses(directory)[0], Purpose::Directory).await?;
         let (mut sender, mut receiver) = link.split();
         sender.send(&request).await?;
         receiver.recv().await

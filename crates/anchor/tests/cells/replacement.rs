@@ -1,0 +1,126 @@
+//! What survives when the directory is replaced or recovered, and a cell is lost too.
+
+use std::time::Duration;
+
+use protocol::CellId;
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
+use secrets::Folder;
+use secrets::remote::Reading;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::client::*;
+use crate::service::*;
+
+const FORGET: CellsRequest = CellsRequest::Change(CellId(1), CellChange::Forget);
+
+fn private_turn() -> Request {
+    Request::chat(0).with(json!({"private": true})).keyed("once")
+}
+
+fn second_turn(chat: usize) -> Request {
+    let first = format!("Where is shelf {chat}?");
+    let turns = [("user", &*first), ("assistant", "Upstairs."), ("user", "Is there a lift?")];
+    let messages = turns.map(|(role, content)| json!({"role": role, "content": content}));
+    Request::chat(chat).with(json!({"messages": messages}))
+}
+
+/// A service whose second cell has answered [`private_turn`].
+fn after_private_turn() -> Service {
+    let mut service = with_gateways(Service::apart_with(with_operator));
+    service.run(async {
+        change(0, CellChange::Drain).await;
+        assert_eq!(private_turn().send(0).await.cell(), 1);
+        change(0, CellChange::Resume).await;
+    });
+    service
+}
+
+#[test]
+fn a_forgotten_cells_keys_and_private_chats_outlast_the_directory() {
+    let mut service = after_private_turn();
+    service.cut_power(nodes(1));
+    service.run(operate(FORGET)).unwrap();
+    service.replace_directory(0);
+    service.run(async {
+        assert_eq!(second_turn(1).keyed("fresh").insist(0).await.privacy(), "open");
+        assert_eq!(second_turn(0).send(0).await.privacy(), "private");
+        assert_eq!(private_turn().send(0).await.status, 410);
+    });
+}
+
+#[test]
+fn a_cell_is_not_forgotten_while_no_other_can_take_over_its_records() {
+    let mut service = Service::joined();
+    service.cut_power(nodes(0).start..nodes(1).end);
+    service.run(async {
+        assert_eq!(operate(FORGET).await, Err(CellsError::NotHandedOver(CellId(1))));
+        assert_eq!(operate(CellsRequest::List).await.unwrap().layout.cells.len(), 2);
+    });
+}
+
+#[test]
+fn every_continued_chat_is_private_after_a_cell_and_the_directory_are_lost_together() {
+    let mut service = after_private_turn();
+    service.cut_power(nodes(1));
+    service.replace_directory(0);
+    service.run(async {
+        insist(SUCCESSOR, FORGET).await;
+        assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.privacy(), "open");
+        assert_eq!(Request::chat(2).send(0).await.privacy(), "open");
+        for turn in [second_turn(0), second_turn(0).keyed("next")] {
+            assert_eq!(turn.send(0).await.privacy(), "private");
+        }
+    });
+}
+
+#[test]
+fn a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short() {
+    let mut service = after_private_turn();
+    service.run(async { sleep(Duration::from_secs(30)).await });
+    service.cut_power(nodes(1));
+    service.run(operate(FORGET)).unwrap();
+    service.cut_power(nodes(DIRECTORY));
+    service.run(async {
+        let report = Request::by("op", "GET /operator/usage").send(0).await.json().await;
+        assert_eq!(report["total"]["chats"], 1);
+        assert_eq!(report["forgotten"], json!(["cell-1 on 2027-03-15"]));
+        let earlier =
+            Request::by("op", "GET /operator/usage?to=2027-03-14").send(0).await.json().await;
+        assert_eq!(earlier["forgotten"], json!([]));
+    });
+}
+
+#[test]
+fn a_directory_that_has_yet_to_read_a_cell_does_not_offer_its_keys_as_the_latest() {
+    let mut service = Service::joined();
+    let old = service.disks[nodes(DIRECTORY).start as usize].copy();
+    service.cut_power(nodes(1));
+    service.recover(DIRECTORY, &old);
+    service.run(async {
+        until(|service| service.awaited == [CellId(1)]).await;
+        assert!(Reading::of_first(&links(), &addresses(DIRECTORY), None).await.is_err());
+    });
+}
+
+#[test]
+fn a_directory_with_a_services_secrets_takes_no_new_cluster_before_a_cell_of_that_service() {
+    let mut service = Service::apart();
+    service.run(add(0));
+    let layout = service.run(insist(DIRECTORY, CellsRequest::List)).layout;
+    let scratch = tempfile::tempdir().unwrap();
+    let [of_cell, copy] = ["cell", "copy"].map(|name| Folder::at(scratch.path().join(name)));
+    of_cell.create(&["localhost".into()]).unwrap();
+    of_cell.set_layout(&layout).unwrap();
+    of_cell.copy_for_new_cluster(&copy).unwrap();
+
+    service.cut_power(nodes(DIRECTORY));
+    service.found_successor(Some(copy));
+    service.run(async {
+        let newcomer = CellsRequest::Add(addresses(1));
+        insist(SUCCESSOR, CellsRequest::List).await;
+        assert_eq!(operate_at(SUCCESSOR, newcomer.clone()).await, Err(CellsError::NotFirst));
+        insist(SUCCESSOR, CellsRequest::Add(addresses(0))).await;
+        assert_eq!(insist(SUCCESSOR, newcomer).await.added, Some(CellId(1)));
+    });
+}
