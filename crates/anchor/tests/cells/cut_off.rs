@@ -86,3 +86,31 @@ fn a_gateway_takes_no_word_of_a_directory_that_may_have_been_replaced() {
         }
     });
 }
+
+#[test]
+fn a_gateway_leaves_a_replaced_directory_although_recoveries_have_given_it_the_highest_revision() {
+    let mut service = serving();
+    service.replace_directory(0);
+    assert_eq!(service.run(async { Request::chat(0).keyed("a").insist(0).await.status }), 200);
+    for _ in 0..2 {
+        let disk = service.disks[nodes(DIRECTORY).start as usize].copy();
+        service.recover(DIRECTORY, &disk);
+        service.run(insist(DIRECTORY, CellsRequest::List));
+    }
+    service.sim.bounce(gateway(DIRECTORY));
+    service.run(async {
+        for number in 1..20 {
+            assert_eq!(Request::chat(number).keyed(number).insist(DIRECTORY).await.status, 200);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the chat could not begin")]
+fn a_chat_that_asks_for_privacy_begins_while_the_directory_is_down() {
+    let mut service = serving();
+    service.cut_power(nodes(DIRECTORY));
+    let first = Request::chat(0).with(json!({"privacy": "private"})).keyed("draftmesh-cell-0-a");
+    let status = service.run(async move { first.send(0).await.status });
+    assert_eq!(status, 200, "the chat could not begin");
+}
