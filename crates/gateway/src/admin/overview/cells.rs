@@ -41,7 +41,7 @@ pub struct Cell {
     pub cluster: Cluster,
 }
 
-/// One site. A cell that does not answer at all is left out of these figures.
+/// One site. A cell that does not answer at all counts as spread evenly over the sites that the layout gives it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Site {
     /// Its name.
@@ -80,7 +80,7 @@ impl Service {
             service.directory.health = Health::Down;
             service.directory.summary = format!("It routes nothing until it has read {unread}.");
         }
-        Self { sites: service.count_sites(), ..service }
+        Self { sites: service.count_sites(layout), ..service }
     }
 
     /// The directory and then each cell.
@@ -89,7 +89,7 @@ impl Service {
         [(Part::Directory, &self.directory)].into_iter().chain(cells)
     }
 
-    fn count_sites(&self) -> Vec<Site> {
+    fn count_sites(&self, layout: &Layout) -> Vec<Site> {
         let mut sites = BTreeMap::<_, Site>::new();
         for anchor in self.cells.iter().flat_map(|cell| &cell.cluster.anchors) {
             let site = sites.entry(&anchor.site).or_default();
@@ -105,6 +105,15 @@ impl Service {
             let witnesses = witnesses.iter().filter(|it| it.voter).map(|it| &it.site);
             for site in vital_sites(anchors.chain(witnesses)) {
                 sites.entry(site).or_default().vital_to.push(part.to_string());
+            }
+        }
+        for silent in self.cells.iter().filter(|cell| cell.cluster.anchors.is_empty()) {
+            let listed = &layout.cells[&silent.id].description;
+            for site in listed.sites.iter().cycle().take(listed.anchors.len()) {
+                sites.entry(site).or_default().anchors += 1;
+            }
+            if let [only] = Vec::from_iter(&listed.sites)[..] {
+                sites.entry(only).or_default().vital_to.push(silent.id.to_string());
             }
         }
         sites.retain(|name, _| name.is_named());
@@ -160,6 +169,7 @@ impl Service {
 #[cfg(test)]
 mod tests {
     use protocol::AnchorId;
+    use protocol::cells::CellDescription;
     use protocol::report::Listed;
 
     use super::*;
@@ -180,7 +190,12 @@ mod tests {
     fn service(answering: [u32; 3]) -> (Service, Cluster) {
         let mut layout = Layout::default();
         for id in 0..2 {
-            let (description, is_default) = (Default::default(), id == 0);
+            let sites = [&["a", "b", "c"][..], &["b"]][usize::from(id)]
+                .iter()
+                .map(|it| it.parse().unwrap());
+            let (anchors, is_default) = (vec![String::new(); 3], id == 0);
+            let description =
+                CellDescription { anchors, sites: sites.collect(), ..Default::default() };
             let cell = protocol::cells::Cell { description, stage: Stage::Serving, is_default };
             layout.cells.insert(CellId(id), cell);
         }
@@ -201,6 +216,12 @@ mod tests {
             service.sites.iter().map(|it| (it.name.as_str(), it.serving, it.vital_to.concat()));
         let expected = [("a", 1, "the directory"), ("b", 4, "cell-1"), ("c", 1, "")];
         assert!(sites.eq(expected.map(|(name, serving, parts)| (name, serving, parts.into()))));
+    }
+
+    #[test]
+    fn a_silent_cell_still_counts_at_its_site() {
+        let site = service([3, 0, 3]).0.sites.remove(1);
+        assert_eq!((site.serving, site.anchors, site.vital_to), (1, 4, vec!["cell-1".into()]));
     }
 
     #[test]
