@@ -40,7 +40,8 @@ pub(crate) enum Command {
     /// Cancels, erases or fences a stream, unless the account that asks has had its key revoked.
     Act(StreamId, StreamAction, AccountId, Option<Routing>),
     ChangeAnchor(AnchorId, AnchorChange),
-    /// Takes the keys and the page's settings from secrets folders. Only a founding logs this.
+    /// Takes the keys and the page's settings from secrets folders, at a founding. An operator's choice
+    /// between ledgers also logs this, with revocations only.
     Import(Export),
     /// Adds and revokes keys for an operator, if the operator's own key is still in force.
     ChangeKeys(KeyChange),
@@ -79,6 +80,11 @@ pub(crate) enum Command {
     ForgetTerminals(CallerId, Vec<Retirement>),
     /// A `Submit` in a cell, for a caller who asked for the model `default`. From version 21.
     SubmitForDefault(StreamRequest),
+    /// Begins a timeline of the [history](protocol::history).
+    BeginTimeline {
+        boot_id: u64,
+        accepts_loss: bool,
+    },
 }
 
 /// A change to a directory's ledger.

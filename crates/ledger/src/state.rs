@@ -34,9 +34,10 @@ use std::io::{self, Write};
 use std::ops::Deref;
 use std::time::Duration;
 
+use protocol::history::History;
 use protocol::integrity::checksum;
 use protocol::serving::{End, Opened, Refusal};
-use protocol::versioned::encoded_as;
+use protocol::versioned::{Since, encoded_as};
 use protocol::{AnchorId, StreamId};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -80,6 +81,7 @@ pub(crate) struct Parts {
     terminal_list: TerminalList,
     enrolment: Option<Enrolment>,
     directory: Option<Directory>,
+    history: Since<21, History>,
 }
 
 /// The version under which commands are applied. The log's membership records it, and a snapshot does not.
@@ -198,6 +200,10 @@ impl Parts {
         &self.terminal_list
     }
 
+    pub(crate) fn history(&self) -> &History {
+        &self.history
+    }
+
     pub(crate) fn enrolment(&self) -> Option<&Enrolment> {
         self.enrolment.as_ref()
     }
@@ -303,6 +309,7 @@ impl Checksummed for Parts {
             daily_totals,
             enrolment,
             directory,
+            history,
             terminal_list: _,
         } = self;
         let service = (
@@ -311,6 +318,6 @@ impl Checksummed for Parts {
         );
         let parts =
             [anchors.checksum(), streams.checksum(), settings.checksum(), daily_totals.checksum()];
-        checksum(&(version.0, clocks, parts, service))
+        checksum(&(version.0, clocks, parts, service, history.writes))
     }
 }
