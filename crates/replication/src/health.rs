@@ -142,6 +142,7 @@ impl Leadership {
     /// stalled.
     fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>, leads: bool) -> bool {
         if !leads {
+            node.is_unreached.store(false, Ordering::Relaxed);
             *self = Self::new();
             return false;
         }
@@ -161,12 +162,12 @@ impl Leadership {
         let is_recent = |at| node.delays().is_within(UNREACHED_AFTER, at);
         let calls =
             |id: &AnchorId| *id == metrics.id || node.callers.last_call(*id).is_some_and(is_recent);
-        let unreached = !is_recent(self.since) && !most(&calls);
-        if (stuck || unreached)
-            && most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id))
-        {
-            let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
-            tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
+        // A leader that few can call still serves by itself, so it gives way only to one that could win.
+        node.is_unreached.store(!is_recent(self.since) && !most(&calls), Ordering::Relaxed);
+        if stuck && most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id)) {
+            tracing::warn!(
+                "this anchor leaves the leadership to the other voters: nothing commits"
+            );
             node.connections.mute_for(STEP_ASIDE_FOR);
             *self = Self::new();
         }

@@ -99,6 +99,7 @@ pub(crate) async fn start(
         appointment: Default::default(),
         stale_candidate: Default::default(),
         confirmed: Default::default(),
+        is_unreached: Default::default(),
         stalled: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),

@@ -68,6 +68,8 @@ pub(crate) struct Node {
     pub(crate) confirmed: Mutex<Option<Instant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
+    /// Whether this replica is the leader and most voters have not called it lately.
+    pub(crate) is_unreached: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.

@@ -3,8 +3,9 @@
 //! A successor campaigns with no pre-vote, so one that cannot win deposes the leader for nothing. That it
 //! answers the leader does not show that it reaches anyone else, so each candidate is asked first.
 //!
-//! A witness and a vetoed replica must be able to win an election, since either may have the longest log
-//! of a quorum. They then lead only until another voter can. See `deputy` for the time until then.
+//! A witness, a vetoed replica and one that the others cannot call must all be able to win an election, since
+//! any may have the longest log of a quorum. They then lead only until another voter can. `deputy` says how
+//! the cluster serves under a witness meanwhile.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -24,12 +25,13 @@ use crate::Status;
 use crate::applier::Raft;
 use crate::membership::silence::{is_connected, other_voters};
 use crate::node::Node;
-use crate::raft::{HEARTBEAT, LEASE, TICK, last_held};
+use crate::raft::{HEARTBEAT, TICK, last_held};
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::Request;
 
 /// The time for finding a successor, and then again for its election.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+const BETWEEN_CHECKS: Duration = Duration::from_millis(50);
 /// A handover has succeeded once another voter has led for this long. A leader that cannot commit steps
 /// down sooner.
 const SETTLED_AFTER: Duration = Duration::from_secs(2);
@@ -65,8 +67,13 @@ pub(crate) async fn pass_on(node: &Node, raft: &Raft) -> Infallible {
                 backoffs.clear();
             }
         } else if is_fit(node) {
-            sleep(LEASE).await;
+            sleep(BETWEEN_CHECKS).await;
         } else if let Some(successor) = await_successor(node, raft, &backoffs).await {
+            if node.is_unreached.load(Ordering::Relaxed) {
+                tracing::warn!(
+                    "this anchor leaves the leadership to the other voters: they cannot reach its port"
+                );
+            }
             let backoff = backoffs.entry(successor).or_default();
             *backoff = (*backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
             transfer_to(node, raft, successor).await;
@@ -74,7 +81,7 @@ pub(crate) async fn pass_on(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
-/// The first voter that is ready to lead. `None` if the leader or the members change first.
+/// The first voter that is ready to lead. `None` if the members change first, or none is needed any more.
 async fn await_successor(
     node: &Node,
     raft: &Raft,
@@ -86,13 +93,19 @@ async fn await_successor(
             sleep(*backoff).await;
         }
         while !is_ready(node, raft, id).await {
-            sleep(LEASE / 6).await;
+            sleep(BETWEEN_CHECKS).await;
         }
         id
     }));
+    let becoming_fit = async {
+        while !is_fit(node) {
+            sleep(BETWEEN_CHECKS).await;
+        }
+    };
     tokio::select! {
         biased;
         _ = status.wait_for(|it| it.leader != Some(node.settings.id)) => None,
+        () = becoming_fit => None,
         _ = members.changed() => None,
         Some(successor) = offers.next() => Some(successor),
     }
@@ -100,7 +113,8 @@ async fn await_successor(
 
 /// Whether this replica could do a leader's work, if it could win an election.
 pub(super) fn is_fit(node: &Node) -> bool {
-    !node.settings.is_witness() && !node.is_vetoed.load(Ordering::Relaxed)
+    let hindrances = [&node.is_vetoed, &node.is_unreached];
+    !node.settings.is_witness() && !hindrances.iter().any(|it| it.load(Ordering::Relaxed))
 }
 
 /// Whether this replica is fit to lead, and it and a quorum can call one another.

@@ -74,17 +74,15 @@ impl Case {
         }
     }
 
-    /// Whether some member is connected to the rest of a quorum. After a start they must all be connected
-    /// to one another, since each has to hear from a quorum before it votes.
+    /// Whether the members of a quorum are all connected to one another. If no member restarts, it is enough
+    /// that one is connected to the rest of a quorum and to the leader, whose last entries it needs to win.
     fn has_quorum(&self) -> bool {
         let are_connected = |a, b| !self.cuts.contains(&(a, b)) && !self.cuts.contains(&(b, a));
         (0..self.size).any(|left_out| {
             let quorum = || (0..self.size).filter(move |it| *it != left_out);
             let reaches_all = |one| quorum().all(|other| are_connected(one, other));
-            match self.event {
-                Event::Nothing => quorum().any(reaches_all),
-                _ => quorum().all(reaches_all),
-            }
+            let is_hub = |one| reaches_all(one) && are_connected(one, self.leader);
+            quorum().all(reaches_all) || (self.event == Event::Nothing && quorum().any(is_hub))
         })
     }
 
