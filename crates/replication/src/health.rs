@@ -33,9 +33,11 @@ const MAX_STALENESS: Duration = Duration::from_secs(1);
 const MAX_STANDSTILL: Duration = Duration::from_millis(2_500);
 /// A leader that commits none of its entries for this long has stalled.
 const MAX_STALL: Duration = Duration::from_millis(1_500);
-/// If a voter answers heartbeats but has made no call to the leader for this long, the leader
-/// concludes that the voter cannot dial it.
+/// If a voter's next ping has not come for this long, the leader concludes that the voter cannot dial it,
+/// or that its proposals, behind which a ping waits, only trickle in.
 const UNREACHED_AFTER: Duration = LEASE.saturating_mul(2);
+/// How long that conclusion stands, so that one ping does not call off a handover over a congested link.
+const UNREACHED_FOR: Duration = Duration::from_secs(3);
 /// How long a leader that steps down stays silent. It is long enough for several elections among
 /// the others.
 const STEP_ASIDE_FOR: Duration = Duration::from_secs(2);
@@ -131,11 +133,13 @@ struct Leadership {
     committed: u64,
     /// When it last committed something, or had nothing to commit.
     progressed: Instant,
+    /// When most voters' pings were last overdue.
+    unreached: Option<Instant>,
 }
 
 impl Leadership {
     fn new() -> Self {
-        Self { since: Instant::now(), committed: 0, progressed: Instant::now() }
+        Self { since: Instant::now(), committed: 0, progressed: Instant::now(), unreached: None }
     }
 
     /// Steps down if the others would do better without this leader. Returns whether it has
@@ -161,9 +165,13 @@ impl Leadership {
             |are: &dyn Fn(&AnchorId) -> bool| 2 * voters().filter(are).count() > voters().count();
         let is_recent = |at| node.delays().is_within(UNREACHED_AFTER, at);
         let calls =
-            |id: &AnchorId| *id == metrics.id || node.callers.last_call(*id).is_some_and(is_recent);
+            |id: &AnchorId| *id == metrics.id || node.callers.last_ping(*id).is_some_and(is_recent);
+        if !is_recent(self.since) && !most(&calls) {
+            self.unreached = Some(Instant::now());
+        }
         // A leader that few can call still serves by itself, so it gives way only to one that could win.
-        node.is_unreached.store(!is_recent(self.since) && !most(&calls), Ordering::Relaxed);
+        let is_unreached = self.unreached.is_some_and(|at| at.elapsed() < UNREACHED_FOR);
+        node.is_unreached.store(is_unreached, Ordering::Relaxed);
         if stuck && most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id)) {
             tracing::warn!(
                 "this anchor leaves the leadership to the other voters: nothing commits"

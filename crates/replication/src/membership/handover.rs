@@ -32,9 +32,9 @@ use crate::rpc::messages::Request;
 /// The time for finding a successor, and then again for its election.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const BETWEEN_CHECKS: Duration = Duration::from_millis(50);
-/// A handover has succeeded once another voter has led for this long. A leader that cannot commit steps
-/// down sooner.
-const SETTLED_AFTER: Duration = Duration::from_secs(2);
+/// A handover has succeeded once another voter has led for this long. Voters that are all as badly
+/// connected therefore come to pass the leadership on no more often than this.
+const SETTLED_AFTER: Duration = Duration::from_secs(10);
 /// How long a voter is passed over after a handover to it has failed. Each further failure doubles that.
 const FIRST_BACKOFF: Duration = Duration::from_secs(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(600);

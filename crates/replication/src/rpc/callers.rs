@@ -14,6 +14,7 @@ use crate::lock;
 #[derive(Default)]
 pub(crate) struct Callers {
     all: Mutex<BTreeMap<AnchorId, Caller>>,
+    pings: Mutex<BTreeMap<AnchorId, Instant>>,
     /// The last calls from other ledgers. They go by address, since two ledgers may use one id.
     apart: Mutex<BTreeMap<Address, Instant>>,
 }
@@ -31,12 +32,16 @@ impl Callers {
         lock(&self.all).iter().map(|(id, caller)| (*id, caller.address.clone())).collect()
     }
 
-    pub(crate) fn last_call(&self, id: AnchorId) -> Option<Instant> {
-        lock(&self.all).get(&id).map(|caller| caller.called)
+    pub(crate) fn last_ping(&self, id: AnchorId) -> Option<Instant> {
+        lock(&self.pings).get(&id).copied()
+    }
+
+    pub(super) fn record_ping(&self, id: AnchorId) {
+        lock(&self.pings).insert(id, Instant::now());
     }
 
     pub(crate) fn called_within(&self, id: AnchorId, time: Duration) -> bool {
-        self.last_call(id).is_some_and(|at| at.elapsed() < time)
+        lock(&self.all).get(&id).is_some_and(|caller| caller.called.elapsed() < time)
     }
 
     /// Whether a replica's last call showed that it would vote for an anchor with this model.

@@ -51,6 +51,9 @@ async fn take_calls<'a>(
         caller
             .as_ref()
             .inspect(|(id, address)| node.callers.record(*id, address, is_apart, call.model));
+        if let (Some((id, _)), Request::Ping) = (&caller, &call.request) {
+            node.callers.record_ping(*id);
+        }
         let number = call.number;
         let mut answer =
             reply(node, call, transfer).map(move |reply| Answer { number, reply }).boxed();

@@ -58,6 +58,21 @@ fn a_leader_whose_heartbeats_arrive_and_whose_entries_do_not_is_replaced() {
     assert!(cluster.commits_through(&[first, second]) < ms(2_500));
 }
 
+/// Each follower proposes about 60 KB in a second.
+#[test]
+fn a_leader_that_gets_the_others_proposals_only_as_a_trickle_is_replaced() {
+    for rate in [20_000, 35_000] {
+        let mut cluster = Cluster::serving(3, rate.into());
+        let [leader, first, second] = cluster.roles();
+        cluster.set_bulk(1_000);
+        cluster.set_firewall(leader, Firewall::InboundRate(rate));
+        let is_replaced =
+            |it: &Cluster| it.status(first).leader.is_some_and(|new| new.0 as usize != leader);
+        assert!(cluster.until(is_replaced) < ms(5_000));
+        cluster.recovers_on(&[first, second]);
+    }
+}
+
 #[test]
 fn no_one_serves_while_heartbeats_flow_and_nothing_commits() {
     let mut cluster = Cluster::serving(3, 8);

@@ -9,11 +9,13 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use link::{Io, Listener, Network, Simulated};
 use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
 
 #[derive(Clone, Default)]
 pub(crate) struct Sockets(Arc<Mutex<Table>>);
@@ -41,6 +43,8 @@ pub(crate) enum Firewall {
     AllData,
     SentOver(usize),
     ReceivedOver(usize),
+    /// None, but each connection that others dial delivers only this many bytes in a second.
+    InboundRate(u32),
     /// None, but a bit of this text is flipped whenever it is received, as in a faulty buffer.
     Garbling(&'static str),
 }
@@ -74,7 +78,14 @@ impl Sockets {
         table.opened += 1;
         table.open.insert(table.opened, io);
         let (sockets, number) = (self.clone(), table.opened);
-        Box::new(Socket { sockets, number, dialled, reads_stuck: false, writes_stuck: false })
+        Box::new(Socket {
+            sockets,
+            number,
+            dialled,
+            reads_stuck: false,
+            writes_stuck: false,
+            next_read: None,
+        })
     }
 }
 
@@ -110,6 +121,7 @@ struct Socket {
     dialled: Option<Address>,
     reads_stuck: bool,
     writes_stuck: bool,
+    next_read: Option<Pin<Box<Sleep>>>,
 }
 
 type Polled<T> = Poll<io::Result<T>>;
@@ -124,13 +136,27 @@ impl Socket {
         let table = self.sockets.0.lock().unwrap();
         match table.firewall {
             _ if self.dialled.as_ref().is_some_and(|it| table.blocked.contains(it)) => true,
-            Firewall::Open | Firewall::Garbling(_) => false,
+            Firewall::Open | Firewall::InboundRate(_) | Firewall::Garbling(_) => false,
             Firewall::InboundPort => self.dialled.is_none(),
             Firewall::OutboundPort => self.dialled.is_some(),
             Firewall::AllData => true,
             Firewall::SentOver(bytes) => sent > bytes,
             Firewall::ReceivedOver(bytes) => received > bytes,
         }
+    }
+
+    /// Reads a little, once the bytes before it have had their time.
+    fn trickle(&mut self, context: &mut Context, into: &mut ReadBuf, rate: u32) -> Polled<()> {
+        if let Some(wait) = &mut self.next_read {
+            ready!(wait.as_mut().poll(context));
+        }
+        let mut packet = [0; 1_000];
+        let mut packet = ReadBuf::new(&mut packet[..into.remaining().min(1_000)]);
+        ready!(self.with(|io| io.poll_read(context, &mut packet)))?;
+        into.put_slice(packet.filled());
+        let time = Duration::from_secs(packet.filled().len() as u64) / rate;
+        self.next_read = Some(Box::pin(sleep(time)));
+        Poll::Ready(Ok(()))
     }
 
     fn garble(&self, received: &mut [u8]) {
@@ -155,6 +181,10 @@ impl AsyncRead for Socket {
         context: &mut Context,
         into: &mut ReadBuf,
     ) -> Polled<()> {
+        let firewall = self.sockets.0.lock().unwrap().firewall;
+        if let (Firewall::InboundRate(rate), None) = (firewall, &self.dialled) {
+            return self.trickle(context, into, rate);
+        }
         let before = into.filled().len();
         if !self.reads_stuck {
             ready!(self.with(|io| io.poll_read(context, into)))?;
