@@ -83,7 +83,13 @@ impl Config {
             .transpose()?;
 
         let (mut given, mut open) = (Vec::new(), Vec::new());
+        let is_typed = |flag: &&Arg| {
+            typed.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine)
+        };
         for flag in command.get_arguments().chain(inherited) {
+            if command.get_arguments().filter(is_typed).any(|other| are_one_setting(flag, other)) {
+                continue;
+            }
             let Some(name) = flag.get_long() else { continue };
             let variable = format!("DRAFTMESH_{role}_{name}").to_uppercase().replace('-', "_");
             match (typed.value_source(flag.get_id().as_str()), env::var(&variable)) {
@@ -206,7 +212,14 @@ fn own_table(program: &Command) -> Option<&str> {
 
 fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {
     let excludes = |one, other| command.get_arg_conflicts_with(one).contains(&other);
-    excludes(one, other) || excludes(other, one)
+    excludes(one, other) || excludes(other, one) || are_one_setting(one, other)
+}
+
+/// A secret can be given as `--NAME` or as `--NAME-file`, and either overrides the other.
+fn are_one_setting(one: &Arg, other: &Arg) -> bool {
+    let is_file_of = |file: &str, secret| file.strip_suffix("-file") == Some(secret);
+    let names = one.get_long().zip(other.get_long());
+    names.is_some_and(|(one, other)| is_file_of(one, other) || is_file_of(other, one))
 }
 
 fn flag_names(command: &Command) -> Vec<&str> {

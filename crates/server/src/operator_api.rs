@@ -73,7 +73,13 @@ impl OperatorApi {
         let error = &serde_json::from_slice::<Value>(&body).unwrap_or_default()["error"];
         match (status, error["param"].as_str(), error["message"].as_str()) {
             (StatusCode::UNAUTHORIZED, ..) => {
-                bail!("{url} refused the key; it takes only the operator's")
+                let file = self.operator_key_file.as_ref();
+                let advice =
+                    file.map(|it| format!(", so put one that is in force in {}", it.display()));
+                bail!(
+                    "{url} refused the key; it takes only the operator's{}",
+                    advice.unwrap_or_default()
+                )
             }
             (StatusCode::BAD_REQUEST, Some(field), Some(rule)) => bail!("--{field}: {rule}"),
             (StatusCode::SERVICE_UNAVAILABLE, _, Some(reason)) => {

@@ -121,3 +121,22 @@ async fn a_recovery_from_an_old_log_revives_no_key_that_a_surviving_folder_has_a
     until(async || first.answers(&kept).await == 200).await;
     assert_eq!(first.answers(&leaked).await, 401);
 }
+
+#[tokio::test]
+async fn an_operator_key_in_a_flag_overrides_the_environment_and_that_overrides_the_settings() {
+    let server = crate::rig::pilot().await;
+    let (good, file) = (server.run("secrets add DIR operator-key ann").await, server.path("/key"));
+    std::fs::write(&file, &good).unwrap();
+    server.run("secrets revoke DIR operator").await;
+    until(async || !server.try_run("status").await.status.success()).await;
+    let revoked = server.path("/etc/draftmesh/operator-key").display().to_string();
+    for (flag, variable, value) in [
+        (format!("--operator-key {good}"), "DRAFTMESH_OPERATOR_KEY", "wrong"),
+        (format!("--operator-key {good}"), "DRAFTMESH_STATUS_OPERATOR_KEY_FILE", &revoked),
+        (format!("--operator-key-file {}", file.display()), "DRAFTMESH_OPERATOR_KEY", "wrong"),
+        (String::new(), "DRAFTMESH_OPERATOR_KEY", &good),
+    ] {
+        let output = server.command(&format!("status {flag}")).env(variable, value).output().await;
+        assert!(output.as_ref().unwrap().status.success(), "{flag} {variable}: {output:?}");
+    }
+}
