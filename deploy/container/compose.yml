@@ -59,7 +59,7 @@ services:
       - settings:/etc/draftmesh
 
   # The operator's commands, such as `docker compose run --rm draftmesh doctor`. They see the folder
-  # that holds this file as their working folder.
+  # that holds this file as their working folder, and `backup` writes there.
   draftmesh:
     image: localhost/draftmesh:latest
     profiles: [commands]
@@ -70,7 +70,7 @@ services:
       - settings:/etc/draftmesh
       - models:/var/lib/draftmesh-models
       - ledger:/var/lib/draftmesh
-      - .:/here:ro
+      - .:/here
 
 volumes:
   settings:
