@@ -11,9 +11,8 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::host::THIS_MACHINE;
 use crate::{Error, Servers, check_host};
-
-const THIS_MACHINE: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
 /// The kinds of node that have a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +49,12 @@ impl Certificates {
         link::certificate_in(&self.anchor)
             .is_ok_and(|der| der.windows(name.len()).any(|part| part == name.as_bytes()))
     }
+}
+
+/// Whether certificates of generation `one` are to be kept where they meet those of `other`. The later
+/// revocation decides, since a server that missed it may have been issued a higher number since.
+pub fn is_later(one: Generation, other: Generation) -> bool {
+    (one.oldest_valid, one.number) > (other.oldest_valid, other.number)
 }
 
 /// The common name in the anchors' certificate, which may have 64 characters.

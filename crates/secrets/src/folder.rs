@@ -1,11 +1,13 @@
 //! The folder that `--secrets` names.
 
+mod contents;
 mod export;
 mod layout;
 mod pins;
 mod removals;
 mod usage;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,10 +18,11 @@ use link::{Generation, Identity};
 use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 
+pub use self::contents::Contents;
 pub use self::pins::Pins;
 pub use self::usage::SavedUsage;
 use crate::durable::{self, EVERYONE, OWNER_AND_GROUP, OWNER_ONLY, create_folder, write_private};
-use crate::{Authority, Certificates, Error, Export, Kind, Role, new_secret};
+use crate::{Authority, Certificates, Error, Export, Kind, Role, hosts_in, new_secret};
 
 const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
@@ -131,6 +134,11 @@ impl Folder {
         identity.verify(&self.read(name)?).map_err(|reason| self.damaged(name, reason))
     }
 
+    /// The names and addresses for which its gateways' certificates were issued.
+    pub fn hosts(&self) -> Result<BTreeSet<String>, Error> {
+        Ok(hosts_in(&self.read(certificate_file(Role::Gateway))?))
+    }
+
     /// Takes new certificates, if they are this cluster's and follow those that it has.
     pub fn install(&self, certificates: &Certificates) -> Result<(), Error> {
         let Certificates { authority, anchor, gateway, recipients } = certificates;
@@ -188,8 +196,13 @@ impl Folder {
         if !self.0.join(CLUSTER).exists() {
             return Ok(None);
         }
-        let id = u64::from_str_radix(self.read(CLUSTER)?.trim(), 16);
-        id.map(|id| Some(ClusterId(id))).map_err(|reason| self.damaged(CLUSTER, reason))
+        self.cluster_in(&self.read(CLUSTER)?).map(Some)
+    }
+
+    fn cluster_in(&self, text: &str) -> Result<ClusterId, Error> {
+        u64::from_str_radix(text.trim(), 16)
+            .map(ClusterId)
+            .map_err(|reason| self.damaged(CLUSTER, reason))
     }
 
     /// Records which cluster was founded with these secrets.

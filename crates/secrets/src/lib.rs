@@ -15,10 +15,10 @@ mod server_key;
 
 use std::path::PathBuf;
 
-pub use certificates::{Authority, Certificates, Role};
+pub use certificates::{Authority, Certificates, Role, is_later};
 pub use durable::{create_folder, write_private, write_public};
-pub use folder::{Folder, Pins, SavedUsage};
-pub use host::check_host;
+pub use folder::{Contents, Folder, Pins, SavedUsage};
+pub use host::{check_host, hosts_in};
 pub use keyring::Keyring;
 pub use protocol::export::Export;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};

@@ -122,3 +122,15 @@ async fn an_authoritys_key_that_cannot_be_written_revokes_but_adds_no_name() {
     pilot.run(&revoke_for(&[&pilot]).await).await;
     until(async || !thief.is_accepted_by(&pilot).await).await;
 }
+
+#[tokio::test]
+async fn a_rotation_with_an_old_copy_of_the_authoritys_key_keeps_every_name() {
+    let server = Server::bare();
+    server.run("secrets init DIR --host chat.example").await;
+    let old_key = server.read("secrets.authority-key");
+    server.run("secrets rotate DIR --host *.branch.example,10.0.0.1,fd00::1").await;
+    fs::write(server.secrets().authority_path(), old_key).unwrap();
+    let said = server.run("secrets rotate DIR").await;
+    assert!(said.contains("names: *.branch.example, 10.0.0.1, chat.example, fd00::1\n"), "{said}");
+    assert!(!said.contains("Browsers need"), "{said}");
+}

@@ -5,13 +5,14 @@
 
 use std::fs;
 
+use link::Identity;
 use protocol::keys::{KeyAction, check_name};
 use serde::{Deserialize, Serialize};
 
 use super::{
     ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
 };
-use crate::{Error, Export, Grant, KeyLimits, Kind, Role};
+use crate::{Error, Export, Grant, KeyLimits, Kind, Role, is_later};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
@@ -106,11 +107,29 @@ impl Folder {
     pub fn reopen(&self, export: Export) -> Result<(), Error> {
         let (_turn, export) = (self.lock()?, Export { ledger: None, ..export });
         self.store(EXPORT, &Stored { is_closed: false, export })?;
-        for name in [GATEWAY_EXPORT, MEMBERSHIP, PINS, CLUSTER, ANCHORS] {
+        for name in [GATEWAY_EXPORT, PINS, ANCHORS] {
             fs::remove_file(self.0.join(name)).ok();
         }
+        self.forget_cluster();
         self.forget_layouts();
         Ok(())
+    }
+
+    /// Forgets which cluster has used this folder, so that its anchor can be a founder of another.
+    pub fn forget_cluster(&self) {
+        for name in [MEMBERSHIP, CLUSTER] {
+            fs::remove_file(self.0.join(name)).ok();
+        }
+    }
+
+    /// Adds `export` to what a founding will import. This is for the command that is about to order it.
+    pub fn add_for_founding(&self, export: Export) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        let stored = self.stored()?;
+        if stored.export.ledger.is_some() {
+            return Err(Error::Founded(self.0.clone()));
+        }
+        self.store(EXPORT, &Stored { export: Export::combine([stored.export, export]), ..stored })
     }
 
     /// The text of this export, for a folder from which another cluster is to be founded.
@@ -120,7 +139,7 @@ impl Folder {
     }
 
     /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
-    /// `export`. A folder that exists keeps its own certificates.
+    /// `export`. A folder that exists keeps its own certificates if they are the later ones.
     pub fn restore(
         &self,
         authority: &str,
@@ -130,7 +149,9 @@ impl Folder {
     ) -> Result<(), Error> {
         self.make()?;
         self.reopen(export)?;
-        if !self.exists() {
+        let offered = Identity::new(authority, anchor).and_then(|it| it.verify(anchor));
+        let offered = offered.map_err(|reason| Error::Refused(reason.to_string()))?;
+        if !self.exists() || !is_later(self.generation()?, offered) {
             self.write(certificate_file(Role::Anchor), anchor)?;
             self.write(certificate_file(Role::Gateway), gateway)?;
             self.write(AUTHORITY, authority)?;
@@ -149,6 +170,10 @@ impl Folder {
         self.store(EXPORT, &stored)?;
         fs::remove_file(self.0.join(GATEWAY_EXPORT)).ok();
         Ok(())
+    }
+
+    pub(super) fn export_in(&self, text: &str) -> Result<Export, Error> {
+        Ok(self.parse(EXPORT, text)?.export)
     }
 
     fn stored(&self) -> Result<Stored, Error> {

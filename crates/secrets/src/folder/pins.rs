@@ -37,6 +37,20 @@ impl Folder {
         self.change_pins(|pins| pins.servers.extend(servers))
     }
 
+    /// Puts back what was recorded of `address` before a key was pinned that its server never took.
+    pub fn repin(
+        &self,
+        address: &Address,
+        earlier: Option<ServerFingerprint>,
+        was_changed: bool,
+    ) -> Result<(), Error> {
+        self.change_pins(|pins| {
+            pins.servers.remove(address);
+            pins.servers.extend(earlier.map(|server| (address.clone(), server)));
+            pins.changed.retain(|it| it != address || was_changed);
+        })
+    }
+
     /// Notes which of the servers that were `met` while `oldest_valid` held are not the pinned ones,
     /// unless a revocation has followed.
     pub fn note_meetings(&self, oldest_valid: u32, met: Servers) -> Result<(), Error> {

@@ -67,16 +67,18 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     let folder = Folder::at(&flags.dir);
     let key_file = flags.authority_key.clone().unwrap_or_else(|| folder.authority_path());
     let mut authority = Authority::load(&key_file)?;
-    let earlier_hosts = authority.hosts().to_vec();
-    authority.add_hosts(&flags.host)?;
+    // The key's file may be a copy from before a name was added, so the certificates' own names count too.
+    let (hosts_in_file, installed) = (authority.hosts().to_vec(), folder.hosts()?);
+    authority.add_hosts(&Vec::from_iter(installed.iter().chain(&flags.host).cloned()))?;
     let layout = service::layout(&flags.dir).await?;
     flags.choose_recipients(layout.as_ref()).await?;
     let recipients = flags.open_recipients(layout.as_ref()).await?;
     let renewed = flags.next_generation(&recipients)?;
     // The key's file may be on a read-only medium, which matters only if it must record a new name.
-    if authority.hosts() != earlier_hosts {
+    if authority.hosts() != hosts_in_file {
         let saved = authority.save(&key_file);
-        if authority.hosts().iter().any(|host| !earlier_hosts.contains(host)) {
+        if authority.hosts().iter().any(|it| !hosts_in_file.contains(it) && !installed.contains(it))
+        {
             saved.context(
                 "nothing was changed; to add a name, give an --authority-key that can be written",
             )?;
@@ -100,7 +102,7 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
         }
     }
     println!("The gateways' certificate names: {}", authority.hosts().join(", "));
-    if authority.hosts() != earlier_hosts {
+    if authority.hosts().iter().any(|host| !installed.contains(host)) {
         println!(
             "Browsers need the new authority.pem to use a new name. If you added an IP address, they \
              need it to use any IP address."
