@@ -3,14 +3,20 @@
 pub(crate) mod backup;
 mod backup_file;
 pub(crate) mod cells;
+mod earlier_backup;
 mod environment;
 mod first_server;
 mod gateway_names;
 mod installation;
 mod invitation;
+mod joining;
 mod machine;
+mod named_files;
+mod old_cluster;
 mod restore;
+mod restrictions;
 mod saved_usage;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -24,9 +30,10 @@ use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId, Site};
 use secrets::{Authority, KeyLimits, Kind, check_host, write_private};
 use tokio::time::{Instant, sleep};
+use toml::Table;
 
 pub(crate) use self::first_server::NO_STANDBY;
-use self::first_server::{FirstServer, Inviting, await_anchor, check_resolves};
+use self::first_server::{FirstServer, Inviting, check_resolves};
 pub(crate) use self::installation::{
     ANCHOR_METRICS_PORT, GATEWAY_METRICS_PORT, GATEWAY_PORT, LINK_PORT,
 };
@@ -34,7 +41,8 @@ use self::installation::{Installation, JOIN_TOKEN, OPERATOR_KEY, PEER_PORT, addr
 use self::invitation::Invitation;
 use self::machine::Machine;
 pub(crate) use self::restore::{Restore, restore};
-use crate::maintenance::{Session, links, retrying};
+use self::waiting::await_anchor;
+use crate::maintenance::{Session, retrying};
 use crate::models;
 
 /// How long `invite` waits for the ledger. It covers several elections.
@@ -111,7 +119,7 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     };
     cluster.prepare()?;
     // A key that was never written down must be made again, which only a founding can import.
-    if is_unfinished_pilot && !installation::may_hold_ledger(&here.data())? {
+    if is_unfinished_pilot && !old_cluster::may_hold_ledger(&here.data())? {
         secrets.reopen(
             crate::secrets::keys::open(&here.secrets_path())?.export_with_all_revocations()?,
         )?;
@@ -124,7 +132,9 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     {
         gateway.insert("embedding-model".into(), model.into());
     }
-    cluster.found(&settings, || flags.announce()).await
+    cluster.start(&settings).await?;
+    let links = waiting::links(&secrets)?;
+    cluster.finish(&links, cluster.found(&links).await?, || flags.announce()).await
 }
 
 impl Init {
@@ -226,7 +236,7 @@ pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Resu
         "no machine of a directory has a model, so leave out --witness"
     );
     let name = installation::own_name(&own).context("the settings do not name this server")?;
-    let links = links(&here.secrets_path())?;
+    let links = waiting::links(&here.secrets())?;
     let address = format!("{server}:{LINK_PORT}");
     let inviter = format!("{name}:{LINK_PORT}");
     let sent_model = models::settled_model(&links, &inviter).await?;
@@ -251,16 +261,16 @@ pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Resu
     };
     let anchors = Vec::from_iter(listed.values().cloned());
     let machine = Machine { name: server.clone(), site };
-    let mut settings = installation::settings_for(&own, &machine, id, &anchors);
-    if witness {
-        settings = installation::with_no_model("witness", settings, &name);
-    }
-    let has_model = installation::has_model(&settings);
+    let adapt = |own: &Table| {
+        let settings = installation::settings_for(own, &machine, id, &anchors);
+        if witness { installation::with_no_model("witness", settings, &name) } else { settings }
+    };
+    let has_model = installation::has_model(&adapt(&own));
     let advice = match known.is_none() && has_model {
         true => gateway_names::add(&here, &own, std::slice::from_ref(&server)).await,
         false => None,
     };
-    let invitation = Invitation::new(&here, server, settings)?;
+    let invitation = Invitation::new(server, adapt)?;
     invitation::hand_out(&here, inviting.listen, &name, vec![invitation], None).await?;
     let work = if has_model { "load the model" } else { "copy the ledger" };
     println!(
@@ -268,7 +278,7 @@ pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Resu
     );
     let has_joined = |it: &Inspection| it.peer_address.is_some() || (it.is_witness && it.serving);
     tokio::select! {
-        joined = await_anchor(&links, &address, has_joined) => joined?,
+        joined = await_anchor(&links, &address, has_joined) => drop(joined?),
         error = models::outdated(&links, &inviter, sent_model) => return Err(error),
     }
     println!("It is {id} of the cluster.");
@@ -294,7 +304,7 @@ fn site_of(
 
 /// Fetches this server's settings, secrets and models, and starts its services.
 pub(crate) async fn join(Join { address, invitation, installation }: Join) -> Result<()> {
-    invitation::accept(&installation, &address, &invitation).await?;
+    joining::accept(&installation, &address, &invitation).await?;
     println!("This server is set up, and its services have started.");
     Ok(())
 }

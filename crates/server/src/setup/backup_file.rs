@@ -8,17 +8,19 @@
 //! A reader ignores the fields that it does not know, so a later release can add some and keep the
 //! version. It raises the version only if an earlier reader would restore something wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use link::Identity;
+use link::{Generation, Identity};
 use protocol::Address;
 use secrets::{Export, SavedUsage};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
+
+use super::named_files::SavedFile;
 
 const MAGIC: &str = "draftmesh backup ";
 const VERSION: u32 = 1;
@@ -40,6 +42,9 @@ pub(super) struct Backup {
     /// Where the members of any other cells and of the directory were.
     #[serde(default)]
     pub rest_of_service: Vec<Address>,
+    /// Where members were according to the backups that this one has replaced, and not according to itself.
+    #[serde(default)]
+    pub former_members: BTreeSet<Address>,
     pub certificates: Certificates,
     /// The key that signs certificates, if it had not been moved off the server.
     pub authority_key: Option<String>,
@@ -53,13 +58,6 @@ pub(super) struct Certificates {
     pub authority: String,
     pub anchor: String,
     pub gateway: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct SavedFile {
-    pub text: String,
-    /// Whether every user could read it.
-    pub is_public: bool,
 }
 
 impl Backup {
@@ -80,7 +78,7 @@ impl Backup {
 
     pub(super) fn load(path: &Path) -> Result<Self> {
         let mut bytes = Vec::new();
-        let mut file = File::open(path)?.take(MAGIC.len() as u64);
+        let mut file = text_file::decode(File::open(path)?)?.take(MAGIC.len() as u64);
         file.read_to_end(&mut bytes)?;
         if bytes == MAGIC.as_bytes() {
             file.set_limit(MAX_BYTES);
@@ -94,7 +92,9 @@ impl Backup {
         let Some(rest) = bytes.strip_prefix(MAGIC.as_bytes()) else {
             bail!("it is not a file that `draftmesh backup` made");
         };
-        let text = str::from_utf8(rest).ok().context(damaged)?;
+        // A copy by way of Windows may have other line ends. JSON has no carriage return of its own.
+        let text =
+            str::from_utf8(rest).ok().context(damaged)?.replace("\r\n", "\n").replace('\r', "\n");
         let (version, text) = text.split_once(' ').context(damaged)?;
         let version: u32 = version.parse().ok().filter(|&it| it > 0).context(damaged)?;
         ensure!(
@@ -114,6 +114,15 @@ impl Backup {
         Identity::new(authority, anchor).context("its certificates cannot be used")
     }
 
+    pub(super) fn generation(&self) -> Result<Generation> {
+        Ok(self.identity()?.verify(&self.certificates.anchor)?)
+    }
+
+    /// The text of one of its files, which is empty if it has no such file.
+    pub(super) fn text_of(&self, name: &str) -> &str {
+        self.files.get(name).map_or("", |file| &file.text)
+    }
+
     /// Anyone can compute a checksum, and `restore` runs as root, so the contents are checked too.
     pub(super) fn check(&self) -> Result<()> {
         for name in self.files.keys() {
@@ -127,14 +136,14 @@ impl Backup {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use protocol::page::Page;
     use protocol::usage::{Day, Sheet, SheetId, Subject, Tally};
     use secrets::{Grant, KeyLimits, Kind};
 
     use super::*;
 
-    fn backup() -> Backup {
+    pub(in crate::setup) fn backup() -> Backup {
         let secrets::Certificates { authority, anchor, gateway, .. } =
             secrets::Certificates::new(&[]).unwrap();
         let logo = b"\x89PNG\xff\x00".to_vec().into();
@@ -148,6 +157,7 @@ mod tests {
             daily_totals: SavedUsage::default(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
+            former_members: BTreeSet::new(),
             certificates: Certificates { authority, anchor, gateway },
             authority_key: None,
             files: BTreeMap::new(),
@@ -169,6 +179,18 @@ mod tests {
             bytes[at] ^= 1;
             assert!(refusal(&bytes).contains(expected), "changed at {at}");
             bytes[at] ^= 1;
+        }
+    }
+
+    #[test]
+    fn a_backup_is_read_after_a_copy_has_converted_its_line_ends_or_its_encoding() {
+        let (backup, file) = (backup(), NamedTempFile::new().unwrap());
+        let text = backup.encode().replace('\n', "\r\n");
+        let marked = format!("\u{feff}{text}");
+        let wide = marked.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for bytes in [text.into_bytes(), marked.into_bytes(), wide] {
+            std::fs::write(&file, bytes).unwrap();
+            assert_eq!(Backup::load(file.path()).unwrap(), backup);
         }
     }
 

@@ -14,16 +14,16 @@ use protocol::cells::{Layout, Part};
 use protocol::{Address, AnchorId, ClusterId};
 use toml::Table;
 
-use super::first_server::{Inviting, await_anchor, check_resolves, record_cluster};
+use super::first_server::{Inviting, check_resolves, record_cluster};
 use super::installation::{self, LINK_PORT, addresses};
 use super::invitation::{self, Invitation, NewCluster};
 use super::machine::{self, Machine};
+use super::waiting::{self, await_anchor};
 use super::{environment, gateway_names};
 
 use crate::confirmation::confirm;
 use crate::maintenance::{Session, links};
 use crate::models;
-use crate::secrets::imports;
 use crate::service::{Changes, Directory, list};
 
 /// The flags of `draftmesh cells init`.
@@ -79,7 +79,8 @@ pub(crate) async fn init(
         agree_to_replace(&links, &layout, yes).await?;
     }
     let inviter = installation::own_name(&own).unwrap_or_default();
-    let settings = installation::with_no_model("directory", founders.settings(&own), &inviter);
+    let settings =
+        |own: &Table| installation::with_no_model("directory", founders.settings(own), &inviter);
     founders.set_up(&links, founded, &settings, Some(Vec::new())).await?;
     let directory = Directory::find(&nodes, &here.secrets_path())?;
     list::print(&Changes { directory, wait }.add(here.secrets().anchors()).await?);
@@ -116,10 +117,14 @@ pub(crate) async fn invite(mut flags: NewCell, wait: Duration) -> Result<()> {
         founders.check_unlisted(service.layout.parts())?;
     }
     let advice = gateway_names::add(here, &own, &machine::names(&founders.machines)).await;
-    let mut settings = founders.settings(&own);
-    if models.is_some() {
-        installation::forget_model_settings(&mut settings);
-    }
+    let has_other_model = models.is_some();
+    let settings = |own: &Table| {
+        let mut settings = founders.settings(own);
+        if has_other_model {
+            installation::forget_model_settings(&mut settings);
+        }
+        settings
+    };
     founders.set_up(&links, founded, &settings, models).await?;
     list::print(&Changes { directory, wait }.add(founders.addresses()).await?);
     advice.iter().for_each(|advice| println!("{advice}"));
@@ -197,7 +202,7 @@ impl Founders {
         &self,
         links: &Links,
         founded: Option<ClusterId>,
-        settings: &Table,
+        settings: &(impl Fn(&Table) -> Table + Sync),
         models: Option<Vec<(PathBuf, String)>>,
     ) -> Result<()> {
         let new = NewCluster { anchors: self.addresses(), models };
@@ -212,20 +217,25 @@ impl Founders {
         Ok(())
     }
 
-    async fn found(&self, links: &Links, settings: &Table, new: &NewCluster) -> Result<ClusterId> {
+    async fn found(
+        &self,
+        links: &Links,
+        settings: &(impl Fn(&Table) -> Table + Sync),
+        new: &NewCluster,
+    ) -> Result<ClusterId> {
         let Inviting { listen, installation: here } = &self.inviting;
         let inviter = installation::own_name(&here.read_settings()?);
         let inviter = inviter.context("the settings do not name this server")?;
         let invitations = (0..).zip(&self.machines).map(|(id, machine)| {
-            let settings =
-                installation::settings_for(settings, machine, AnchorId(id), &new.anchors);
-            Invitation::new(here, machine.name.clone(), settings)
+            Invitation::new(machine.name.clone(), move |own| {
+                installation::settings_for(&settings(own), machine, AnchorId(id), &new.anchors)
+            })
         });
         let invitations = invitations.collect::<Result<_>>()?;
         invitation::hand_out(here, *listen, &inviter, invitations, Some(new)).await?;
         println!(
             "Waiting for them to start. `journalctl -u draftmesh-anchor` there shows how far they are."
         );
-        Ok(imports::found(links, &new.anchors, &[], &here.secrets(), models::START_TIMEOUT).await?)
+        waiting::found(links, &new.anchors, &here.secrets()).await
     }
 }

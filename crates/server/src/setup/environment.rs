@@ -4,7 +4,7 @@
 //! told. The privacy level is passed on, since one anchor without it would show chats to peers.
 
 use std::collections::BTreeMap;
-use std::{env, fs, io};
+use std::{env, io};
 
 use anyhow::{Context, Result, anyhow};
 use protocol::Privacy;
@@ -14,24 +14,37 @@ use super::installation::Installation;
 
 /// The file from which the package's units take their environment.
 pub(super) const FILE: &str = "environment";
-const PRIVACY: &str = "DRAFTMESH_ANCHOR_PRIVACY";
+pub(super) const PRIVACY: &str = "DRAFTMESH_ANCHOR_PRIVACY";
+
+/// The text of this server's file, which is empty if it has none.
+pub(super) fn read(here: &Installation) -> Result<String> {
+    match text_file::read(here.file(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+        read => read.with_context(|| format!("cannot read {}", here.file(FILE).display())),
+    }
+}
+
+/// Names the variables that a new server will not get.
+pub(super) fn warn_of_the_rest(here: &Installation) -> Result<()> {
+    let text = read(here)?;
+    let names = Vec::from_iter(variables_in(&text).into_keys().filter(|name| *name != PRIVACY));
+    if !names.is_empty() {
+        let path = here.file(FILE);
+        println!(
+            "Warning: other servers do not get {} from {}.\n",
+            names.join(", "),
+            path.display()
+        );
+    }
+    Ok(())
+}
 
 /// This server's `settings`, with the strictest privacy level that it has been given in any way.
 pub(super) fn settings_to_pass_on(here: &Installation, settings: &Table) -> Result<Table> {
-    let path = here.file(FILE);
-    let text = match fs::read_to_string(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let mut variables = variables_in(&text);
     // In a container, this command has the same environment as the services.
-    let own = env::var(PRIVACY).ok();
-    let mut levels = Vec::from_iter(variables.remove(PRIVACY).into_iter().chain(own.as_deref()));
-    if !variables.is_empty() {
-        let names = Vec::from_iter(variables.into_keys()).join(", ");
-        println!("Warning: other servers do not get {names} from {}.\n", path.display());
-    }
-
+    let (text, own) = (read(here)?, env::var(PRIVACY).ok());
+    let mut levels =
+        Vec::from_iter(variables_in(&text).remove(PRIVACY).into_iter().chain(own.as_deref()));
     let mut passed_on = settings.clone();
     if let Some(Value::Table(anchor)) = passed_on.get_mut("anchor") {
         levels.extend(settings["anchor"].get("privacy").and_then(Value::as_str));
@@ -47,7 +60,7 @@ pub(super) fn settings_to_pass_on(here: &Installation, settings: &Table) -> Resu
 }
 
 /// The settings in an environment file of systemd's. The last line for a name counts.
-fn variables_in(text: &str) -> BTreeMap<&str, &str> {
+pub(super) fn variables_in(text: &str) -> BTreeMap<&str, &str> {
     let pairs = text.lines().filter_map(|line| line.split_once('='));
     let pairs = pairs.map(|(name, value)| (name.trim(), value.trim().trim_matches(['"', '\''])));
     pairs.filter(|(name, _)| name.starts_with("DRAFTMESH_")).collect()

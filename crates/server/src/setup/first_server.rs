@@ -3,25 +3,23 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cli::drafters::Share;
 use futures::future::join_all;
 use link::Links;
-use protocol::maintenance::{Inspection, Request};
+use protocol::maintenance::Request;
 use protocol::{Address, AnchorId, ClusterId};
 use secrets::{ServerFingerprint, ServerKey};
-use tokio::time::{Instant, sleep};
 use toml::Table;
 
 use super::environment;
 use super::installation::{self, Installation, LINK_PORT, addresses};
 use super::invitation::{self, Invitation};
 use super::machine::{self, Machine};
-use crate::maintenance::{Session, links, retrying};
+use super::waiting::{self, await_anchor};
+use crate::maintenance::{Session, retrying};
 use crate::models;
-use crate::secrets::imports;
 
 /// What an operator must know before running a pilot on one server.
 pub(crate) const NO_STANDBY: &str = "one server has no standby: while it is down nothing is served, \
@@ -118,19 +116,15 @@ impl FirstServer {
         settings
     }
 
-    /// Starts this server with `settings` and the secrets that it has by now, waits for the others to
-    /// join, and founds the cluster. It calls `announce` once that serves.
-    pub(super) async fn found(
-        &self,
-        settings: &Table,
-        announce: impl FnOnce() -> Result<()>,
-    ) -> Result<()> {
+    /// Starts this server with `settings` and the secrets that it has by now, and waits for the others to join.
+    pub(super) async fn start(&self, settings: &Table) -> Result<()> {
         let Inviting { listen, installation: here } = &self.inviting;
         let (servers, secrets) = (&self.servers, here.secrets());
-        let anchors = addresses(servers, LINK_PORT);
-        secrets.set_anchors(&anchors)?;
+        let anchors = &addresses(servers, LINK_PORT);
+        secrets.set_anchors(anchors)?;
         let settings = &self.with_sharing(settings.clone());
-        let passed_on = environment::settings_to_pass_on(here, settings)?;
+        // A mistyped privacy level would otherwise show only in the services' logs.
+        environment::settings_to_pass_on(here, settings)?;
         if self.no_standby {
             println!("Warning: {NO_STANDBY}.\n");
             // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
@@ -143,31 +137,47 @@ impl FirstServer {
         // A witness is not among the founders. It joins them once they serve.
         let machines = self.machines();
         let others = (1..).zip(&machines[1..]).map(|(id, server)| {
-            let mut settings =
-                installation::settings_for(&passed_on, server, AnchorId(id), &anchors);
-            if id as usize >= servers.len() {
-                settings = installation::with_no_model("witness", settings, &servers[0].name);
-            }
-            Invitation::new(here, server.name.clone(), settings)
+            Invitation::new(server.name.clone(), move |own| {
+                let settings = installation::settings_for(own, server, AnchorId(id), anchors);
+                match (id as usize) < servers.len() {
+                    true => settings,
+                    false => installation::with_no_model("witness", settings, &servers[0].name),
+                }
+            })
         });
         if !self.no_standby {
             let others = others.collect::<Result<_>>()?;
             invitation::hand_out(here, *listen, &servers[0].name, others, None).await?;
         }
-
         println!(
             "Waiting for the anchors to load the model. `journalctl -u draftmesh-anchor` shows how far they are."
         );
-        let links = links(&here.secrets_path())?;
+        Ok(())
+    }
+
+    /// Founds the cluster, unless that has been done, and returns once it serves.
+    pub(super) async fn found(&self, links: &Links) -> Result<ClusterId> {
+        let anchors = addresses(&self.servers, LINK_PORT);
         if self.no_standby {
-            // `found` would refuse an anchor that has a cluster's id and has not yet begun its ledger.
-            await_anchor(&links, &anchors[0], |found| found.serving).await?;
+            // An order would be refused by an anchor that has a cluster's id and has not yet begun its ledger.
+            let found = await_anchor(links, &anchors[0], |found| found.serving).await?;
+            return found.cluster.context("the anchor did not name its cluster");
+        }
+        waiting::found(links, &anchors, &self.inviting.installation.secrets()).await
+    }
+
+    /// Has every machine record the `cluster` that it is in, and calls `announce`.
+    pub(super) async fn finish(
+        &self,
+        links: &Links,
+        cluster: ClusterId,
+        announce: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        if self.no_standby {
             return announce();
         }
-        let cluster =
-            imports::found(&links, &anchors, &[], &secrets, models::START_TIMEOUT).await?;
-        let members = addresses(&machines, LINK_PORT);
-        let records = join_all(members.iter().map(|it| record_cluster(&links, it, cluster))).await;
+        let members = addresses(&self.machines(), LINK_PORT);
+        let records = join_all(members.iter().map(|it| record_cluster(links, it, cluster))).await;
         // The cluster exists, so this command cannot be run again to show the keys.
         announce()?;
         let failed = members.iter().zip(records).filter_map(|(at, it)| Some((at, it.err()?)));
@@ -175,8 +185,8 @@ impl FirstServer {
             format!("{error:#}\nWrite {cluster} in /etc/draftmesh/secrets/cluster-id for {at}.")
         }));
         ensure!(failures.is_empty(), "{}", failures.join("\n"));
-        for witness in &members[servers.len()..] {
-            await_anchor(&links, witness, |found| found.serving).await?;
+        for witness in &members[self.servers.len()..] {
+            await_anchor(links, witness, |found| found.serving).await?;
             println!("The witness at {witness} is up to date.");
         }
         Ok(())
@@ -205,23 +215,6 @@ fn own_fingerprint(data: &Path) -> Result<ServerFingerprint> {
         key.save(data)?;
         Ok(fingerprint)
     })
-}
-
-/// Waits until the anchor at `address` has started, and `is_ready` holds.
-pub(super) async fn await_anchor(
-    links: &Links,
-    address: &Address,
-    is_ready: fn(&Inspection) -> bool,
-) -> Result<()> {
-    let deadline = Instant::now() + models::START_TIMEOUT;
-    while !Session::open(links, address).await.is_ok_and(|it| is_ready(&it.found)) {
-        ensure!(
-            Instant::now() < deadline,
-            "{address} has not started; run `draftmesh doctor` there"
-        );
-        sleep(Duration::from_millis(200)).await;
-    }
-    Ok(())
 }
 
 /// A mistyped name would otherwise go into the ledger, and show only as a long wait.

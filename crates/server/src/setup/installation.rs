@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use anchor::ModelFolder;
@@ -12,6 +12,7 @@ use secrets::{Folder, create_folder, write_public};
 use toml::{Table, Value, toml};
 
 use super::machine::Machine;
+use super::restrictions::Restrictions;
 
 pub(crate) const LINK_PORT: u16 = 7400;
 pub(super) const PEER_PORT: u16 = 7401;
@@ -26,6 +27,19 @@ const MODELS: &str = "/var/lib/draftmesh-models";
 const DATA: &str = "/var/lib/draftmesh";
 /// A machine with no model runs only the first.
 const SERVICES: [&str; 2] = ["draftmesh-anchor", "draftmesh-gateway"];
+/// The settings that describe one server's place in its cluster.
+const OF_PLACE: [&str; 10] = [
+    "id",
+    "anchors",
+    "join",
+    "address",
+    "peer-address",
+    "site",
+    "no-standby",
+    "model",
+    "witness",
+    "directory",
+];
 
 #[derive(clap::Args)]
 pub(super) struct Installation {
@@ -159,16 +173,6 @@ impl Installation {
     }
 }
 
-/// Even a ledger that cannot be read may be the only copy, so any file but the server's key counts.
-pub(super) fn may_hold_ledger(data: &Path) -> Result<bool> {
-    if !data.exists() {
-        return Ok(false);
-    }
-    let mut entries = data.read_dir().with_context(|| format!("cannot read {}", data.display()))?;
-    let harmless = ["server.pem", "lost+found"].map(Into::into);
-    Ok(entries.any(|entry| !entry.is_ok_and(|it| harmless.contains(&it.file_name()))))
-}
-
 fn run(command: &mut Command) -> Result<()> {
     let succeeded = command.status().is_ok_and(|status| status.success());
     ensure!(succeeded, "{command:?} failed; this needs the draftmesh package, systemd and root");
@@ -222,8 +226,7 @@ pub(super) fn first_settings(servers: &[Machine], hosts: &[String], patrons: boo
 /// The settings of the first of `servers`, with all that `saved` says about anything but its own server's
 /// place in the cluster.
 pub(super) fn inherited_settings(saved: &Table, servers: &[Machine]) -> Table {
-    let mut of_place = vec!["id", "anchors", "join", "address", "peer-address", "site"];
-    of_place.extend(["no-standby", "model", "witness", "directory"]);
+    let mut of_place = OF_PLACE.to_vec();
     // A machine with no model has no gateway, so its `status` asks another's.
     of_place.extend((!has_model(saved)).then_some("url"));
     let mut settings = first_settings(servers, &[], false);
@@ -234,6 +237,32 @@ pub(super) fn inherited_settings(saved: &Table, servers: &[Machine]) -> Table {
         }
     }
     settings
+}
+
+/// The name of a setting that `one` server has, and that the `other` lacks or has another value of. Their
+/// places in the cluster and their [`Restrictions`] are not compared.
+pub(super) fn first_difference(one: &Table, other: &Table) -> Option<String> {
+    one.iter().find_map(|(command, flags)| {
+        let differs = |(name, value): &(&String, &Value)| {
+            let is_compared = !OF_PLACE.contains(&name.as_str())
+                && *name != "url"
+                && !Restrictions::is_setting(name);
+            is_compared && other.get(command).and_then(|its| its.get(name)) != Some(value)
+        };
+        Some(flags.as_table()?.iter().find(differs)?.0.clone())
+    })
+}
+
+/// The address of every anchor that `settings` name.
+pub(super) fn anchors_in(settings: &Table) -> Vec<Address> {
+    let Some(anchor) = settings.get("anchor").and_then(Value::as_table) else { return Vec::new() };
+    let joined = anchor.get("join").and_then(Value::as_array).into_iter().flatten();
+    let others = joined.chain(anchor.get("address")).filter_map(Value::as_str);
+    founders(anchor)
+        .filter_map(|it| Some(it.split_once('=')?.1))
+        .chain(others)
+        .map(Into::into)
+        .collect()
 }
 
 /// The absolute paths that `settings` give to the two services.

@@ -15,39 +15,48 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anchor::ModelFolder;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use link::{Acceptor, Identity, Io, Network, Tcp, ToAnchors};
+use link::{Acceptor, Identity, Io, Network, Tcp};
 use protocol::Address;
-use secrets::{Certificates, Folder, Kind, Role, ServerKey, write_private};
+use secrets::{Certificates, Folder, Kind, ServerFingerprint, ServerKey};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
-use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
-use tokio::time::timeout;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
+use tokio::time::{interval, timeout};
 use toml::Table;
 
-use super::installation::{Installation, LINK_PORT, OPERATOR_KEY, has_model, own_name};
+use super::installation::{CONFIG, Installation, LINK_PORT, OPERATOR_KEY, has_model};
+use super::{environment, named_files};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const BUFFER_BYTES: usize = 1 << 20;
+const CHECK_FOR_REVOCATION_EVERY: Duration = Duration::from_secs(1);
+pub(super) const BUFFER_BYTES: usize = 1 << 20;
 
-pub(super) struct Invitation {
+pub(super) struct Invitation<'a> {
     server: String,
-    settings: Table,
+    adapt: Box<dyn Fn(&Table) -> Table + Send + Sync + 'a>,
     key: ServerKey,
+    fingerprint: ServerFingerprint,
 }
 
-impl Invitation {
-    /// Makes the key of `server`, and pins it in this server's secrets folder.
-    pub(super) fn new(here: &Installation, server: String, settings: Table) -> Result<Self> {
+impl<'a> Invitation<'a> {
+    /// `adapt` turns this server's settings into those of `server`. An invitation may wait for hours, so
+    /// they are read only when it is used.
+    pub(super) fn new(
+        server: String,
+        adapt: impl Fn(&Table) -> Table + Send + Sync + 'a,
+    ) -> Result<Self> {
         let (key, fingerprint) = ServerKey::generate()?;
-        here.secrets().pin([(format!("{server}:{LINK_PORT}"), fingerprint)].into())?;
-        Ok(Self { server, settings, key })
+        Ok(Self { server, adapt: Box::new(adapt), key, fingerprint })
+    }
+
+    fn pin(&self) -> (Address, ServerFingerprint) {
+        (format!("{}:{LINK_PORT}", self.server), self.fingerprint.clone())
     }
 }
 
@@ -58,23 +67,24 @@ pub(super) struct NewCluster {
     pub models: Option<Vec<(PathBuf, String)>>,
 }
 
+/// The files that the settings name are encoded after it, where release 0.2 ignores them.
 #[derive(Serialize, Deserialize)]
-struct Bundle {
-    settings: String,
-    secrets: Vec<(String, String)>,
-    operator_key: Option<String>,
+pub(super) struct Bundle {
+    pub settings: String,
+    pub secrets: Vec<(String, String)>,
+    pub operator_key: Option<String>,
     /// The name and length of each.
-    models: Vec<(String, u64)>,
+    pub models: Vec<(String, u64)>,
     /// See [`ModelFolder::export_old_settings`].
-    old_settings: Option<Vec<u8>>,
-    server_key: ServerKey,
+    pub old_settings: Option<Vec<u8>>,
+    pub server_key: ServerKey,
     /// It is for a [`NewCluster`], so a server that has been in any other must refuse it.
-    needs_bare_server: bool,
+    pub needs_bare_server: bool,
 }
 
 impl Bundle {
     /// `join` runs as root, so it writes only plain names, and each in the folder that it is for.
-    fn check_names(&self) -> Result<()> {
+    pub(super) fn check_names(&self) -> Result<()> {
         for (name, _) in &self.secrets {
             ensure!(Folder::holds(name), "the inviter sent {name:?}, which is no file of secrets");
         }
@@ -91,9 +101,12 @@ pub(super) async fn hand_out(
     here: &Installation,
     listen: SocketAddr,
     inviter: &str,
-    invitations: Vec<Invitation>,
+    invitations: Vec<Invitation<'_>>,
     new: Option<&NewCluster>,
 ) -> Result<()> {
+    environment::warn_of_the_rest(here)?;
+    let earlier = here.secrets().pins()?;
+    let (oldest_valid, mut checks) = (earlier.oldest_valid, interval(CHECK_FOR_REVOCATION_EVERY));
     let for_this_run = Certificates::new(&[])?;
     let identity = Identity::new(&for_this_run.authority, &for_this_run.anchor)?;
     let listener = Tcp.listen(&listen.to_string()).await;
@@ -113,25 +126,42 @@ pub(super) async fn hand_out(
     let (mut handshakes, mut transfers) = (FuturesUnordered::new(), FuturesUnordered::new());
     while !open.is_empty() || !transfers.is_empty() {
         tokio::select! {
+            _ = checks.tick() => check_not_revoked(here, oldest_valid)?,
             Ok(io) = listener.accept() => {
                 handshakes.push(timeout(HANDSHAKE_TIMEOUT, read_digest(identity.acceptor(), io)));
             }
             Some(greeted) = handshakes.next() => {
                 if let Ok(Ok((io, digest))) = greeted && let Some(invitation) = open.remove(&digest) {
-                    transfers.push(async move { (send(here, &invitation, new, io).await, digest, invitation) });
+                    let was_changed = here.secrets().pins()?.changed.contains(&invitation.pin().0);
+                    // The key is pinned only now, since an unused invitation must leave a working server's pin.
+                    // The others are pinned too, so that this server learns of them.
+                    here.secrets().pin(open.values().chain([&invitation]).map(Invitation::pin).collect())?;
+                    transfers.push(async move {
+                        (send(here, &invitation, oldest_valid, new, io).await, digest, invitation, was_changed)
+                    });
                 }
             }
-            Some((sent, digest, invitation)) = transfers.next() => match sent {
+            Some((sent, digest, invitation, was_changed)) = transfers.next() => match sent {
                 Ok(()) => println!("{} has joined.", invitation.server),
                 Err(error) => {
-                    println!("{} failed ({error:#}). Run its command again.", invitation.server);
                     // Whoever broke off may be a thief, and has the key that was sent.
-                    let Invitation { server, settings, .. } = invitation;
-                    open.insert(digest, Invitation::new(here, server, settings)?);
+                    let ((address, _), (key, fingerprint)) = (invitation.pin(), ServerKey::generate()?);
+                    here.secrets().repin(&address, earlier.servers.get(&address).cloned(), was_changed)?;
+                    println!("{} failed ({error:#}). Run its command again.", invitation.server);
+                    open.insert(digest, Invitation { key, fingerprint, ..invitation });
                 }
             },
         }
     }
+    Ok(())
+}
+
+/// An invitation is as good as a certificate, so a revocation of certificates ends it too.
+fn check_not_revoked(here: &Installation, oldest_valid: u32) -> Result<()> {
+    ensure!(
+        here.secrets().generation()?.oldest_valid == oldest_valid,
+        "certificates were revoked meanwhile, and the invitation with them; run this again"
+    );
     Ok(())
 }
 
@@ -143,15 +173,18 @@ async fn read_digest(tls: Acceptor, io: Box<dyn Io>) -> Result<(Box<dyn Io>, [u8
 
 async fn send(
     here: &Installation,
-    invitation: &Invitation,
+    invitation: &Invitation<'_>,
+    oldest_valid: u32,
     new: Option<&NewCluster>,
     mut io: Box<dyn Io>,
 ) -> Result<()> {
+    let settings =
+        (invitation.adapt)(&environment::settings_to_pass_on(here, &here.read_settings()?)?);
     let (mut models, mut files) = (Vec::new(), Vec::new());
     let chosen = new.and_then(|new| new.models.clone());
     let old_settings = here.models().export_old_settings().filter(|_| chosen.is_none());
     let paths = match chosen {
-        None if has_model(&invitation.settings) => {
+        None if has_model(&settings) => {
             let own = ModelFolder::files(&here.models().current())?.into_iter();
             own.map(|path| (path.clone(), crate::models::name(&path))).collect()
         }
@@ -162,8 +195,8 @@ async fn send(
         models.push((name, file.metadata().await?.len()));
         files.push(file);
     }
-    let bundle = protocol::encode(&Bundle {
-        settings: invitation.settings.to_string(),
+    let bundle = Bundle {
+        settings: settings.to_string(),
         secrets: match new {
             Some(new) => here.secrets().files_for_new_cluster(&new.anchors)?,
             None => here.secrets().files()?,
@@ -173,7 +206,9 @@ async fn send(
         old_settings,
         server_key: invitation.key.clone(),
         needs_bare_server: new.is_some(),
-    });
+    };
+    check_not_revoked(here, oldest_valid)?;
+    let bundle = protocol::encode(&(bundle, named_files::read(&here.path(CONFIG), &settings)?));
     io.write_u32(bundle.len().try_into()?).await?;
     io.write_all(&bundle).await?;
     for file in files {
@@ -181,99 +216,6 @@ async fn send(
     }
     io.flush().await?;
     Ok(io.read_u8().await.map(drop)?)
-}
-
-/// Becomes the server that `invitation` is for.
-pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &str) -> Result<()> {
-    here.prepare()?;
-    let damaged = "the invitation is damaged; copy the whole of it, some 700 characters";
-    let authority = secrets::authority_in(invitation).context(damaged)?;
-    let network = ToAnchors::new(Arc::new(Tcp), authority).context(damaged)?;
-    let mut io = network.connect(inviter).await.with_context(|| {
-        format!(
-            "cannot reach the command that printed this invitation at {inviter}; is it still \
-             waiting, and is that port open?"
-        )
-    })?;
-    io.write_all(blake3::hash(invitation.as_bytes()).as_bytes()).await?;
-    io.flush().await?;
-    let length = io.read_u32().await.ok().context("that invitation is wrong, or has been used")?;
-    let mut bundle = vec![0; length as usize];
-    io.read_exact(&mut bundle).await?;
-    let bundle: Bundle = protocol::decode(&bundle).context("install the same release on both")?;
-    bundle.check_names()?;
-    check_cluster(here, &bundle)?;
-    let settings = bundle.settings.parse()?;
-    check_server(here, &settings)?;
-    ensure!(
-        !bundle.needs_bare_server || here.secrets().membership().is_none(),
-        "this server has been in another cluster. If that is removed or forgotten, stop its services, \
-         empty /etc/draftmesh and /var/lib/draftmesh, and run this again"
-    );
-
-    let mut io = BufReader::with_capacity(BUFFER_BYTES, io);
-    let staged = here.models().stage()?;
-    for (name, bytes) in &bundle.models {
-        let megabytes = bytes / 1_000_000;
-        println!("Fetching {name}, {megabytes} MB.");
-        receive(&mut io, &staged.path().join(name), *bytes).await.with_context(|| {
-            let folder = here.models().0;
-            format!("cannot store {name}, of {megabytes} MB, in {}; nothing was kept, so mend this and run the same command again", folder.display())
-        })?;
-    }
-    here.models().switch_to(&staged.keep())?;
-    if let Some(old_settings) = &bundle.old_settings {
-        here.models().import_old_settings(old_settings)?;
-    }
-    here.prepare_secrets()?;
-    here.secrets().fill(&bundle.secrets)?;
-    if let Some(key) = &bundle.operator_key {
-        write_private(&here.file(OPERATOR_KEY), key)?;
-    }
-    bundle.server_key.save(&here.data())?;
-    here.write_settings(&settings)?;
-    here.start()?;
-    io.write_u8(0).await?;
-    Ok(io.shutdown().await?)
-}
-
-/// Refuses to replace the secrets of another cluster, or to undo a revocation that this server
-/// knows of.
-fn check_cluster(here: &Installation, bundle: &Bundle) -> Result<()> {
-    let Ok(own) = here.secrets().identity(Role::Anchor) else { return Ok(()) };
-    let mut certificates = bundle.secrets.iter().flat_map(|(_, text)| link::certificate_in(text));
-    ensure!(
-        certificates.any(|certificate| own.has_authority(&certificate)),
-        "this server is in another cluster; to leave that, delete {} and /var/lib/draftmesh",
-        here.secrets_path().display()
-    );
-    let oldest_valid = here.secrets().generation().unwrap_or_default().oldest_valid;
-    let mut generations = bundle.secrets.iter().flat_map(|(_, text)| own.verify(text));
-    ensure!(
-        generations.all(|sent| sent.oldest_valid >= oldest_valid),
-        "the inviter has missed a revocation of certificates; run `invite` on another server"
-    );
-    Ok(())
-}
-
-/// Refuses `settings` that would replace those of another of the cluster's servers, as when the
-/// command is pasted into the wrong window. Until the cluster is founded, names can still be corrected.
-fn check_server(here: &Installation, settings: &Table) -> Result<()> {
-    let present = here.read_settings().ok().and_then(|present| own_name(&present));
-    let Some((present, invited)) = present.zip(own_name(settings)) else { return Ok(()) };
-    ensure!(
-        present == invited || here.secrets().cluster()?.is_none(),
-        "that invitation is for {invited}, and this server is {present}; run the command there. To \
-         rename this server, stop its services, and empty /etc/draftmesh and /var/lib/draftmesh"
-    );
-    Ok(())
-}
-
-async fn receive(from: impl AsyncBufRead + Unpin, to: &Path, bytes: u64) -> Result<()> {
-    let mut file = File::create(to).await?;
-    let copied = copy_buf(&mut from.take(bytes), &mut file).await?;
-    ensure!(copied == bytes, "the connection broke");
-    Ok(file.sync_all().await?)
 }
 
 #[cfg(test)]

@@ -1,9 +1,11 @@
 //! `draftmesh restore`: founds a cluster from a backup, in place of one that is lost.
 //!
-//! It writes only files that are missing, keeps whatever a surviving secrets folder knows, and never
-//! touches a ledger. So it can be interrupted and run again.
+//! It keeps whatever the machines' surviving secrets folders know, and never touches a ledger. So it can be
+//! interrupted and run again.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,21 +13,47 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use link::{Links, Tcp};
+use protocol::Address;
 use protocol::keys::KeyAction;
-use secrets::{Export, Folder, write_private, write_public};
+use protocol::usage::latest_copies;
+use secrets::remote::{Reading, close_folders};
+use secrets::{Export, Folder, Role, SavedUsage, is_later, write_private, write_public};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use toml::Table;
 
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
 use super::installation::{self, CONFIG, Installation, LINK_PORT, SETTINGS, addresses};
-use super::saved_usage;
+use super::waiting::{self, await_anchor};
+use super::{earlier_backup, environment, named_files, old_cluster, saved_usage};
 use crate::confirmation::confirm;
-use crate::maintenance::Session;
-use crate::secrets::keys::{self, describe};
+use crate::maintenance::{LONGEST_SILENCE, Session};
+use crate::secrets::keys::{self, describe, patiently};
 
-/// From when the secrets are in place until the cluster serves, this file names the restore. It shows
-/// a repeat that the ledger on this server is its own.
+/// The file that holds an [`Unfinished`], from the first change until the cluster serves.
 const UNFINISHED: &str = "unfinished-restore";
+
+/// What a restore that was interrupted tells the next one.
+#[derive(Default, Serialize, Deserialize)]
+struct Unfinished {
+    /// A digest of the backup and the flags, once the secrets are in place. Any ledger on this server is
+    /// then that restore's own.
+    name: Option<String>,
+    /// Where the lost cluster's members were. The secrets folder no longer says.
+    members: BTreeSet<Address>,
+}
+
+impl Unfinished {
+    fn read(here: &Installation) -> Self {
+        serde_json::from_slice(&fs::read(here.file(UNFINISHED)).unwrap_or_default())
+            .unwrap_or_default()
+    }
+
+    fn write(&self, here: &Installation) -> Result<()> {
+        Ok(write_public(&here.file(UNFINISHED), &serde_json::to_string(self)?)?)
+    }
+}
 
 /// The flags of `draftmesh restore`.
 #[derive(clap::Args)]
@@ -89,8 +117,13 @@ impl Restore {
             "a cluster has used {}, so nothing was changed; name a new folder",
             path.display()
         );
-        let export = self.agree(backup, &folder).await?;
-        write_secrets(backup, &folder, export)?;
+        check_cluster_is_lost(
+            backup,
+            &latest_links(backup, &folder)?,
+            &old_cluster::members_in(&folder),
+        )
+        .await?;
+        write_secrets(backup, &folder, self.agree(backup, &folder)?)?;
         println!(
             "Give every node a copy of {}, start them with new --data folders, and run `draftmesh \
              anchors found`.",
@@ -101,64 +134,186 @@ impl Restore {
 
     async fn restore_cluster(&self, backup: &Backup) -> Result<()> {
         let (cluster, here) = (&self.cluster, &self.cluster.inviting.installation);
-        let folder = keys::open(&here.secrets_path())?;
         let settings =
             installation::inherited_settings(&saved_settings(backup, here)?, &cluster.servers);
-        let name = blake3::hash(&protocol::encode(&(backup, &self.revoke))).to_string();
+        cluster.check()?;
+        let machines = addresses(&cluster.machines(), LINK_PORT);
+        let is_repeat = Unfinished::read(here).name == Some(self.name(backup))
+            && here.secrets().anchors().iter().all(|anchor| machines.contains(anchor));
+        let (links, agreed) = if is_repeat && holds_ledger(here, &settings)? {
+            println!("Going on with the restore that was interrupted.");
+            let links = waiting::links(&here.secrets())?;
+            if Session::open(&links, &machines[0]).await.is_err() {
+                here.start()?;
+            }
+            await_anchor(&links, &machines[0], |found| found.serving).await?;
+            (links, self.with_revocations(backup.export.clone()))
+        } else {
+            let listed = self.set_up(backup, &settings, is_repeat).await?;
+            cluster.start(&settings).await?;
+            let links = waiting::links(&here.secrets())?;
+            let agreed = self.add_other_folders(&links, listed).await?;
+            (links, agreed)
+        };
+        let id = cluster.found(&links).await?;
+        self.check_outcome(&links, &agreed).await?;
         let announce = || {
             fs::remove_file(here.file(UNFINISHED))?;
-            println!("{}", self.afterword(backup, &settings));
+            println!("{}", self.afterword(backup));
             Ok(())
         };
-        cluster.check()?;
-        if fs::read_to_string(here.file(UNFINISHED)).is_ok_and(|it| it == name) {
-            println!("Going on with the restore that was interrupted.");
-            if !cluster.no_standby && folder.cluster()?.is_some() {
-                return announce();
-            }
-            cluster.prepare()?;
-        } else {
-            check_no_ledger(here, &settings)?;
-            let export = self.agree(backup, &folder).await?;
-            cluster.prepare()?;
-            write_secrets(backup, &folder, export)?;
-            write_files(backup, here, &settings)?;
-            write_public(&here.file(UNFINISHED), &name)?;
+        cluster.finish(&links, id, announce).await
+    }
+
+    /// Two runs have the same name only if they would make the same cluster.
+    fn name(&self, backup: &Backup) -> String {
+        let FirstServer { servers, model, draft_model, share_model, .. } = &self.cluster;
+        let machines =
+            Vec::from_iter(self.cluster.machines().into_iter().map(|it| (it.name, it.site)));
+        let models = format!("{model:?} {draft_model:?} {share_model:?}");
+        let flags = (BTreeSet::from_iter(&self.revoke), machines, servers.len(), models);
+        blake3::hash(&protocol::encode(&(backup, flags))).to_string()
+    }
+
+    /// Writes all but the settings, if the cluster is lost and the operator agrees. Returns what was listed.
+    async fn set_up(&self, backup: &Backup, settings: &Table, is_repeat: bool) -> Result<Export> {
+        let (cluster, here) = (&self.cluster, &self.cluster.inviting.installation);
+        let (folder, mut unfinished) = (keys::open(&here.secrets_path())?, Unfinished::read(here));
+        // Once a restore has put its secrets in place, the folder and the settings list only its own machines.
+        let is_in_place =
+            unfinished.name.is_some() && folder.export().is_ok_and(|it| it.ledger.is_none());
+        if !is_in_place {
+            unfinished.members.extend(old_cluster::members_in(&folder));
+            unfinished
+                .members
+                .extend(installation::anchors_in(&here.read_settings().unwrap_or_default()));
         }
-        cluster.found(&settings, announce).await
+        let mut members = unfinished.members.clone();
+        members.extend(addresses(&cluster.machines(), LINK_PORT));
+        let links = latest_links(backup, &folder)?;
+        let check = async || {
+            check_no_ledger(here, settings)?;
+            check_cluster_is_lost(backup, &links, &members).await
+        };
+        // An anchor that has answered with no ledger calls this server too, and cannot be told from others.
+        if !check().await? {
+            old_cluster::check_no_anchor_calls(&links, &self.own_listen_address()).await?;
+        }
+        named_files::report_differences(here, &backup.files, "the backup's");
+        let export = self.agree(backup, &folder)?;
+        cluster.prepare()?;
+        // The question and the copying of the models may have taken minutes.
+        check().await?;
+        // A pilot's anchor may be starting from the folder as the earlier run left it.
+        if !(is_repeat && is_in_place) {
+            unfinished.name.take_if(|_| !is_in_place);
+            unfinished.write(here)?;
+            write_secrets(backup, &folder, export.clone())?;
+        }
+        // The settings come later, since they may start the services.
+        named_files::write_missing(
+            here,
+            backup.files.iter().filter(|it| it.0 != SETTINGS),
+            settings,
+        )?;
+        Unfinished { name: Some(self.name(backup)), ..unfinished }.write(here)?;
+        Ok(export)
+    }
+
+    /// Where this server's anchor would be reached. Its own name may resolve to a loopback address here.
+    fn own_listen_address(&self) -> Address {
+        let given = self.cluster.servers[0].name.parse::<IpAddr>();
+        SocketAddr::new(given.unwrap_or(self.cluster.inviting.listen.ip()), LINK_PORT).to_string()
     }
 
     /// Says what would be restored, and returns that once the operator has agreed.
-    async fn agree(&self, backup: &Backup, folder: &Folder) -> Result<Export> {
-        check_cluster_is_lost(backup).await?;
+    fn agree(&self, backup: &Backup, folder: &Folder) -> Result<Export> {
         let mut export = backup.export.clone();
         println!("{}", describe_age(backup, Timestamp::now()));
         if folder.exists() {
-            ensure!(
-                backup.identity()?.has_authority(&folder.authority()?),
-                "the secrets folder is another cluster's, so nothing was changed; move it away first"
-            );
             let surviving = folder.export_with_all_revocations()?;
-            if !export.covers(&surviving) {
+            let (own, saved) = (folder.generation()?, backup.generation()?);
+            if !export.covers(&surviving) || is_later(own, saved) {
                 println!("This server's secrets folder has later changes, which will be kept.");
+            }
+            if is_later(saved, own) {
+                println!(
+                    "The backup has later certificates than this server, and will replace those."
+                );
             }
             export = Export::combine([export, surviving]);
         }
         for name in &self.revoke {
             let is_known = export.keys.iter().any(|grant| grant.name == *name);
             ensure!(is_known, "--revoke: no key or token is named {name:?}; nothing was changed");
-            // This fails only if it has been revoked already.
+        }
+        let export = self.with_revocations(export);
+        self.list_and_confirm(&export).map(|()| export)
+    }
+
+    fn with_revocations(&self, mut export: Export) -> Export {
+        for name in &self.revoke {
+            // This fails only if no key of that name is in force.
             export.keys.apply(&KeyAction::Revoke(name.clone())).ok();
         }
+        export
+    }
+
+    fn list_and_confirm(&self, export: &Export) -> Result<()> {
         println!(
             "\nThese will work, even if they have been revoked since. --revoke NAME prevents that."
         );
         export.keys.in_force().iter().for_each(|grant| println!("  {}", describe(grant)));
         println!("Any that were added since will not. No chat or stored response comes back.\n");
-        confirm("restore", self.yes).map(|()| export)
+        confirm("restore", self.yes)
     }
 
-    fn afterword(&self, backup: &Backup, settings: &Table) -> String {
+    /// Gathers in this server's folder all that has survived in the other machines', a witness's included.
+    /// If that changes the keys that were `listed`, the operator is asked again. Returns what will be imported.
+    async fn add_other_folders(&self, links: &Links, listed: Export) -> Result<Export> {
+        let machines = addresses(&self.cluster.machines(), LINK_PORT);
+        if machines.len() == 1 {
+            return Ok(listed);
+        }
+        for machine in &machines {
+            old_cluster::check_has_no_ledger(
+                machine,
+                &await_anchor(links, machine, |_| true).await?,
+            )?;
+        }
+        let closing = async || Ok(close_folders(links, &machines).await?);
+        let folders = patiently(Instant::now() + LONGEST_SILENCE, closing).await;
+        let folders = folders.context("cannot read a secrets folder; run this again")?;
+        let export =
+            self.with_revocations(Export::combine([listed.clone()].into_iter().chain(folders)));
+        // Before the question, so that another run can be given --revoke for a key that has just turned up.
+        self.cluster.inviting.installation.secrets().add_for_founding(export.clone())?;
+        if export.keys.in_force() != listed.keys.in_force() {
+            println!(
+                "Another machine's secrets folder has later changes, so this replaces the list above."
+            );
+            self.list_and_confirm(&export).context("no cluster was founded")?;
+        }
+        Ok(export)
+    }
+
+    /// An anchor that an earlier run started, and that was not restarted, may have founded another cluster.
+    async fn check_outcome(&self, links: &Links, agreed: &Export) -> Result<()> {
+        let anchors = addresses(&self.cluster.servers, LINK_PORT);
+        let members = Session::find_serving(links, &anchors).await?.anchors;
+        let reading = async || Ok(Reading::of_first(links, &anchors, None).await?);
+        let reading = patiently(Instant::now() + LONGEST_SILENCE, reading).await;
+        let keys = reading.context("cannot read the new cluster's keys; run this again")?.export;
+        ensure!(
+            keys.covers(agreed)
+                && anchors.iter().all(|it| members.values().any(|member| member == it)),
+            "the cluster that serves is that of an earlier restore, with other servers or keys. Stop the \
+             services, move the data folder away, and run this again"
+        );
+        Ok(())
+    }
+
+    fn afterword(&self, backup: &Backup) -> String {
         let mut lines = vec![
             "\nThe cluster is serving, with the restored keys and chat page.".to_owned(),
             "Run `draftmesh doctor`, and then make a new backup.".into(),
@@ -171,10 +326,6 @@ impl Restore {
                  secrets rotate {CONFIG}/secrets --host NAME`.",
                 backup.anchors.join(", ")
             ));
-        }
-        let needed = Vec::from_iter(files_for_services(backup, settings).map(String::as_str));
-        if servers.len() > 1 && !needed.is_empty() {
-            lines.push(format!("Copy {} to {CONFIG} on the other servers.", needed.join(", ")));
         }
         if backup.authority_key.is_some() {
             lines.push(format!("Move {CONFIG}/secrets.authority-key off the servers."));
@@ -199,84 +350,91 @@ fn describe_age(backup: &Backup, now: Timestamp) -> String {
     )
 }
 
-/// The settings that this server still has, or else those in the backup.
+/// The settings that this server still has, with any restriction that the backup adds, or else the backup's.
 fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
-    if here.has_settings() {
-        return here.read_settings();
-    }
     let advice = "this is a backup of a cluster that was set up by hand, so it has no settings, not \
         even the privacy level; restore it with --secrets DIR";
-    Ok(backup.files.get(SETTINGS).context(advice)?.text.parse()?)
+    let mut settings = match here.has_settings() {
+        true => here.read_settings()?,
+        false => backup.files.get(SETTINGS).context(advice)?.text.parse()?,
+    };
+    let environment = match here.file(environment::FILE).exists() {
+        true => environment::read(here)?,
+        false => backup.text_of(environment::FILE).into(),
+    };
+    earlier_backup::restrictions(backup)?.impose(&mut settings, &environment, "the backup")?;
+    Ok(settings)
+}
+
+fn data_folder(here: &Installation, settings: &Table) -> PathBuf {
+    let named = settings.get("anchor").and_then(|anchor| anchor.get("data")?.as_str());
+    named.map_or(here.data(), |path| here.path(path))
+}
+
+/// Any file counts as a ledger, unless an interrupted restore has started the anchor that made it.
+fn holds_ledger(here: &Installation, settings: &Table) -> Result<bool> {
+    let data = data_folder(here, settings);
+    match Unfinished::read(here).name {
+        Some(_) => old_cluster::holds_ledger(&data, &here.secrets_path()),
+        None => old_cluster::may_hold_ledger(&data),
+    }
 }
 
 fn check_no_ledger(here: &Installation, settings: &Table) -> Result<()> {
-    let named = settings.get("anchor").and_then(|anchor| anchor.get("data")?.as_str());
-    let data = named.map_or(here.data(), |path| here.path(path));
     ensure!(
-        !installation::may_hold_ledger(&data)?,
+        !holds_ledger(here, settings)?,
         "{} may hold a ledger that is newer than the backup, so nothing was changed. If the cluster \
          does not serve, `draftmesh anchors recover` resumes it from that ledger. To restore all the \
          same, stop the services and move that folder away",
-        data.display()
+        data_folder(here, settings).display()
     );
     Ok(())
 }
 
-/// A restore beside a server that still has the ledger would make two clusters with the same keys.
-async fn check_cluster_is_lost(backup: &Backup) -> Result<()> {
-    let links = Links::new(Arc::new(Tcp), backup.identity()?);
-    let (own, others) = tokio::join!(
-        Session::open_some(&links, &backup.anchors),
-        Session::open_some(&links, &backup.rest_of_service)
-    );
-    for Session { address, found, .. } in own {
+/// Links with the certificates that a surviving anchor is the likelier to accept.
+fn latest_links(backup: &Backup, folder: &Folder) -> Result<Links> {
+    let mut identity = backup.identity()?;
+    if folder.exists() {
         ensure!(
-            found.anchors.is_empty(),
-            "the anchor at {address} still has the ledger, so nothing was changed. On that server, \
-             run `draftmesh anchors recover` if it does not serve, and `draftmesh invite` for this one"
+            identity.has_authority(&folder.authority()?),
+            "the secrets folder is another cluster's, so nothing was changed; move it away first"
         );
+        if is_later(folder.generation()?, backup.generation()?) {
+            identity = folder.identity(Role::Anchor)?;
+        }
     }
-    for Session { address, found, .. } in others {
-        ensure!(
-            found.anchors.is_empty(),
-            "{address} still has the service's keys and settings, so nothing was changed. Run `draftmesh \
-             cells invite` there to replace a cell, or `draftmesh cells init` to replace the directory"
-        );
-    }
-    Ok(())
+    Ok(Links::new(Arc::new(Tcp), identity))
 }
 
-/// A folder that has survived keeps its certificates, which may be later ones.
+/// Does [`old_cluster::check_is_lost`] for the members that the backup lists, and `more`.
+async fn check_cluster_is_lost(
+    backup: &Backup,
+    links: &Links,
+    more: &BTreeSet<Address>,
+) -> Result<bool> {
+    let members =
+        backup.anchors.iter().chain(&backup.rest_of_service).chain(more).cloned().collect();
+    let has_answer = old_cluster::check_is_lost(links, &members).await?;
+    // A server that left long ago may have been put to another use, so only a ledger counts against it.
+    let former = Vec::from_iter(backup.former_members.difference(&members).cloned());
+    let former = Session::open_some(links, &former).await;
+    former.iter().try_for_each(|it| old_cluster::check_has_no_ledger(&it.address, &it.found))?;
+    Ok(has_answer || !former.is_empty())
+}
+
 fn write_secrets(backup: &Backup, folder: &Folder, export: Export) -> Result<()> {
     let Certificates { authority, anchor, gateway } = &backup.certificates;
     folder.restore(authority, anchor, gateway, export)?;
-    folder.set_restored_usage(backup.daily_totals.clone())?;
+    let totals = folder
+        .restored_usage()
+        .unwrap_or_default()
+        .into_iter()
+        .chain(backup.daily_totals.0.clone());
+    folder.set_restored_usage(SavedUsage(latest_copies(totals)))?;
     match &backup.authority_key {
         Some(key) if !folder.authority_path().exists() => {
             Ok(write_private(&folder.authority_path(), key)?)
         }
         _ => Ok(()),
     }
-}
-
-/// Writes each file that is missing. The settings come later, since they may start the services.
-fn write_files(backup: &Backup, here: &Installation, settings: &Table) -> Result<()> {
-    for (name, file) in backup.files.iter().filter(|(name, _)| *name != SETTINGS) {
-        if !here.file(name).exists() {
-            let write = if file.is_public { write_public } else { write_private };
-            write(&here.file(name), &file.text)?;
-        }
-    }
-    let mut private =
-        files_for_services(backup, settings).filter(|it| !backup.files[*it].is_public);
-    private.try_for_each(|name| here.share_with_services(name))
-}
-
-/// The names of the backup's files that the anchor or the gateway reads.
-fn files_for_services<'a>(
-    backup: &'a Backup,
-    settings: &'a Table,
-) -> impl Iterator<Item = &'a String> {
-    let paths = installation::paths_for_services(settings);
-    backup.files.keys().filter(move |name| paths.contains(&&*format!("{CONFIG}/{name}")))
 }

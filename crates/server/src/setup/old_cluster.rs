@@ -1,0 +1,132 @@
+//! Looks for what is left of a cluster, before another is founded with its secrets.
+//!
+//! Two clusters with the same certificates would each accept keys that the other has revoked. So a
+//! cluster counts as lost only if nothing shows otherwise, and an anchor that cannot be asked is alive.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use link::{Links, Purpose};
+use protocol::Address;
+use protocol::maintenance::Inspection;
+use secrets::Folder;
+use tokio::time::timeout;
+
+use crate::maintenance::Session;
+
+/// An anchor keeps a silent connection open for longer than this.
+const LISTENING_TIME: Duration = Duration::from_millis(700);
+/// An anchor that is starting, or whose machine is busy, may miss a question or two.
+const ATTEMPTS: usize = 3;
+/// A running anchor dials each missing member several times within this.
+const CALLING_TIME: Duration = Duration::from_secs(2);
+
+/// The address of every member of the cluster, or of its service, that `folder` knows.
+pub(super) fn members_in(folder: &Folder) -> BTreeSet<Address> {
+    let layout = folder.layout().unwrap_or_default();
+    let rest = layout.parts().flat_map(|(_, addresses)| addresses).cloned();
+    folder.anchors().into_iter().chain(rest).collect()
+}
+
+/// Fails unless each of `members` is down, or says that it has no ledger. Returns whether any said so.
+pub(super) async fn check_is_lost(links: &Links, members: &BTreeSet<Address>) -> Result<bool> {
+    let answers = join_all(members.iter().map(|address| ask(links, address))).await;
+    let mut has_answer = false;
+    for (address, answer) in members.iter().zip(answers) {
+        let doubt = || {
+            format!(
+                "something is running at {address} and may have the ledger, so nothing was changed. If \
+                 that is an anchor with later certificates, run `draftmesh invite` there for this server. \
+                 Otherwise stop it"
+            )
+        };
+        let Some(found) = answer.with_context(doubt)? else { continue };
+        check_has_no_ledger(address, &found)?;
+        has_answer = true;
+    }
+    Ok(has_answer)
+}
+
+pub(super) fn check_has_no_ledger(address: &Address, found: &Inspection) -> Result<()> {
+    let for_a_server =
+        "run `draftmesh anchors recover` if it does not serve, and `draftmesh invite` for";
+    match (found.anchors.is_empty(), &found.layout) {
+        (true, _) => Ok(()),
+        (false, None) => bail!(
+            "the anchor at {address} still has the ledger, so nothing was changed. On that server, \
+             {for_a_server} this one"
+        ),
+        (false, Some(_)) => bail!(
+            "{address} still has the service's keys and settings, so nothing was changed. There, \
+             {for_a_server} a lost server of its own cluster. Run `draftmesh cells invite` to replace a \
+             cell, or `draftmesh cells init` to replace the directory"
+        ),
+    }
+}
+
+/// `None` if nothing is running at `address`. Fails if something is, and does not describe itself.
+async fn ask(links: &Links, address: &Address) -> Result<Option<Inspection>> {
+    let mut outcome = Ok(None);
+    for _ in 0..ATTEMPTS {
+        let error = match Session::open(links, address).await {
+            Ok(session) => return Ok(Some(session.found)),
+            Err(error) => error,
+        };
+        let has_refused =
+            matches!(error.downcast_ref(), Some(link::Error::Untrusted | link::Error::Version(_)));
+        if !has_refused && !links.is_listening(address, LISTENING_TIME).await {
+            return Ok(None);
+        }
+        outcome = Err(error);
+    }
+    outcome
+}
+
+/// Fails if an anchor dials this server at `own`. That finds the servers which joined after a backup was
+/// made, and whose addresses were lost with this one's disk.
+pub(super) async fn check_no_anchor_calls(links: &Links, own: &Address) -> Result<()> {
+    let Ok(mut incoming) = links.listen(own).await else { return Ok(()) };
+    let called = async { while incoming.next().await.0 != Purpose::Replication {} };
+    ensure!(
+        timeout(CALLING_TIME, called).await.is_err(),
+        "an anchor that the backup does not list is calling this server, and may have the ledger, so \
+         nothing was changed. On a server that was added later, run `draftmesh anchors recover` if it \
+         does not serve, and `draftmesh invite` for this one. If none has a ledger, stop them"
+    );
+    Ok(())
+}
+
+/// Even a ledger that cannot be read may be the only copy, so any file but the server's key counts.
+pub(super) fn may_hold_ledger(data: &Path) -> Result<bool> {
+    if !data.exists() {
+        return Ok(false);
+    }
+    let mut entries = data.read_dir().with_context(|| format!("cannot read {}", data.display()))?;
+    let harmless = ["server.pem", "lost+found"].map(Into::into);
+    Ok(entries.any(|entry| !entry.is_ok_and(|it| harmless.contains(&it.file_name()))))
+}
+
+/// Whether a ledger has been begun in `data`, where an anchor may also have left only the files with which
+/// it awaits a founding. `secrets` is that anchor's folder.
+pub(super) fn holds_ledger(data: &Path, secrets: &Path) -> Result<bool> {
+    if !may_hold_ledger(data)? {
+        return Ok(false);
+    }
+    let awaits_founding = Folder::at(secrets).export().is_ok_and(|export| export.ledger.is_none());
+    if !awaits_founding || crate::upgrade::old_keys(secrets)?.is_some() {
+        return Ok(true);
+    }
+    // Reading a log may repair it, which must not happen under an anchor that is running.
+    let copy = tempfile::tempdir_in(data.with_file_name("."))?;
+    for entry in data.read_dir()?.flatten().filter(|entry| entry.path().is_file()) {
+        match fs::copy(entry.path(), copy.path().join(entry.file_name())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            copied => _ = copied.with_context(|| format!("cannot examine {}", data.display()))?,
+        }
+    }
+    Ok(!replication::has_no_ledger(&replication::Folder::new(copy.path())).unwrap_or(false))
+}
