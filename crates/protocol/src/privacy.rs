@@ -27,9 +27,9 @@ pub enum Privacy {
 pub struct ChatTurn {
     /// The chat. A later turn may change its instructions or leave them out, so they do not count.
     pub chat: ChatId,
-    /// The chat's id if its system messages count too. Disk format 5 recorded private chats under that,
-    /// and an upgrade cannot turn one digest into the other.
-    pub chat_with_instructions: ChatId,
+    /// Another id under which the chat may be on record: the one that it had before its first question, or else the
+    /// one that an earlier release gave it. Disk format 5 counted system messages, and 0.2 joined Anthropic's turns.
+    pub former_chat: ChatId,
     /// The level that this turn asks for.
     pub privacy: Privacy,
 }
