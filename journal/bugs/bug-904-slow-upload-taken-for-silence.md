@@ -7,6 +7,7 @@ An independent check of the clients found it, with 420 kB at 256 kbit/s. Every a
 
 ## Fix
 Once every gateway has failed, an attempt also gets time for its body, at 2 kB/s, up to the 30 s that a gateway allows. Giving that time at once would have slowed every failover of a long chat.
+The chat page had the same mistake. It has only one gateway, so it allows that time at once. No test covers the page's part.
 
 ## Cost
 Such a request first loses 10 s on each gateway.

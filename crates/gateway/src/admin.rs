@@ -18,8 +18,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::extract::{Query, State};
 use axum::response::IntoResponse;
 use protocol::report::GatewayReport;
 use serde::Deserialize;
@@ -72,23 +71,6 @@ pub(crate) async fn history(
     let (seconds, now) = (period.seconds.unwrap_or(DAY_S).min(DAY_S), unix_seconds());
     let span = gateway.monitor().history.since(now.saturating_sub(seconds), now);
     Ok((NO_STORE, Json(span)))
-}
-
-#[derive(Deserialize)]
-pub(crate) struct Named {
-    name: String,
-}
-
-/// `DELETE /operator/keys?name=NAME`. It can revoke any key, whereas browsers and proxies take a
-/// name such as `..` out of a path.
-pub(crate) async fn revoke_named(
-    gateway: State<Arc<Gateway>>,
-    operator: Operator,
-    named: Result<Query<Named>, QueryRejection>,
-) -> Result<StatusCode, ApiError> {
-    let Query(Named { name }) =
-        named.map_err(|_| ApiError::invalid("name", "give one key's name, as `?name=NAME`"))?;
-    keys::revoke(gateway, operator, Path(name)).await
 }
 
 /// Adds a sample to the history every few seconds, until the future is dropped. `name` is this

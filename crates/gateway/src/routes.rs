@@ -59,7 +59,7 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
         .route("/operator/history", get(admin::history))
         .route(
             "/operator/keys",
-            get(admin::keys::list).post(admin::keys::add).delete(admin::revoke_named),
+            get(admin::keys::list).post(admin::keys::add).delete(admin::keys::revoke_named),
         )
         .route("/operator/keys/{name}", delete(admin::keys::revoke))
         .route("/operator/usage", get(admin::daily_totals::read))

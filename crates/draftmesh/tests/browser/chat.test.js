@@ -275,3 +275,16 @@ test("a gateway that is not open to patrons asks for a key", async (t) => {
   await patron.ask("Hello");
   await patron.getsExactlyTheRightReply();
 });
+
+test("a question that has yet to reach a server is sent as private once Private is pressed", async (t) => {
+  const patron = await Patron.arrive(t, { cluster, browser, tokens: 20 });
+  const [tried, isOffline] = [[], (route) => (tried.push(route.request()), route.abort())];
+  await patron.page.route(COMPLETIONS, isOffline);
+  await patron.ask("A delicate matter");
+  await until("the page has tried", () => tried.length);
+  assert.equal(tried[0].postDataJSON().privacy, "open");
+  await patron.page.getByRole("switch").click();
+  await patron.page.unroute(COMPLETIONS, isOffline);
+  await patron.getsExactlyTheRightReply();
+  assert.deepEqual(new Set(patron.asked.map(({ body }) => body.privacy)), new Set(["private"]));
+});

@@ -182,3 +182,22 @@ test("a search for a peer that finds none says so", async (t) => {
     /No peer's name contains "desk-12"/,
   );
 });
+
+test("a dialog that was opened for a key spares a later key of the same name", async (t) => {
+  const { press, isTold } = await signIn(t);
+  await addKey("replaced");
+  await press("Revoke replaced");
+  assert.equal((await call("DELETE", "/operator/keys/replaced")).status, 204);
+  const later = await addKey("replaced");
+  await press("Revoke");
+  await isTold(/already been revoked/);
+  assert.equal(await statusFor(later), 200);
+});
+
+test("a gateway that has not run for a day says since when it has counted", async (t) => {
+  const { page } = await signIn(t);
+  for (const subject of ["key", "branch"])
+    await page
+      .getByRole("heading", { name: `Use by ${subject}, since this gateway started` })
+      .waitFor();
+});

@@ -122,8 +122,7 @@ test("the warning about an edit stays for as long as the edit does", async (t) =
   await until("more has come", async () => (await patron.shown()).length > length + 20);
   const status = () => patron.page.getByRole("status").textContent();
   assert((await status()).includes(WARNING));
-  // The page is scrolling with the reply, which could move the button out from under a click.
-  await patron.page.getByRole("button", { name: "Copy" }).press("Enter");
+  await patron.page.getByRole("button", { name: "Copy" }).click();
   await patron.sees(/cop(y|ied).*Sending will replace/);
   await assertAccessible(patron.page);
   await patron.press("Cancel editing");
@@ -204,4 +203,22 @@ test("a wait for the first token is Reconnecting only if no anchor serves", asyn
   await patron.sees("Reconnecting");
   await patron.page.route("**/health", (route) => route.fulfill({ json: { status: "ok" } }));
   await patron.page.getByText("Reconnecting").waitFor({ state: "hidden" });
+});
+
+test("a button stays under the pointer while a reply grows, and the page then catches up", async (t) => {
+  const patron = await arrive(t, 200, { viewport: { width: 360, height: 600 } });
+  await patron.ask("First");
+  await patron.hasEnded();
+  const moves = await patron.page.evaluate(async () => {
+    const { keepingUp } = await import("/assets/chat/turns.js");
+    const button = document.querySelector("[data-action=copy]");
+    const moveAfter = (type) => {
+      button.dispatchEvent(new PointerEvent(type, { bubbles: true }));
+      const top = button.getBoundingClientRect().top;
+      keepingUp(() => document.getElementById("turns").append("More. ".repeat(50)));
+      return Math.sign(top - button.getBoundingClientRect().top);
+    };
+    return ["pointermove", "pointerdown", "click"].map(moveAfter);
+  });
+  assert.deepEqual(moves, [0, 0, 1]);
 });

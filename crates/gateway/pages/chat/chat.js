@@ -84,16 +84,21 @@ function noteCopy() {
 
 async function write(turn, { isNew = false } = {}) {
   const { signal } = (writing = new AbortController());
+  const body = chat.request(turn);
   const tokens = follow({
     credential: chat.credential,
-    body: chat.request(turn),
+    body,
     key: turn.keys.at(-1),
     seen: turn.seen,
     isRepeat: turn.isRepeat,
     isUnused: isNew,
     shown: () => turn.reply,
     shownReasoning: () => turn.reasoning,
-    newKey: (options) => chat.newKey(turn, options),
+    newKey(options) {
+      const key = chat.newKey(turn, options);
+      body.privacy = turn.privacy;
+      return key;
+    },
     onTrouble: (trouble) => setStatus({ trouble }),
     signal,
   });
@@ -246,6 +251,14 @@ async function eraseChat() {
 function makePrivate() {
   if (chat.private) setText(spoken, say("private_stays"));
   chat.private = true;
+  const turn = chat.unfinished;
+  // A request that has had no token may have yet to reach a server, so it must not be sent again as it is.
+  if (turn && turn.privacy !== "private" && (!turn.seen || turn.isRepeat)) {
+    writing.abort();
+    eraser.add(chat.credential, [turn]);
+    chat.newKey(turn);
+    write(turn, { isNew: true });
+  }
   chat.save();
   keepingUp(drawControls);
 }

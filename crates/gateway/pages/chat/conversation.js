@@ -144,6 +144,8 @@ export class Conversation {
   /** Saved before it is used, so that no stream can exist that this chat could not erase. */
   newKey(turn, { prefix = "", isLastUnused = false } = {}) {
     if (isLastUnused) turn.keys.pop();
+    // A new stream is as private as the chat is now, whenever its question was asked.
+    if (this.private && isShared(turn)) [this.wasShared, turn.privacy] = [true, "private"];
     turn.keys.push(prefix + secret());
     // Until the new stream has been compared with what is shown, a reload must not skip its start.
     turn.isRepeat = turn.seen > 0;
@@ -151,7 +153,7 @@ export class Conversation {
     return turn.keys.at(-1);
   }
 
-  /** The same every time for one turn, as a resume needs. */
+  /** The same every time for one key, as a resume needs. */
   request(turn) {
     const earlier = this.turns.slice(0, this.turns.indexOf(turn)).filter(({ reply }) => reply);
     const messages = earlier.flatMap(({ question, reply }) => [

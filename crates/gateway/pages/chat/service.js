@@ -5,6 +5,9 @@ import { sleep } from "../dom.js";
 const COMPLETIONS = "v1/chat/completions";
 /** The gateway pings every 3 s, and takes at most 4 s to open a stream. */
 const SILENCE_MS = 10_000;
+/** The gateway says nothing while a body arrives, and allows this long. A small body needs less. */
+const UPLOAD_MS = 30_000;
+const LEAST_BYTES_PER_MS = 2;
 const HEALTH_MS = 2000;
 /** Every key must be erased in the end, so a turn takes only so many that the gateway offers. */
 const MOST_OFFERS = 8;
@@ -119,7 +122,9 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
   const connection = new AbortController();
   const hangUp = () => connection.abort();
   signal.addEventListener("abort", hangUp);
-  let watchdog = setTimeout(hangUp, SILENCE_MS);
+  const json = JSON.stringify(body);
+  const uploadMs = Math.min(UPLOAD_MS, new Blob([json]).size / LEAST_BYTES_PER_MS);
+  let watchdog = setTimeout(hangUp, SILENCE_MS + uploadMs);
   try {
     const headers = {
       ...bearer(credential),
@@ -133,7 +138,7 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
     const request = {
       method: "POST",
       headers,
-      body: JSON.stringify(body),
+      body: json,
       signal: connection.signal,
     };
     const answer = await fetch(COMPLETIONS, request);

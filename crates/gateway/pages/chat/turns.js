@@ -73,12 +73,28 @@ const scroller = () =>
 
 export const scrollToEnd = () => scroller().scrollTo(0, scroller().scrollHeight);
 
+/** How long the conversation holds still after the pointer has moved or pressed on one of its buttons. */
+const AIMING_MS = 1500;
+let aimedAt = -Infinity;
+/** Where the conversation was held still, if it would otherwise be at its end. */
+let heldAt = null;
+
 /** Makes a change, and stays at the end of the conversation unless the patron has scrolled up. */
 export function keepingUp(change) {
   const { scrollHeight, scrollTop, clientHeight } = scroller();
+  const isAtEnd = scrollHeight - scrollTop - clientHeight < 40 || scrollTop === heldAt;
+  const isAiming = performance.now() - aimedAt < AIMING_MS;
   change();
-  if (scrollHeight - scrollTop - clientHeight < 40) scrollToEnd();
+  heldAt = isAtEnd && isAiming ? scrollTop : null;
+  if (isAtEnd && !isAiming) scrollToEnd();
 }
+
+for (const type of ["pointermove", "pointerdown"]) {
+  byId("turns").addEventListener(type, ({ target }) => {
+    if (target.closest("button, summary, a")) aimedAt = performance.now();
+  });
+}
+byId("turns").addEventListener("click", () => (aimedAt = -Infinity));
 
 // Turning a phone changes which element scrolls.
 matchMedia("(orientation: landscape)").addEventListener("change", scrollToEnd);

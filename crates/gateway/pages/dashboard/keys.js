@@ -20,9 +20,9 @@ export function shown(name) {
   return name && escaped === name ? name : `“${escaped}”`;
 }
 
-function revokeButton({ name, kind }) {
+function revokeButton({ id, name, kind }) {
   if (!kind) return "";
-  const made = button("action", "Revoke", { name, kind });
+  const made = button("action", "Revoke", { id, name, kind });
   made.ariaLabel = `Revoke ${shown(name)}`;
   return made;
 }
@@ -39,7 +39,11 @@ function describeLimits({ kind, limits: { privacy, at_once, per_minute, trusted,
   return parts.filter(Boolean).join(", ") || (kind ? "None" : "By address");
 }
 
-export function drawKeys({ keys }) {
+export function drawKeys({ keys, keys_counted_since: since }) {
+  const start = new Date(1000 * since).toLocaleTimeString([], { timeStyle: "short" });
+  const period = since ? `since this gateway started at ${start}` : "in the last day";
+  setText(byId("keys-heading"), `Use by key, ${period}`);
+  setText(byId("branches-heading"), `Use by branch, ${period}`);
   // Sort by name. Sorting by use could move a Revoke button from under the pointer.
   keys.sort(
     (a, b) =>
@@ -86,9 +90,9 @@ function open(dialog, title, data) {
 const [adding, revoking, added] = ["adding", "revoking", "added"].map(byId);
 
 document.addEventListener("click", ({ target }) => {
-  const { add, name, kind, close } = target instanceof HTMLButtonElement ? target.dataset : {};
+  const { add, id, name, kind, close } = target instanceof HTMLButtonElement ? target.dataset : {};
   if (add) open(adding, `New ${KINDS[add]}`, { kind: add });
-  if (kind) open(revoking, `Revoke the ${KINDS[kind]} ${shown(name)}?`, { name });
+  if (kind) open(revoking, `Revoke the ${KINDS[kind]} ${shown(name)}?`, { id, name });
   if (close !== undefined) target.closest("dialog").close();
 });
 
@@ -122,7 +126,9 @@ onSubmit("add", async () => {
 });
 
 // The name goes in the query, because a browser would take "." or ".." out of a path.
-onSubmit("revoke", () =>
-  submit(revoking, "DELETE", `keys?${new URLSearchParams({ name: revoking.dataset.name })}`),
-);
+// The id spares a later key of the same name.
+onSubmit("revoke", () => {
+  const { name, id } = revoking.dataset;
+  return submit(revoking, "DELETE", `keys?${new URLSearchParams({ name, id })}`);
+});
 added.addEventListener("close", () => (byId("secret").value = ""));

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use protocol::keys::{KeyAction, KeyRefusal, check_name};
@@ -64,6 +65,33 @@ pub(crate) async fn revoke(
 ) -> Result<StatusCode, ApiError> {
     let outcome = commit(&gateway, operator, KeyAction::Revoke(name)).await?;
     outcome.map(|()| StatusCode::NO_CONTENT).map_err(to_error)
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Named {
+    name: String,
+    id: Option<String>,
+}
+
+/// `DELETE /operator/keys?name=NAME`. It can revoke any key, whereas browsers and proxies take a
+/// name such as `..` out of a path. With an `id`, it spares any other key that has since taken the name.
+pub(crate) async fn revoke_named(
+    gateway: State<Arc<Gateway>>,
+    operator: Operator,
+    named: Result<Query<Named>, QueryRejection>,
+) -> Result<StatusCode, ApiError> {
+    let Query(Named { name, id }) =
+        named.map_err(|_| ApiError::invalid("name", "give one key's name, as `?name=NAME`"))?;
+    if let Some(id) = id {
+        operator.confirm(&gateway).await?;
+        let grants = gateway.keys.grants();
+        let mut ids = grants.iter().filter(|it| it.name == name).map(Grant::caller).peekable();
+        if ids.peek().is_some() && !ids.any(|it| it.to_string() == id) {
+            let message = "that key has already been revoked, and a new one has its name";
+            return Err(ApiError::new(StatusCode::CONFLICT, "key_replaced", message));
+        }
+    }
+    revoke(gateway, operator, Path(name)).await
 }
 
 /// Asks the ledger to make a change, which the keyring then shows. If this fails with 503 the change

@@ -12,7 +12,7 @@ use secrets::Keyring;
 use tokio::time::Instant;
 
 use super::events::{self, KeyEvents};
-use super::history::{History, SAMPLE_EVERY};
+use super::history::{DAY_S, History, SAMPLE_EVERY};
 use super::overview::{self, Overview, PastSpeed};
 use super::survey::Survey;
 use super::use_by_key::{self, Traffic};
@@ -67,12 +67,14 @@ impl Monitor {
             streams: report.streams,
         };
         let reports = Vec::from_iter(survey.reports());
+        let began = if self.previous.is_some() { self.began } else { now };
         Overview {
             model: service.known_model(),
             last_speed: self.last_speed,
             traffic: Traffic::of(&self.history.last_minute(now)),
             gateways: self.gateways.values().map(listed).collect(),
             keys: use_by_key::list(&keys.grants(), &self.history.last_day(), &reports),
+            keys_counted_since: (now < began + DAY_S).then_some(began),
             ..survey.overview()
         }
     }

@@ -37,6 +37,9 @@ pub struct Overview {
     pub gateways: Vec<Gateway>,
     /// The patrons, and every key and join token.
     pub keys: Vec<Key>,
+    /// When this gateway began to count their use, in seconds since 1970, if that was less than a day ago.
+    #[serde(default)]
+    pub keys_counted_since: Option<u64>,
     /// Some peers of each status from each anchor, the quarantined first.
     pub peers: Vec<Peer>,
 }
@@ -80,8 +83,19 @@ impl Overview {
     }
 
     fn new(cluster: Cluster, service: Option<Service>) -> Self {
-        let (model, last_speed, traffic, gateways, keys, peers) = Default::default();
-        Self { cluster, service, model, last_speed, traffic, gateways, keys, peers }
+        let (model, last_speed, traffic, gateways, keys, keys_counted_since, peers) =
+            Default::default();
+        Self {
+            cluster,
+            service,
+            model,
+            last_speed,
+            traffic,
+            gateways,
+            keys,
+            keys_counted_since,
+            peers,
+        }
     }
 
     pub(super) fn list_peers<'a>(

@@ -24,6 +24,9 @@ pub struct Traffic {
 /// A key, a join token or all the patrons, with its use in the last day.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Key {
+    /// It differs between keys that have had the same name. `None` for the patrons.
+    #[serde(default)]
+    pub id: Option<String>,
     /// What the operator calls it.
     pub name: String,
     /// `None` for the patrons.
@@ -75,6 +78,7 @@ pub(super) fn list(grants: &[Grant], day: &Counts, reports: &[&Report]) -> Vec<K
         let token = grant.token_id();
         let connected = reports.iter().filter_map(|report| report.work.join_tokens.get(&token));
         Key {
+            id: Some(grant.caller().to_string()),
             name: grant.name.clone(),
             kind: Some(grant.kind),
             limits: grant.limits,
