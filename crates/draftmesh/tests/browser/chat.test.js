@@ -47,6 +47,19 @@ test("a whole chat can be had by keyboard, and is spoken once for each reply", a
   await patron.sees("Your chat has been erased.");
 });
 
+test("a question that has yet to reach a server is sent as private once Private is pressed", async (t) => {
+  const patron = await Patron.arrive(t, { cluster, browser, tokens: 20 });
+  const [tried, isOffline] = [[], (route) => (tried.push(route.request()), route.abort())];
+  await patron.page.route(COMPLETIONS, isOffline);
+  await patron.ask("A delicate matter");
+  await until("the page has tried", () => tried.length);
+  assert.equal(tried[0].postDataJSON().privacy, "open");
+  await patron.page.getByRole("switch").click();
+  await patron.page.unroute(COMPLETIONS, isOffline);
+  await patron.getsExactlyTheRightReply();
+  assert.deepEqual(new Set(patron.asked.map(({ body }) => body.privacy)), new Set(["private"]));
+});
+
 test("on a phone, the notice about peers takes a tenth of the screen at most", async (t) => {
   const viewport = { width: 320, height: 568 };
   for (const locale of ["en-US", "es-MX"]) {
@@ -274,17 +287,4 @@ test("a gateway that is not open to patrons asks for a key", async (t) => {
   await patron.press("Continue");
   await patron.ask("Hello");
   await patron.getsExactlyTheRightReply();
-});
-
-test("a question that has yet to reach a server is sent as private once Private is pressed", async (t) => {
-  const patron = await Patron.arrive(t, { cluster, browser, tokens: 20 });
-  const [tried, isOffline] = [[], (route) => (tried.push(route.request()), route.abort())];
-  await patron.page.route(COMPLETIONS, isOffline);
-  await patron.ask("A delicate matter");
-  await until("the page has tried", () => tried.length);
-  assert.equal(tried[0].postDataJSON().privacy, "open");
-  await patron.page.getByRole("switch").click();
-  await patron.page.unroute(COMPLETIONS, isOffline);
-  await patron.getsExactlyTheRightReply();
-  assert.deepEqual(new Set(patron.asked.map(({ body }) => body.privacy)), new Set(["private"]));
 });

@@ -84,3 +84,11 @@ test("a cell that does not answer is named", async (t) => {
   await totals.getByText("These totals are incomplete: no answer came from cell-1.").waitFor();
   await assertAccessible(page);
 });
+
+test("the totals say when they were read, and an impossible date shows none", async (t) => {
+  const [, totals] = await openTotals(t, { locale: "en-US" });
+  await totals.getByText(/^Read at \d/).waitFor();
+  await totals.getByLabel("To", { exact: true }).pressSequentially("11312026");
+  await totals.getByText("To: give a whole date that exists").waitFor();
+  assert.equal(await totals.getByRole("row").count(), 0);
+});

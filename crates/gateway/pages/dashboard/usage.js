@@ -10,6 +10,7 @@ import { shown } from "./keys.js";
 /** @typedef {{ by: string | null, rows: Row[], total: Row, missing: string[], forgotten: string[], time_zones: string[] }} Report */
 
 const REFRESH_EVERY_MS = 60_000;
+const RETRY_AFTER_MS = 15_000;
 /** More would make the page slow. The file has them all. */
 const MAX_ROWS = 500;
 
@@ -59,7 +60,8 @@ function draw({ by, rows, total, missing, forgotten, time_zones }) {
     rows.length > MAX_ROWS
       ? ` These are the last ${MAX_ROWS} rows. The file has all ${count(rows.length)}.`
       : "";
-  setText(byId("usage-note"), `Days end at midnight in ${time_zones.join(" or ")}.${cut}`);
+  const age = `Read at ${new Date().toLocaleTimeString()}, and again every minute.`;
+  setText(byId("usage-note"), `${age} Days end at midnight in ${time_zones.join(" or ")}.${cut}`);
   const warnings = [
     missing.length && `These totals are incomplete: no answer came from ${missing.join(" or ")}.`,
     forgotten.length &&
@@ -77,10 +79,21 @@ function explain({ param, message }) {
   warn(label ? `${label}: ${message}` : `The totals cannot be read: ${message}`);
 }
 
+/** The form would send an impossible date as no date at all, so it is refused here as the gateway would. */
+function refusal() {
+  const field = [form.from, form.to].find(({ validity }) => validity.badInput);
+  return (
+    field && {
+      ok: false,
+      body: { error: { param: field.name, message: "give a whole date that exists" } },
+    }
+  );
+}
+
 async function refresh() {
   askedAt = performance.now();
   const question = ++questions;
-  const { ok, body } = await call("GET", `usage?${query()}`);
+  const { ok, body } = refusal() ?? (await call("GET", `usage?${query()}`));
   if (question !== questions) return;
   table.hidden = !ok;
   if (ok) draw(body);
@@ -88,13 +101,19 @@ async function refresh() {
 }
 
 export function refreshUsageIfDue() {
-  if (performance.now() - askedAt > REFRESH_EVERY_MS) refresh();
+  if (performance.now() - askedAt > (table.hidden ? RETRY_AFTER_MS : REFRESH_EVERY_MS)) refresh();
 }
 
 form.from.valueAsDate = new Date(Date.now() - 30 * 86_400_000);
 form.addEventListener("change", refresh);
+for (const field of /** @type {HTMLInputElement[]} */ ([form.from, form.to])) {
+  // An impossible date and an empty field have the same value, so no change is reported between them.
+  field.addEventListener("keyup", () => field.value || refresh());
+  field.addEventListener("keydown", (event) => event.key === "Enter" && event.preventDefault());
+}
 onSubmit("usage-form", async () => {
-  const { ok, body } = await download(`usage?${query()}&format=csv`, "draftmesh-usage.csv");
+  const { ok, body } =
+    refusal() ?? (await download(`usage?${query()}&format=csv`, "draftmesh-usage.csv"));
   if (ok) await refresh();
   else explain(body.error);
 });
