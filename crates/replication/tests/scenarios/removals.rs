@@ -228,8 +228,17 @@ fn add_unreachable(cluster: &mut Cluster, newcomer: usize, leader: usize) {
     cluster.until(|cluster| cluster.members(leader)[1] == [newcomer]);
 }
 
+/// Erases the last anchor, and starts it under the next id.
+fn return_under_a_new_id(cluster: &mut Cluster, anchor: usize) {
+    cluster.configure(anchor, |settings| {
+        settings.id.0 += 1;
+        settings.anchors = [(settings.id, format!("anchor-{anchor}:1"))].into();
+    });
+    cluster.restart_after(anchor, MemoryDisk::wipe);
+}
+
 #[test]
-fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_once_it_is_emptied() {
+fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_under_a_new_id() {
     // One that loses power at once has not even heard that it was added.
     for loses_power in [false, true] {
         let mut cluster = founded(3, 1, 3);
@@ -247,8 +256,26 @@ fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_once_it_is_e
         cluster.always(ms(2_000), is_unlisted);
         assert_eq!(cluster.failure(3), Some(Error::Removed));
 
-        cluster.restart_after(3, MemoryDisk::wipe);
+        return_under_a_new_id(&mut cluster, 3);
         cluster.recovers();
+    }
+}
+
+#[test]
+fn a_removed_anchor_that_is_erased_stays_out_even_after_the_leader_that_removed_it_has_left() {
+    let mut cluster = founded(3, 1, 11);
+    cluster.start(3);
+    cluster.recovers();
+    let [leader] = cluster.roles();
+    let other = (leader + 1) % 3;
+    for leaver in [3, leader] {
+        cluster.tell(other, Action::Remove(leaver));
+        cluster.until(|cluster| !cluster.members(other).concat().contains(&leaver));
+        cluster.restart_after(3, MemoryDisk::wipe);
+        cluster.always(ms(3_000), |cluster| {
+            cluster.state(3).notes.is_empty() || cluster.ledger(3).is_none()
+        });
+        assert_eq!(cluster.failure(3), Some(Error::Removed));
     }
 }
 
@@ -339,8 +366,8 @@ fn a_lone_anchor_restarts_without_a_newcomer_that_it_never_reached_and_can_remov
     assert_eq!(cluster.members(0), [vec![0], vec![1]]);
     cluster.tell(0, Action::Remove(1));
     cluster.until(|cluster| cluster.members(0) == [vec![0], vec![]]);
-    cluster.restart_after(1, MemoryDisk::wipe);
-    cluster.until(|cluster| cluster.members(0)[0] == [0, 1]);
+    return_under_a_new_id(&mut cluster, 1);
+    cluster.until(|cluster| cluster.members(0)[0] == [0, 2]);
 }
 
 #[test]
