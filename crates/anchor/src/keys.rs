@@ -6,6 +6,7 @@ use std::time::Duration;
 use directory::Directory;
 use ledger::Ledger;
 use link::Link;
+use protocol::cells::operating::CellsError;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request};
 use protocol::keys::KeyAction;
@@ -96,6 +97,9 @@ async fn answer(
         Request::ReadHoldings(first) => Ok(Reply::Holdings(ledger.holdings(first).await?)),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
+        _ if directory.is_some() && !ledger.is_directory_whole() => {
+            Err(CellsError::Importing.into())
+        }
         Request::ReadLedger { known } => {
             let changes = ledger.catch_up().await.map_err(|_| unavailable())?;
             let own = ledger.membership().ok_or_else(unavailable)?;
