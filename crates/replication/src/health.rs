@@ -6,6 +6,8 @@
 //! committed, and says how many it has applied. A replica serves only while it gets such answers,
 //! and soon applies as many itself.
 
+mod slow_quorum;
+
 use std::convert::Infallible;
 use std::mem::replace;
 use std::sync::atomic::Ordering;
@@ -17,10 +19,11 @@ use protocol::AnchorId;
 use protocol::cluster::Awaited;
 use tokio::time::{Instant, sleep};
 
+use self::slow_quorum::SlowQuorum;
 use crate::applier::Raft;
 use crate::membership::{description, policy, rejoin};
 use crate::node::Node;
-use crate::raft::{LEASE, MAX_LAG, TICK, Types};
+use crate::raft::{LEASE, MAX_LAG, TICK, Types, last_held};
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
 use crate::{Error, Status, lock};
@@ -135,17 +138,25 @@ struct Leadership {
     progressed: Instant,
     /// When most voters' pings were last overdue.
     unreached: Option<Instant>,
+    quorum: SlowQuorum,
 }
 
 impl Leadership {
     fn new() -> Self {
-        Self { since: Instant::now(), committed: 0, progressed: Instant::now(), unreached: None }
+        Self {
+            since: Instant::now(),
+            committed: 0,
+            progressed: Instant::now(),
+            unreached: None,
+            quorum: SlowQuorum::default(),
+        }
     }
 
     /// Steps down if the others would do better without this leader. Returns whether it has
     /// stalled.
     fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>, leads: bool) -> bool {
         if !leads {
+            node.has_slow_quorum.store(false, Ordering::Relaxed);
             node.is_unreached.store(false, Ordering::Relaxed);
             *self = Self::new();
             return false;
@@ -161,6 +172,10 @@ impl Leadership {
         let stuck = !node.delays().is_within(MAX_STALL, self.progressed);
 
         let voters = || metrics.membership_config.voter_ids();
+        let stored = Vec::from_iter(voters().map(|id| last_held(metrics, id).next_index()));
+        let is_slow = self.quorum.observe(committed, &stored, Instant::now());
+        node.has_slow_quorum.store(is_slow, Ordering::Relaxed);
+
         let most =
             |are: &dyn Fn(&AnchorId) -> bool| 2 * voters().filter(are).count() > voters().count();
         let is_recent = |at| node.delays().is_within(UNREACHED_AFTER, at);

@@ -100,6 +100,7 @@ pub(crate) async fn start(
         stale_candidate: Default::default(),
         confirmed: Default::default(),
         is_unreached: Default::default(),
+        has_slow_quorum: Default::default(),
         stalled: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),

@@ -70,6 +70,8 @@ pub(crate) struct Node {
     pub(crate) stalled: AtomicBool,
     /// Whether this replica is the leader and most voters have not called it lately.
     pub(crate) is_unreached: AtomicBool,
+    /// Whether this replica is the leader and its commits keep waiting for one slow voter.
+    pub(crate) has_slow_quorum: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.

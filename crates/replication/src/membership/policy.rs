@@ -86,6 +86,8 @@ pub struct Listing {
 /// How a replica is doing, as the leader has found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
+    /// A voter that is lost or away, while commits wait for a slow one in its place.
+    Missed,
     /// Silent for so long that it may never return, or a voter whose process has ended.
     Lost,
     /// A voter that is as silent, but whose process is only stopped, or for which no restart would
@@ -159,10 +161,11 @@ fn wanted_voters(
     let voters = those(|it| it.voter).count();
     let silent = those(|it| it.voter && it.health < Health::Behind);
     let mut gone = Vec::from_iter(silent.map(|(id, _)| *id));
-    if !has_witness || !can_be_locked(voters) {
+    let is_one_missed = those(|it| it.voter && it.health == Health::Missed).next().is_some();
+    if !has_witness || !can_be_locked(voters) || is_one_missed {
         // A voter that is only away keeps its vote if just two voters would be left, since once it is
         // back it can stand in for either.
-        let is_lost = |id: &AnchorId| replicas[id].health == Health::Lost;
+        let is_lost = |id: &AnchorId| replicas[id].health <= Health::Lost;
         gone.retain(|id| is_lost(id) || voters > 3 || without(&[*id]).len() > 2);
     } else if let needed = without(&[]).len().min(voters)
         && without(&gone).len() < needed

@@ -189,6 +189,9 @@ async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
     if 2 * silences.len() <= voters.len() || longest < node.settings.replace_after {
         return None;
     }
+    if node.has_slow_quorum.load(Ordering::Relaxed) {
+        return Some(Health::Missed);
+    }
     let is_stopped = longest < LONGEST_STOP && silences.iter().any(|it| it.is_listening);
     let is_restart_coming = silences.iter().any(|it| it.is_stopping);
     let delays_no_restart = silences.iter().all(|it| it.trusts_disk);

@@ -175,6 +175,36 @@ fn a_slow_witness_delays_no_commit_while_the_anchors_are_up() {
 }
 
 #[test]
+fn a_dead_anchor_loses_its_vote_if_commits_would_otherwise_crawl_at_the_pace_of_the_witness() {
+    for sync_ms in [1_000, 1_700, 2_500] {
+        let mut cluster = serving(sync_ms);
+        let [leader] = cluster.roles();
+        let [dead, other] = [1, 2].map(|place| (leader + place) % 3);
+        cluster.disk(WITNESS).set_delay(ms(sync_ms));
+        cluster.kill(dead);
+        cluster.run(ms(15_000));
+        cluster.until(|it| it.members(leader)[1] == [dead]);
+        cluster.recovers_on(&[leader, other]);
+        cluster.always(ms(4_000), |it| it.status(other).serving);
+        assert!(cluster.commits_through(&[leader, other]) < ms(100));
+        cluster.disk(WITNESS).set_delay(ms(2));
+        cluster.start(dead);
+        cluster.until(|it| it.members(leader)[0].len() == 4);
+    }
+}
+
+#[test]
+fn a_witness_whose_disk_hangs_beside_a_dead_anchor_can_still_be_restarted() {
+    let mut cluster = serving(7);
+    let dead = (cluster.roles::<1>()[0] + 1) % 3;
+    cluster.kill(dead);
+    cluster.disk(WITNESS).set_delay(ms(60_000));
+    cluster.run(ms(20_000));
+    cluster.restart_after(WITNESS, |disk| disk.set_delay(ms(2)));
+    assert_serves_without(&mut cluster, dead);
+}
+
+#[test]
 fn a_witness_joins_a_running_cluster_and_its_removal_lets_votes_move_again() {
     let mut cluster = with_witness(4, 3);
     for anchor in cluster.anchors() {

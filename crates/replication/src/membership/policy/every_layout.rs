@@ -2,7 +2,7 @@
 //!
 //! Before each single change, any members may go down or return, any healthy voter may take the lead, and
 //! the operator may ask for a member's removal or call it off. Members that differ only in their ids count
-//! as one, and those that are down together are all lost, all away or all behind.
+//! as one, and those that are down together have the same health.
 
 use super::*;
 
@@ -114,7 +114,10 @@ fn in_any_health(layout: &Layout) -> Vec<Replicas> {
             continue;
         }
         for leader in up.into_iter().filter(|&it| !is_twin(it)) {
-            for health in [Health::Lost, Health::Away, Health::Behind] {
+            let healths = [Health::Lost, Health::Away, Health::Behind, Health::Missed];
+            // Without a witness, a voter that is missed is treated as one that is lost.
+            let distinct = 3 + usize::from(marks.iter().any(|it| it.witness));
+            for health in healths.into_iter().take(if down == 0 { 1 } else { distinct }) {
                 let mut replicas = healthy.clone();
                 for (place, it) in replicas.values_mut().enumerate() {
                     it.health = match place {

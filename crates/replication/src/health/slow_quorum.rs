@@ -1,0 +1,41 @@
+//! Notices when commit after commit waits for one slow voter. No I/O.
+//!
+//! Half of an even number of voters are one short of a quorum. If they store each entry long before the
+//! next voter does, then commits would be prompt without the vote of one that is down.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A request needs several commits in a row, and its gateway gives up if each takes much longer than this.
+const SLOW_AFTER: Duration = Duration::from_millis(800);
+/// Slow commits count together only if they end within this time of one another. A disk that hangs
+/// therefore does not count, since no change of the voters could be committed beside it.
+const LONGEST_GAP: Duration = Duration::from_secs(5);
+const SLOW_COMMITS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct SlowQuorum {
+    committed: u64,
+    /// Since when exactly half of the voters have held an entry that is not committed.
+    one_short_since: Option<Instant>,
+    /// How many commits have lately been slow, and when the last of them ended.
+    slow: Option<(u32, Instant)>,
+}
+
+impl SlowQuorum {
+    /// Takes the number of entries that are `committed`, and that each voter has `stored`. Returns whether the
+    /// quorum is slow.
+    pub(super) fn observe(&mut self, committed: u64, stored: &[u64], now: Instant) -> bool {
+        self.slow.take_if(|(_, last)| now > *last + LONGEST_GAP);
+        let count = self.slow.map_or(0, |(count, _)| count);
+        if std::mem::replace(&mut self.committed, committed) < committed
+            && self.one_short_since.take().is_some_and(|since| now > since + SLOW_AFTER)
+        {
+            self.slow = Some((count + 1, now));
+        }
+        let is_one_short = 2 * stored.iter().filter(|it| **it > committed).count() == stored.len();
+        self.one_short_since = is_one_short.then(|| self.one_short_since.unwrap_or(now));
+        count >= SLOW_COMMITS
+    }
+}
