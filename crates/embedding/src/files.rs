@@ -26,7 +26,7 @@ pub fn digest(folder: &Path) -> Result<[u8; 32]> {
     for inner in files.clone() {
         files.extend(names_in(&inner).iter().map(|name| format!("{inner}/{name}")));
     }
-    files.retain(|file| crate::is_needed(file));
+    files.retain(|file| crate::can_affect_vectors(file));
     files.sort();
     let mut hasher = blake3::Hasher::new();
     for file in files {

@@ -1,12 +1,13 @@
 //! Turns texts into vectors with a sentence-transformers model, which candle runs.
 //!
 //! `recipe.rs` reads how the model wants its text prepared and its tokens pooled, and
-//! `transformer.rs` runs the network between those two steps.
+//! `transformer.rs` runs the network between those two steps. `unsupported.rs` refuses what neither does.
 
 mod files;
 mod mpnet;
 mod recipe;
 mod transformer;
+mod unsupported;
 
 use std::path::Path;
 
@@ -27,6 +28,11 @@ pub struct Encoder {
 
 /// Whether a file of a model's repository is one that [`Encoder::load`] may read.
 pub fn is_needed(path: &str) -> bool {
+    // This last file can only get the model refused.
+    can_affect_vectors(path) || path.ends_with("Normalize/config.json")
+}
+
+fn can_affect_vectors(path: &str) -> bool {
     let is_description = path.ends_with(".json") && !path.contains('/');
     is_description || path.ends_with("Pooling/config.json") || path == transformer::WEIGHTS
 }
@@ -41,6 +47,7 @@ impl Encoder {
     /// Reads a folder as sentence-transformers or `transformers` saves it.
     pub fn load(folder: &Path) -> Result<Self> {
         ensure!(folder.is_dir(), "there is no such folder");
+        unsupported::check(folder)?;
         let recipe = Recipe::read(folder)?;
         let transformer = Transformer::load(folder)?;
         let mut tokenizer: Tokenizer = files::required(folder, "tokenizer.json")?;

@@ -1,14 +1,21 @@
 //! What sentence-transformers does before and after the transformer, as a model's own files say.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use candle_core::Tensor;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::files::{optional, required};
+use crate::unsupported::only_usual;
+
+pub(crate) const MODULES: &str = "modules.json";
+pub(crate) const MODULE_SETTINGS: &str = "sentence_bert_config.json";
+pub(crate) const MODEL_SETTINGS: &str = "config_sentence_transformers.json";
+pub(crate) const TOKENIZER_SETTINGS: &str = "tokenizer_config.json";
 
 #[derive(Debug, PartialEq)]
 pub(crate) struct Recipe {
@@ -18,6 +25,8 @@ pub(crate) struct Recipe {
     lowercase: bool,
     pooling: Pooling,
     normalize: bool,
+    /// Only this many of a vector's first numbers are kept, after any normalisation.
+    max_dimensions: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -33,32 +42,65 @@ struct Module {
     r#type: String,
 }
 
+#[derive(Default, Deserialize)]
+struct ModuleSettings {
+    max_seq_length: Option<f64>,
+    do_lower_case: Option<bool>,
+}
+
+#[derive(Default, Deserialize)]
+struct TokenizerSettings {
+    model_max_length: Option<f64>,
+    /// The older name of the same setting.
+    max_len: Option<f64>,
+}
+
+#[derive(Default, Deserialize)]
+struct ModelSettings {
+    #[serde(default)]
+    prompts: Value,
+    default_prompt_name: Option<String>,
+    truncate_dim: Option<NonZeroUsize>,
+}
+
 impl Recipe {
     /// A model with no list of modules gets mean pooling, as it does in sentence-transformers.
     pub(crate) fn read(folder: &Path) -> Result<Self> {
-        let text: Value = optional(folder, "sentence_bert_config.json")?;
-        let tokenizer: Value = optional(folder, "tokenizer_config.json")?;
-        let prompts: Value = optional(folder, "config_sentence_transformers.json")?;
+        let text: ModuleSettings = optional(folder, MODULE_SETTINGS)?;
+        let tokenizer: TokenizerSettings = optional(folder, TOKENIZER_SETTINGS)?;
+        let model: ModelSettings = optional(folder, MODEL_SETTINGS)?;
         // A tokenizer with no limit gives 1e30, which is not an integer to serde.
-        let limit = text["max_seq_length"].as_f64().or(tokenizer["model_max_length"].as_f64());
-        let prompt = prompts["default_prompt_name"].as_str();
-        let prompt = prompt.and_then(|name| prompts["prompts"][name].as_str());
+        let limit = text.max_seq_length.or(tokenizer.model_max_length).or(tokenizer.max_len);
+        let prompt = model.default_prompt_name.as_ref().map(|name| {
+            model.prompts[name].as_str().context("its default_prompt_name names no prompt")
+        });
         let mut recipe = Self {
             max_tokens: limit.map_or(usize::MAX, |tokens| tokens as usize),
-            prompt: prompt.unwrap_or_default().into(),
-            lowercase: text["do_lower_case"] == true,
+            prompt: prompt.transpose()?.unwrap_or_default().into(),
+            lowercase: text.do_lower_case == Some(true),
             pooling: Pooling::Mean,
             normalize: false,
+            max_dimensions: model.truncate_dim.map_or(usize::MAX, NonZeroUsize::get),
         };
-        for module in optional::<Vec<Module>>(folder, "modules.json")? {
-            match module.r#type.rsplit('.').next() {
-                Some("Transformer") if module.path.is_empty() => {}
-                Some("Normalize") => recipe.normalize = true,
-                Some("Pooling") => {
-                    recipe
-                        .set_pooling(required(folder, &format!("{}/config.json", module.path))?)?;
+        // Each may come once, and only in this order.
+        let mut classes = ["Transformer", "Pooling", "Normalize"].into_iter();
+        for Module { path, r#type } in optional::<Vec<Module>>(folder, MODULES)? {
+            let class =
+                r#type.strip_prefix("sentence_transformers.").and_then(|it| it.rsplit('.').next());
+            let file = format!("{path}/config.json");
+            match classes.find(|&known| Some(known) == class) {
+                Some("Transformer") if path.is_empty() => {}
+                // The digest of the model's files would miss a folder with another name.
+                Some("Pooling") if path.ends_with("Pooling") => {
+                    recipe.set_pooling(required(folder, &file)?)?;
                 }
-                _ => bail!("its module {} is not supported", module.r#type),
+                Some("Normalize") => {
+                    let name = "sentence_embedding";
+                    let usual = json!({"module_input_name": name, "module_output_name": name});
+                    only_usual(&file, &optional(folder, &file)?, usual)?;
+                    recipe.normalize = true;
+                }
+                _ => bail!("its module {type} is not supported, or not in that place"),
             }
         }
         Ok(recipe)
@@ -102,6 +144,7 @@ impl Recipe {
             let length = vector.iter().map(|it| it * it).sum::<f32>().sqrt().max(1e-12);
             vector.iter_mut().for_each(|it| *it /= length);
         }
+        vector.truncate(self.max_dimensions);
         Ok(vector)
     }
 }
@@ -111,7 +154,6 @@ mod tests {
     use std::fs;
 
     use candle_core::Device;
-    use serde_json::json;
 
     use super::*;
 
@@ -147,6 +189,21 @@ mod tests {
             assert_eq!((recipe.max_tokens, &*recipe.prepare("Hi")), (9, "q: hi"));
             assert_eq!(recipe.pool(&tokens).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn a_vector_is_shortened_after_it_is_normalised_and_a_malformed_setting_is_an_error() {
+        let read = |file, content: Value| {
+            let folder = tempfile::tempdir().unwrap();
+            fs::write(folder.path().join(file), content.to_string()).unwrap();
+            Recipe::read(folder.path())
+        };
+        let short = read(MODEL_SETTINGS, json!({"truncate_dim": 1})).unwrap();
+        let tokens = Tensor::new(&[[3_f32, 4.0]], &Device::Cpu).unwrap();
+        assert_eq!(Recipe { normalize: true, ..short }.pool(&tokens).unwrap(), [0.6]);
+        assert!(read(MODEL_SETTINGS, json!({"default_prompt_name": "absent"})).is_err());
+        assert!(read(MODULE_SETTINGS, json!({"max_seq_length": "9"})).is_err());
+        assert!(recipe(&["Normalize", "Pooling"], &json!({"pooling_mode": "max"})).is_err());
     }
 
     #[test]
