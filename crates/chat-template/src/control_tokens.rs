@@ -25,10 +25,8 @@ const ROLES: [&str; 4] = ["system", "user", "assistant", "tool"];
 /// How a vocabulary spells the tokens that only a template may write.
 #[derive(Clone)]
 pub struct ControlTokens {
-    /// The token that begins a text.
-    pub bos: String,
-    /// The token that ends one.
-    pub eos: String,
+    /// The variables that spell a token, such as `bos_token`, and their values.
+    pub named: Vec<(String, String)>,
     /// Every control token. No spelling is empty.
     pub all: Vec<(Token, String)>,
 }

@@ -34,8 +34,7 @@ const MAX_REASON_BYTES: usize = 200;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Program {
     pub(crate) source: String,
-    pub(crate) bos_token: String,
-    pub(crate) eos_token: String,
+    pub(crate) named_tokens: Vec<(String, String)>,
 }
 
 /// What a template is to render.
@@ -145,9 +144,8 @@ impl Service for Renderer {
 
 impl Program {
     fn marked_by(&self, spare: SpareMarks) -> Self {
-        let [source, bos_token, eos_token] =
-            [&self.source, &self.bos_token, &self.eos_token].map(|text| spare.swap(text));
-        Self { source, bos_token, eos_token }
+        let named = self.named_tokens.iter().map(|(name, it)| (name.clone(), spare.swap(it)));
+        Self { source: spare.swap(&self.source), named_tokens: named.collect() }
     }
 }
 
@@ -159,8 +157,9 @@ fn environment(program: &Program) -> Result<Environment<'static>, Failure> {
     environment.add_function("raise_exception", |reason: &Value| {
         Err::<(), _>(invalid("it raised an exception").with_source(Raised(reason.to_string())))
     });
-    environment.add_global("bos_token", &*program.bos_token);
-    environment.add_global("eos_token", &*program.eos_token);
+    for (name, spelling) in &program.named_tokens {
+        environment.add_global(name.clone(), spelling.as_str());
+    }
     // Jinja2 reads every kind of line end as a line feed.
     let source = program.source.replace("\r\n", "\n").replace('\r', "\n");
     environment.add_template_owned(NAME, without_generation_tags(&source))?;

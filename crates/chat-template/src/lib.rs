@@ -91,11 +91,8 @@ impl ChatTemplate {
 
     fn marked(source: &str, controls: &ControlTokens, marks_roles: bool) -> Result<Self, Error> {
         let marks = Marks::new(controls, marks_roles)?;
-        let program = Program {
-            source: marks.mark(source),
-            bos_token: marks.mark(&controls.bos),
-            eos_token: marks.mark(&controls.eos),
-        };
+        let named = controls.named.iter().map(|(name, it)| (name.clone(), marks.mark(it)));
+        let program = Program { source: marks.mark(source), named_tokens: named.collect() };
         Ok(Self {
             jinja: Jinja::new(program),
             marks,

@@ -102,6 +102,11 @@ impl Gguf {
         })
     }
 
+    /// A setting that GGUF has no key for. Only a file that was converted from safetensors has it.
+    pub(crate) fn own_flag(&self, name: &str) -> Option<bool> {
+        self.get(&format!("draftmesh.{name}"), MetadataValue::as_bool)
+    }
+
     pub(crate) fn has_tensor(&self, name: &str) -> bool {
         self.tensors.contains_key(name)
     }

@@ -23,6 +23,7 @@ mod job_memory;
 mod kernels;
 mod kv_cache;
 mod matrix;
+mod merges;
 mod model_file;
 #[cfg(test)]
 #[expect(dead_code, reason = "the integration tests use the rest")]

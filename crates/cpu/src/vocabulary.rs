@@ -12,7 +12,8 @@ use crate::kernels::{Floats, GROUP};
 
 /// How SentencePiece writes a space.
 pub(crate) const SPACE_MARK: &str = "\u{2581}";
-/// Tokens that can end a reply, besides the one end-of-text token that the file names.
+/// A standard GGUF file cannot list all the tokens that end a reply, so these are known by their
+/// spelling, as in llama.cpp.
 const ENDINGS: [&str; 8] = [
     "</s>",
     "<eos>",
@@ -93,9 +94,10 @@ impl Vocabulary {
             (0..entries.len())
                 .find(|&id| entries[id].kind != Kind::Normal && spellings[id] == ending)
         };
-        let mut endings: BTreeSet<usize> =
-            named.into_iter().chain(ENDINGS.map(spelled)).flatten().collect();
-        // A file that was converted from safetensors lists them all.
+        let mut endings: BTreeSet<usize> = named.into_iter().flatten().collect();
+        if file.own_flag("lists_all_end_tokens") != Some(true) {
+            endings.extend(ENDINGS.into_iter().filter_map(spelled));
+        }
         endings.extend(file.array("draftmesh.end_token_ids", id).unwrap_or_default());
         let other_endings: Vec<usize> = endings.into_iter().rev().filter(|&id| id != eos).collect();
         other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
@@ -111,6 +113,17 @@ impl Vocabulary {
 
     pub(crate) fn size(&self) -> usize {
         self.entries.len()
+    }
+
+    /// The tokens of these kinds that have any text or spelling, each with its bytes.
+    pub(crate) fn of_kinds<'a>(
+        &'a self,
+        kinds: &'a [Kind],
+    ) -> impl Iterator<Item = (Token, &'a [u8])> {
+        let entries = (0..).map(Token).zip(&self.entries);
+        entries
+            .filter(|(_, entry)| kinds.contains(&entry.kind) && !entry.bytes.is_empty())
+            .map(|(token, entry)| (token, entry.bytes.as_slice()))
     }
 
     pub(crate) fn fingerprint(&self) -> Fingerprint {
@@ -197,7 +210,7 @@ fn check_size(entries: &[Entry]) -> Result<(), Error> {
 }
 
 /// GPT-2 writes each printable Latin-1 byte as itself, and the other 68 in order from U+0100.
-fn byte_level_text(spelling: &str) -> Vec<u8> {
+pub(crate) fn byte_level_text(spelling: &str) -> Vec<u8> {
     let byte = |character: char| match u32::from(character) {
         code @ ..0x100 => Some(code as u8),
         code @ 0x100..=0x120 => Some((code - 0x100) as u8),

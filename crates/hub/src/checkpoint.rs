@@ -3,6 +3,7 @@
 
 pub(crate) mod config;
 mod folder;
+mod named_tokens;
 pub(crate) mod tensors;
 pub(crate) mod tokenizer;
 
@@ -16,9 +17,10 @@ use self::folder::Folder;
 use self::tensors::Tensors;
 use self::tokenizer::Tokenizer;
 use crate::Error;
+use crate::error::refuse;
 
 /// Every file that is read, apart from the weights.
-pub(crate) const DESCRIPTION: [&str; 9] = [
+pub(crate) const DESCRIPTION: [&str; 10] = [
     "config.json",
     "generation_config.json",
     "tokenizer.json",
@@ -28,7 +30,11 @@ pub(crate) const DESCRIPTION: [&str; 9] = [
     "chat_template.json",
     "additional_chat_templates/tool_use.jinja",
     INDEX,
+    ADAPTER,
 ];
+/// The weights of a model that is not in shards.
+pub(crate) const WEIGHTS: &str = "model.safetensors";
+const ADAPTER: &str = "adapter_config.json";
 const INDEX: &str = "model.safetensors.index.json";
 
 pub(crate) struct Checkpoint {
@@ -50,23 +56,45 @@ pub(crate) fn is_source(path: &Path) -> bool {
         || DESCRIPTION.iter().any(|name| path.ends_with(name))
 }
 
+/// Refuses a folder whose weights could be taken in two ways. This is quick, so it is done even for a
+/// folder that has been converted before.
+pub(crate) fn check_weights_are_unambiguous(path: &Path) -> Result<(), Error> {
+    refuse_adapter(path)?;
+    let is_other_set = |shard: &String| shard != WEIGHTS && path.join(shard).exists();
+    if path.join(WEIGHTS).exists() && indexed_shards(&Folder(path))?.iter().any(is_other_set) {
+        return Err(Error::TwoSetsOfWeights);
+    }
+    Ok(())
+}
+
+fn refuse_adapter(path: &Path) -> Result<(), Error> {
+    let what = "the adapter in adapter_config.json (merge it into the weights, or remove it)";
+    refuse([(path.join(ADAPTER).exists(), what)])
+}
+
+/// The files that the index names, or the usual one if there is no index.
+fn indexed_shards(folder: &Folder) -> Result<Vec<String>, Error> {
+    #[derive(Deserialize)]
+    struct Index {
+        weight_map: BTreeMap<String, String>,
+    }
+    let Some(index) = folder.json::<Index>(INDEX)? else { return Ok(vec![WEIGHTS.into()]) };
+    let shards = BTreeSet::from_iter(index.weight_map.into_values());
+    if let Some(name) = shards.iter().find(|name| !crate::name::stays_inside(name)) {
+        return Err(Error::damaged(INDEX, format!("{name:?} is outside the model's folder")));
+    }
+    Ok(Vec::from_iter(shards))
+}
+
 impl Checkpoint {
-    /// Reads everything but the weights.
-    pub(crate) fn read(path: &Path) -> Result<Self, Error> {
-        #[derive(Deserialize)]
-        struct Index {
-            weight_map: BTreeMap<String, String>,
-        }
+    /// Reads everything but the weights. If the model `has_single_file` of them, that file is taken and
+    /// any index is ignored, as in `transformers`.
+    pub(crate) fn read(path: &Path, has_single_file: bool) -> Result<Self, Error> {
+        refuse_adapter(path)?;
         let folder = Folder(path);
         let config = Config::read(folder.required("config.json")?)?;
         let tokenizer = Tokenizer::read(&folder, &config)?;
-        let shards = match folder.json::<Index>(INDEX)? {
-            Some(index) => Vec::from_iter(BTreeSet::from_iter(index.weight_map.into_values())),
-            None => vec!["model.safetensors".into()],
-        };
-        if let Some(name) = shards.iter().find(|name| !crate::name::stays_inside(name)) {
-            return Err(Error::damaged(INDEX, format!("{name:?} is outside the model's folder")));
-        }
+        let shards = if has_single_file { vec![WEIGHTS.into()] } else { indexed_shards(&folder)? };
         Ok(Self { config, tokenizer, shards, folder: path.into() })
     }
 

@@ -39,6 +39,23 @@ pub enum Error {
     /// A download has other bytes than the hub lists.
     #[error("{0} does not have the digest that the hub lists, and was discarded; try again")]
     WrongDigest(String),
+    /// A file in the cache has changed since it was downloaded, and cannot be downloaded again now.
+    #[error(
+        "{} is damaged: it does not have the digest that the hub listed. Copy it again, or run this with \
+         the hub in reach and without HF_HUB_OFFLINE", .0.display()
+    )]
+    DamagedInCache(PathBuf),
+    /// The cache does not show whether the model has this file, which would change how it runs.
+    #[error(
+        "the cache may have only part of it, since it lacks {0}, and HF_HUB_OFFLINE forbids asking"
+    )]
+    PartlyCached(&'static str),
+    /// One set is likely to be left over from another model, and nothing shows which.
+    #[error(
+        "it has two sets of weights, in model.safetensors and in the files that \
+         model.safetensors.index.json names; remove the set that is out of date"
+    )]
+    TwoSetsOfWeights,
     /// A file that the model needs is not there.
     #[error("it has no {0}")]
     NoFile(String),

@@ -59,14 +59,20 @@ pub(crate) fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
     path.into()
 }
 
-/// A short text that changes when any of the `wanted` files in a folder, or one level below it, is
-/// written or replaced. No file is read, since a large model would take minutes.
-pub(crate) fn stamp(folder: &Path, wanted: fn(&Path) -> bool) -> io::Result<String> {
+/// What is in a folder, or one level below it.
+pub(crate) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let list = |folder: &Path| -> io::Result<Vec<_>> {
         fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
     };
     let mut paths = list(folder)?;
     paths.extend(paths.clone().iter().flat_map(|path| list(path).unwrap_or_default()));
+    Ok(paths)
+}
+
+/// A short text that changes when any of the `wanted` files in a folder, or one level below it, is
+/// written or replaced. No file is read, since a large model would take minutes.
+pub(crate) fn stamp(folder: &Path, wanted: fn(&Path) -> bool) -> io::Result<String> {
+    let mut paths = list(folder)?;
     paths.retain(|path| wanted(path));
     paths.sort();
     let mut digest = blake3::Hasher::new();

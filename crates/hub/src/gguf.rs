@@ -17,18 +17,42 @@ use rayon::prelude::*;
 use self::layout::{Change, Source, Weight};
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
 use self::writer::{Entry, Writer};
-use crate::Error;
 use crate::checkpoint::Checkpoint;
+use crate::{Error, files};
 
-/// Raise this whenever the same checkpoint would get other bytes, so that it is converted again.
-/// That changes its fingerprint.
-const VERSION: u32 = 3;
+/// Raise this whenever the same checkpoint would get other bytes, which changes its fingerprint.
+const VERSION: u32 = 4;
+/// The version that the previous release wrote. The backend runs such a file as that release did.
+const EARLIER_VERSION: u32 = 3;
 /// A thread converts the rows of one attention head at a time, and this many are held in memory.
 const RUNS_AT_ONCE: usize = 64;
 
-/// Where a model's conversion is kept in its `folder`. Clients ask for a model by its file's name.
-pub(crate) fn path(folder: &Path, model: &str) -> PathBuf {
-    folder.join(format!("v{VERSION}")).join(format!("{model}.gguf"))
+/// What to do if the only conversion of a model is one that the previous release made.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Earlier {
+    Keep,
+    Supersede,
+}
+
+/// Finds a model's conversion in its `folder`, or has `convert` write one. Clients ask for a model by
+/// its file's name.
+pub(crate) fn convert_once(
+    folder: &Path,
+    model: &str,
+    earlier: Earlier,
+    convert: impl FnOnce(&Path) -> Result<(), Error>,
+) -> Result<PathBuf, Error> {
+    let [old, new] = [EARLIER_VERSION, VERSION]
+        .map(|version| folder.join(format!("v{version}")).join(format!("{model}.gguf")));
+    if earlier == Earlier::Keep && old.exists() && !new.exists() {
+        tracing::warn!(
+            "{} is the previous release's conversion, and gives that release's text; see \"Converted \
+             models\" in docs/real-models.md to replace it",
+            old.display()
+        );
+        return Ok(old);
+    }
+    files::make_once(&new, convert).map(|()| new)
 }
 
 pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {

@@ -13,6 +13,7 @@
 
 mod checkpoint;
 mod client;
+mod digests;
 mod error;
 mod files;
 mod gguf;
@@ -27,6 +28,7 @@ use std::time::Duration;
 
 use checkpoint::Checkpoint;
 pub use error::Error;
+use gguf::Earlier;
 pub use gguf::{SMALLER_COPY_VERSION, smaller_copy};
 use name::Name;
 use repository::Repository;
@@ -35,13 +37,28 @@ pub use settings::Settings;
 /// How long the hub may be silent when asked whether a model is public. A start waits for that.
 const PUBLIC_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The file to load for `given`. Only the first call for a model is slow, or uses the network.
+/// The file that lists the steps of a sentence-transformers model.
+const MODULES: &str = "modules.json";
+
+/// The file to load for `given`. Only the first call for a model converts it, or uses the network.
+///
+/// A conversion that the previous release made is kept, since a cluster's running replies and its other
+/// anchors need a model with the same fingerprint.
 pub fn resolve(given: &Path, settings: &Settings) -> Result<PathBuf, Error> {
+    resolve_with(Earlier::Keep, given, settings)
+}
+
+/// As [`resolve`], for a change of model: a conversion by the previous release is superseded.
+pub fn resolve_afresh(given: &Path, settings: &Settings) -> Result<PathBuf, Error> {
+    resolve_with(Earlier::Supersede, given, settings)
+}
+
+fn resolve_with(earlier: Earlier, given: &Path, settings: &Settings) -> Result<PathBuf, Error> {
     if checkpoint::is_in(given) {
-        return convert_folder(given, settings);
+        return convert_folder(given, earlier, settings);
     }
     match Name::parse(given)? {
-        Some(name) => fetch(&name, settings),
+        Some(name) => fetch(&name, earlier, settings),
         None => Ok(given.into()),
     }
 }
@@ -62,6 +79,11 @@ pub fn is_public(given: &Path, settings: &Settings) -> bool {
     answer.is_ok_and(|answer| fs::read(answer).is_ok_and(|answer| answer == b"true"))
 }
 
+/// `OWNER/NAME`, if `given` means a model on the hub.
+pub fn repository(given: &Path) -> Option<String> {
+    Some(Name::parse(given).ok()??.repository)
+}
+
 /// The folder that `given` means, for a model that needs no conversion. If it is on the hub, its `wanted`
 /// files are downloaded. Only the first call for a model uses the network.
 pub fn folder(
@@ -73,6 +95,14 @@ pub fn folder(
     pinned(&name, settings, |repository, own_files| {
         // The list shows, with no network, whether a download is whole.
         let list = own_files.join("files.txt");
+        if settings.is_offline && !list.exists() {
+            // `transformers` downloads the weights, but not the files that say how to pool them.
+            let cached = repository.cached_paths(wanted)?;
+            if !repository.has(MODULES)? && !repository.is_known_to_lack(MODULES) {
+                return Err(Error::PartlyCached(MODULES));
+            }
+            return repository.files(cached.iter().map(String::as_str));
+        }
         files::make_once(&list, |part| {
             fs::write(part, repository.paths(wanted)?.join("\n")).map_err(Error::at(part))
         })?;
@@ -80,20 +110,18 @@ pub fn folder(
     })
 }
 
-fn fetch(name: &Name, settings: &Settings) -> Result<PathBuf, Error> {
+fn fetch(name: &Name, earlier: Earlier, settings: &Settings) -> Result<PathBuf, Error> {
     pinned(name, settings, |repository, own_files| {
         if let Some(file) = &name.file {
             return repository.gguf(file);
         }
-        let converted = gguf::path(own_files, name.model());
-        files::make_once(&converted, |part| {
+        gguf::convert_once(own_files, name.model(), earlier, |part| {
             let snapshot = repository.description()?;
             // This refuses a model that cannot be run, before any weights are downloaded.
-            let checkpoint = Checkpoint::read(&snapshot)?;
+            let checkpoint = Checkpoint::read(&snapshot, repository.has(checkpoint::WEIGHTS)?)?;
             repository.weights(&checkpoint.shards)?;
             gguf::write(&checkpoint, part)
-        })?;
-        Ok(converted)
+        })
     })
 }
 
@@ -118,15 +146,15 @@ fn pinned(
     fetch_commit(fs::read_to_string(&pin).map_err(Error::at(&pin))?.trim())
 }
 
-fn convert_folder(folder: &Path, settings: &Settings) -> Result<PathBuf, Error> {
+fn convert_folder(folder: &Path, earlier: Earlier, settings: &Settings) -> Result<PathBuf, Error> {
     let folder = folder.canonicalize().map_err(Error::at(folder))?;
+    checkpoint::check_weights_are_unambiguous(&folder)?;
     let stamp = || files::stamp(&folder, checkpoint::is_source).map_err(Error::at(&folder));
     let before = stamp()?;
     let name = folder.file_name().map_or("model".into(), |name| name.to_string_lossy());
-    let converted = gguf::path(&settings.converted()?.join("folders").join(&before), &name);
-    files::make_once(&converted, |part| {
-        gguf::write(&Checkpoint::read(&folder)?, part)?;
+    let own_files = settings.converted()?.join("folders").join(&before);
+    gguf::convert_once(&own_files, &name, earlier, |part| {
+        gguf::write(&Checkpoint::read(&folder, folder.join(checkpoint::WEIGHTS).exists())?, part)?;
         if stamp()? == before { Ok(()) } else { Err(Error::Changed) }
-    })?;
-    Ok(converted)
+    })
 }

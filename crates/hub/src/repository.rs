@@ -8,13 +8,11 @@
 //! ```
 
 use std::cell::OnceCell;
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use ring::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
-
 use crate::client::{Client, Entry};
+use crate::digests::{Condition, condition, has_digest, is_digest, is_hex};
 use crate::name::{Name, stays_inside};
 use crate::{Error, Settings, checkpoint, files, gguf};
 
@@ -25,6 +23,8 @@ pub(crate) struct Repository<'a> {
     name: &'a Name,
     commit: &'a str,
     settings: &'a Settings,
+    /// The model's folder in the cache.
+    folder: PathBuf,
     snapshot: PathBuf,
     /// The hub is asked only once something is missing.
     listing: OnceCell<(Client<'a>, Vec<Entry>)>,
@@ -54,13 +54,14 @@ impl<'a> Repository<'a> {
         }
         let folder = settings.downloads()?.join(name.cache_folder());
         let snapshot = folder.join("snapshots").join(commit);
-        Ok(Self { name, commit, settings, snapshot, listing: OnceCell::new() })
+        Ok(Self { name, commit, settings, folder, snapshot, listing: OnceCell::new() })
     }
 
     /// Fetches the small files that describe a model in safetensors, and returns their folder.
     pub(crate) fn description(&self) -> Result<PathBuf, Error> {
         if self.settings.is_offline {
-            return Some(self.snapshot.clone()).filter(|it| it.exists()).ok_or(Error::Offline);
+            let cached = self.cached_paths(|path| checkpoint::DESCRIPTION.contains(&path))?;
+            return self.files(cached.iter().map(String::as_str));
         }
         let (_, entries) = self.listing()?;
         if !entries.iter().any(|entry| entry.path.ends_with(".safetensors")) {
@@ -74,7 +75,7 @@ impl<'a> Repository<'a> {
 
     pub(crate) fn weights(&self, shards: &[String]) -> Result<(), Error> {
         if self.settings.is_offline {
-            return Ok(());
+            return self.files(shards.iter().map(String::as_str)).map(drop);
         }
         let entries: Result<Vec<_>, _> = shards.iter().map(|shard| self.entry(shard)).collect();
         entries?.into_iter().try_for_each(|entry| self.fetch(entry))
@@ -86,10 +87,43 @@ impl<'a> Repository<'a> {
         Ok(paths.filter(|path| stays_inside(path) && wanted(path)).collect())
     }
 
-    /// Fetches whichever of these files are missing, and returns their folder.
+    /// Whether the repository has this file. Offline, only the cache can say.
+    pub(crate) fn has(&self, path: &str) -> Result<bool, Error> {
+        if self.settings.is_offline {
+            return Ok(self.snapshot.join(path).symlink_metadata().is_ok());
+        }
+        Ok(self.listing()?.1.iter().any(|entry| entry.path == path))
+    }
+
+    /// Whether `huggingface_hub` has noted that the repository has no such file.
+    pub(crate) fn is_known_to_lack(&self, path: &str) -> bool {
+        self.folder.join(".no_exist").join(self.commit).join(path).exists()
+    }
+
+    /// The `wanted` ones among the files that any program has downloaded.
+    pub(crate) fn cached_paths(&self, wanted: fn(&str) -> bool) -> Result<Vec<String>, Error> {
+        let files = files::list(&self.snapshot).map_err(|_| Error::Offline)?;
+        let paths =
+            files.iter().filter_map(|file| file.strip_prefix(&self.snapshot).ok()?.to_str());
+        Ok(paths.map(|path| path.replace('\\', "/")).filter(|path| wanted(path)).collect())
+    }
+
+    /// Fetches whichever of these files are missing or damaged, and returns their folder.
     pub(crate) fn files<'p>(&self, paths: impl Iterator<Item = &'p str>) -> Result<PathBuf, Error> {
-        for path in paths.filter(|path| !self.snapshot.join(path).exists()) {
-            self.fetch(self.entry(path)?)?;
+        for path in paths {
+            let condition = condition(&self.snapshot.join(path), &self.folder.join("blobs"));
+            if condition == Condition::Intact {
+                continue;
+            }
+            match (self.listing(), condition) {
+                (Ok(_), _) => self.fetch(self.entry(path)?)?,
+                // Nothing says what its bytes should be, so it is taken as a file of a folder is.
+                (Err(_), Condition::Unrecorded) => {}
+                (Err(_), Condition::Damaged) => {
+                    return Err(Error::DamagedInCache(self.snapshot.join(path)));
+                }
+                (Err(error), _) => return Err(error),
+            }
         }
         Ok(self.snapshot.clone())
     }
@@ -98,13 +132,12 @@ impl<'a> Repository<'a> {
     pub(crate) fn gguf(&self, file: &str) -> Result<PathBuf, Error> {
         let parts = gguf_parts(file);
         if !parts.iter().all(|part| self.snapshot.join(part).exists()) {
-            let entries: Result<Vec<_>, _> = parts.iter().map(|part| self.entry(part)).collect();
-            let (entries, (client, _)) = (entries?, self.listing()?);
+            parts.iter().try_for_each(|part| self.entry(part).map(drop))?;
+            let (client, _) = self.listing()?;
             let beginning = client.beginning(self.commit, &parts[0], GGUF_BEGINNING)?;
             gguf::check_beginning(&parts[0], &beginning)?;
-            entries.into_iter().try_for_each(|entry| self.fetch(entry))?;
         }
-        Ok(self.snapshot.join(&parts[0]))
+        Ok(self.files(parts.iter().map(String::as_str))?.join(&parts[0]))
     }
 
     /// Asks the hub for the first byte of the weights, even if they are in the cache.
@@ -143,14 +176,14 @@ impl<'a> Repository<'a> {
     /// Puts a file in the snapshot. One that is cached already is checked too.
     fn fetch(&self, entry: &Entry) -> Result<(), Error> {
         let digest = entry.lfs.as_ref().map_or(&entry.oid, |large| &large.oid);
-        if !is_hex(digest, 40) && !is_hex(digest, 64) {
+        if !is_digest(digest) {
             return Err(Error::damaged("the hub's list", format!("{} has no digest", entry.path)));
         }
         let (cache, folder) = (self.settings.downloads()?, self.name.cache_folder());
         let _lock =
             files::lock(&cache.join(".locks").join(&folder).join(format!("{digest}.lock")))?;
         let blob = cache.join(folder).join("blobs").join(digest);
-        let is_intact = |path: &Path| digest_of(path, entry).is_ok_and(|found| found == *digest);
+        let is_intact = |path: &Path| has_digest(path, digest);
         let link = self.snapshot.join(&entry.path);
         if is_intact(&link) {
             return Ok(());
@@ -187,21 +220,6 @@ impl<'a> Repository<'a> {
     }
 }
 
-/// The digest of a file, of the kind that the hub lists for `entry`.
-fn digest_of(path: &Path, entry: &Entry) -> io::Result<String> {
-    let mut file = File::open(path)?;
-    let mut digest = Context::new(&SHA256);
-    if entry.lfs.is_none() {
-        digest = Context::new(&SHA1_FOR_LEGACY_USE_ONLY);
-        digest.update(format!("blob {}\0", entry.size).as_bytes());
-    }
-    let mut buffer = vec![0; 1 << 20];
-    while let bytes @ 1.. = file.read(&mut buffer)? {
-        digest.update(&buffer[..bytes]);
-    }
-    Ok(digest.finish().as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
-}
-
 /// All the parts of a file such as `big-00002-of-00003.gguf`, or else the file alone.
 fn gguf_parts(file: &str) -> Vec<String> {
     let split = || {
@@ -212,8 +230,4 @@ fn gguf_parts(file: &str) -> Vec<String> {
         parts.iter().any(|part| part == file).then_some(parts)
     };
     split().unwrap_or_else(|| vec![file.into()])
-}
-
-fn is_hex(text: &str, digits: usize) -> bool {
-    text.len() == digits && text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }

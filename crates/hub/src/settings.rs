@@ -1,6 +1,7 @@
 //! Where the hub and its cache are, by the variables that all Hugging Face programs read.
 
 use std::env;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,19 +28,20 @@ impl Settings {
     /// The settings that this process's environment gives.
     pub fn from_env() -> Self {
         let text = |name| env::var(name).ok().filter(|value| !value.is_empty());
-        let path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
+        let path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(expand_home);
         let caches = path("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")));
         let home = path("HF_HOME").or_else(|| Some(caches?.join("huggingface")));
         let in_home = |name, usual| path(name).or_else(|| Some(home.as_ref()?.join(usual)));
         let saved_token = || text_file::read(in_home("HF_TOKEN_PATH", "token")?).ok();
-        let token = text("HF_TOKEN").or_else(saved_token).map(|token| token.trim().to_owned());
+        let token = text("HF_TOKEN").or_else(|| text("HUGGING_FACE_HUB_TOKEN"));
+        let token = token.or_else(saved_token).map(|token| token.trim().to_owned());
         let endpoint = text("HF_ENDPOINT").unwrap_or("https://huggingface.co".into());
         let is_on = |value: String| ["1", "on", "yes", "true"].contains(&&*value.to_lowercase());
         let seconds = text("HF_HUB_DOWNLOAD_TIMEOUT").and_then(|value| value.parse::<u32>().ok());
         Self {
             endpoint: endpoint.trim_end_matches('/').into(),
             token: token.filter(|token| !token.is_empty()),
-            downloads: in_home("HF_HUB_CACHE", "hub"),
+            downloads: path("HF_HUB_CACHE").or_else(|| in_home("HUGGINGFACE_HUB_CACHE", "hub")),
             assets: in_home("HF_ASSETS_CACHE", "assets"),
             is_offline: text("HF_HUB_OFFLINE").is_some_and(is_on),
             timeout: Duration::from_secs(seconds.unwrap_or(30).max(1).into()),
@@ -52,5 +54,23 @@ impl Settings {
 
     pub(crate) fn converted(&self) -> Result<PathBuf, Error> {
         Ok(self.assets.as_ref().ok_or(Error::NoCache)?.join("draftmesh"))
+    }
+}
+
+/// Expands a leading `~`, as `huggingface_hub` does. No shell does so for a service's variables.
+fn expand_home(value: OsString) -> PathBuf {
+    let path = PathBuf::from(value);
+    let expanded = path.strip_prefix("~").ok().and_then(|rest| Some(env::home_dir()?.join(rest)));
+    expanded.unwrap_or(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_leading_tilde_means_the_home_folder() {
+        assert_eq!(expand_home("~/models".into()), env::home_dir().unwrap().join("models"));
+        assert_eq!(expand_home("a/~/models".into()), Path::new("a/~/models"));
     }
 }

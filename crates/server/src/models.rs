@@ -159,7 +159,7 @@ pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<
 
 /// Changes the target model of a cluster, or of some cells of a service in turn.
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
-    cli::models::resolve("the model", [&mut flags.file])?;
+    convert_afresh([&mut flags.file].into_iter().chain(&mut flags.draft_model))?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
     for turn in flags.cluster.turns().await? {
         let mut sessions = flags.cluster.open(&turn).await?;
@@ -178,6 +178,16 @@ pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
             format!("{cell} stays drained until this succeeds, or you resume it")
         })?;
         cell_by_cell::put_back(&changes, cell).await?;
+    }
+    Ok(())
+}
+
+/// A change of model lets the running replies finish, so it is when an earlier release's conversions
+/// can be replaced.
+fn convert_afresh<'a>(models: impl Iterator<Item = &'a mut PathBuf>) -> Result<()> {
+    for model in models {
+        *model = hub::resolve_afresh(model, &hub::Settings::from_env())
+            .with_context(|| format!("cannot use the model {}", model.display()))?;
     }
     Ok(())
 }

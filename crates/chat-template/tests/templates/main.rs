@@ -34,7 +34,8 @@ const CONTROLS: [&str; 9] = [
 
 fn controls() -> ControlTokens {
     let all = (256..).map(Token).zip(CONTROLS.map(String::from)).collect();
-    ControlTokens { bos: "<s>".into(), eos: "</s>".into(), all }
+    let named = vec![("bos_token".into(), "<s>".into()), ("eos_token".into(), "</s>".into())];
+    ControlTokens { named, all }
 }
 
 fn template(source: &str) -> ChatTemplate {

@@ -45,11 +45,13 @@ pub(crate) struct Config {
     pub(crate) end_tokens: Value,
 }
 
+#[derive(PartialEq)]
 pub(crate) struct Rope {
     pub(crate) base: f64,
     pub(crate) scaling: Scaling,
 }
 
+#[derive(PartialEq)]
 pub(crate) enum Scaling {
     None,
     Linear(f64),
@@ -70,7 +72,6 @@ impl Config {
         let size_or = |key, usual| if keys[key].is_null() { Ok(usual) } else { size(&keys, key) };
         let is_gemma = family == Family::Gemma3;
         let parameters = &keys["rope_parameters"];
-        let global = parameters.get("full_attention").unwrap_or(parameters);
         let mut this = Self {
             family,
             layers: size(&keys, "num_hidden_layers")?,
@@ -86,10 +87,7 @@ impl Config {
             vocabulary_size: size(&keys, "vocab_size")?,
             context_tokens: size(&keys, "max_position_embeddings")?,
             norm_epsilon: number(&keys, "rms_norm_eps")?,
-            rope: Rope::read(
-                if keys["rope_scaling"].is_null() { global } else { &keys["rope_scaling"] },
-                number(global, "rope_theta").or(number(&keys, "rope_theta"))?,
-            )?,
+            rope: Rope::of_model(&keys)?,
             sliding: None,
             ties_embeddings: keys["tie_word_embeddings"] == true,
             end_tokens: file.get("eos_token_id").unwrap_or(&keys["eos_token_id"]).clone(),
@@ -139,6 +137,9 @@ impl Config {
                 "a quantized checkpoint (give the original, or a GGUF)",
             ),
             (activation, "this activation function"),
+            (is_set("transformers_weights"), "transformers_weights"),
+            (is_other("is_causal", true.into()), "attention that is not causal (is_causal)"),
+            (is_other("per_layer_config", json!({})), "per_layer_config"),
             (is_set("mlp_bias"), "mlp_bias"),
             (is_set("attention_bias") && self.family != Family::Qwen2, "attention_bias"),
             (is_set("use_sliding_window"), "use_sliding_window"),
@@ -172,6 +173,27 @@ impl Config {
 }
 
 impl Rope {
+    /// The RoPE of the layers that see the whole text. Where keys contradict each other, releases of
+    /// `transformers` obey different ones, so the model is refused.
+    fn of_model(keys: &Value) -> Result<Self, Error> {
+        let is_given = |value: &Value| value.as_object().is_some_and(|keys| !keys.is_empty());
+        let (older, newer) = (&keys["rope_scaling"], &keys["rope_parameters"]);
+        let newer = newer.get("full_attention").unwrap_or(newer);
+        let base = number(keys, "rope_theta").or(number(newer, "rope_theta"))?;
+        let rope = Self::read(if is_given(older) { older } else { newer }, base)?;
+        let outer_length = keys["original_max_position_embeddings"].as_f64();
+        let has_two_lengths = matches!(rope.scaling, Scaling::Llama3 { original_tokens, .. }
+            if outer_length.is_some_and(|outer| outer != original_tokens));
+        refuse([
+            (
+                is_given(newer) && Self::read(newer, base)? != rope,
+                "a rope_scaling that contradicts rope_parameters",
+            ),
+            (has_two_lengths, "a second original_max_position_embeddings"),
+        ])?;
+        Ok(rope)
+    }
+
     fn read(keys: &Value, usual_base: f64) -> Result<Self, Error> {
         refuse([(is_partial(keys), "RoPE on part of a head")])?;
         let scaling = match keys["rope_type"].as_str().or(keys["type"].as_str()) {

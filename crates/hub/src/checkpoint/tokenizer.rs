@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use super::config::Config;
 use super::folder::Folder;
+use super::named_tokens;
 use crate::Error;
 use crate::error::refuse;
 
@@ -19,11 +20,16 @@ pub(crate) struct Tokenizer {
     pub(crate) scheme: Scheme,
     /// One for each row of the embeddings.
     pub(crate) tokens: Vec<Token>,
-    pub(crate) merges: Vec<[String; 2]>,
+    /// The pairs of tokens that are merged, in the order of their priority.
+    pub(crate) merges: Vec<[usize; 2]>,
+    /// Whether a word that is a token becomes that token, even if the merges do not lead to it.
+    pub(crate) ignores_merges: bool,
+    /// The spelling of each token that a chat template knows by a name.
+    pub(crate) named: BTreeMap<String, String>,
     pub(crate) bos: Option<usize>,
     /// Whether a text that is no chat gets `bos` put before it.
     pub(crate) adds_bos: bool,
-    /// The token that a chat template calls `eos_token`.
+    /// The token that stands for all that end a reply.
     pub(crate) eos: usize,
     pub(crate) end_tokens: BTreeSet<usize>,
     pub(crate) template: Option<String>,
@@ -100,6 +106,9 @@ impl Tokenizer {
         let (settings, names) =
             (optional("tokenizer_config.json")?, optional("special_tokens_map.json")?);
         let scheme = scheme(&file)?;
+        let generation = optional("generation_config.json")?;
+        check_settings(&settings, &generation, &scheme)?;
+        let ignores_merges = file["model"]["ignore_merges"] == true;
         let merging = Merging::deserialize(file["model"].take()).map_err(damaged)?;
         let (mut tokens, merges) = merging.tokens(&scheme, config.vocabulary_size)?;
         for (id, added) in added_tokens(&file, &settings)? {
@@ -109,19 +118,20 @@ impl Tokenizer {
             }
         }
 
-        let id = |spelling: &Value| {
-            let spelling = spelling.get("content").unwrap_or(spelling).as_str()?;
+        let id = |spelling: &str| {
             tokens.iter().position(|it| it.kind != Kind::Unused && it.spelling == spelling)
         };
-        let named = |name: &str| id(&settings[name]).or_else(|| id(&names[name]));
-        let listed = optional("generation_config.json")?["eos_token_id"].clone();
+        let names = named_tokens::read(&settings, &names);
+        let named = |name: &str| id(names.get(name)?);
+        let listed = &generation["eos_token_id"];
         let end_tokens =
-            ids(if listed.is_null() { &config.end_tokens } else { &listed }, tokens.len())?;
+            ids(if listed.is_null() { &config.end_tokens } else { listed }, tokens.len())?;
         let eos = named("eos_token").or(end_tokens.first().copied());
-        let prefix = text_prefix(&file["post_processor"])?.and_then(id);
+        let prefix = text_prefix(&file["post_processor"])?.and_then(Value::as_str).and_then(id);
         Ok(Self {
             scheme,
             merges,
+            ignores_merges,
             bos: prefix.or(named("bos_token")),
             adds_bos: prefix.is_some(),
             eos: eos.ok_or_else(|| Error::NoFile("token that ends a reply".into()))?,
@@ -131,13 +141,48 @@ impl Tokenizer {
                 .or(template(&optional("chat_template.json")?, "default")),
             template_for_tools: (folder.text("additional_chat_templates/tool_use.jinja")?)
                 .or(template(&settings, "tool_use")),
+            named: names,
             tokens,
         })
     }
 }
 
+/// Refuses the settings that `transformers` applies to every text, and the backend does not. Those for
+/// sampling are not among them, since each request has its own.
+fn check_settings(tokenizer: &Value, generation: &Value, scheme: &Scheme) -> Result<(), Error> {
+    const OF_GENERATION: [&str; 12] = [
+        "bad_words_ids",
+        "begin_suppress_tokens",
+        "exponential_decay_length_penalty",
+        "forced_bos_token_id",
+        "forced_eos_token_id",
+        "min_length",
+        "min_new_tokens",
+        "no_repeat_ngram_size",
+        "sequence_bias",
+        "stop_strings",
+        "suppress_tokens",
+        "watermarking_config",
+    ];
+    let is_set = |key: &&str| match &generation[key] {
+        Value::Null => false,
+        Value::Array(items) => !items.is_empty(),
+        other => key.ends_with("_id") || *other != 0,
+    };
+    if let Some(key) = OF_GENERATION.into_iter().find(is_set) {
+        return Err(Error::Unsupported(format!("{key}, in generation_config.json,")));
+    }
+    let is_byte_level = matches!(scheme, Scheme::ByteLevel { .. });
+    refuse([
+        (tokenizer["split_special_tokens"] == true, "split_special_tokens"),
+        (tokenizer["add_eos_token"] == true, "add_eos_token"),
+        (tokenizer["add_prefix_space"] == true && is_byte_level, "add_prefix_space"),
+        (!tokenizer["fast_tokenizer_files"].is_null(), "fast_tokenizer_files"),
+    ])
+}
+
 impl Merging {
-    fn tokens(self, scheme: &Scheme, rows: usize) -> Result<(Vec<Token>, Vec<[String; 2]>), Error> {
+    fn tokens(self, scheme: &Scheme, rows: usize) -> Result<(Vec<Token>, Vec<[usize; 2]>), Error> {
         let is_byte_level = matches!(scheme, Scheme::ByteLevel { .. });
         let mut tokens = vec![Token::default(); rows];
         for (spelling, &id) in &self.vocab {
@@ -148,7 +193,7 @@ impl Merging {
             token.kind = if is_byte && !is_byte_level { Kind::Byte } else { Kind::Normal };
             token.spelling = spelling.clone();
         }
-        let (mut merges, mut last) = (Vec::new(), 0);
+        let mut merges = Vec::new();
         for merge in self.merges {
             let pair = match merge {
                 Merge::Pair(pair) => pair,
@@ -159,14 +204,11 @@ impl Merging {
             };
             let made = self.vocab.get(&pair.concat());
             let &id = made.ok_or_else(|| damaged("a merge makes no token"))?;
-            // With bytes, the backend merges first the pair that makes the token with the lowest id.
-            refuse([(
-                is_byte_level && id < last,
-                "a tokenizer whose merges are not in its tokens' order",
-            )])?;
+            let [Some(&left), Some(&right)] = pair.map(|part| self.vocab.get(&part)) else {
+                return Err(damaged("a merge joins something that is no token"));
+            };
             tokens[id].rank.get_or_insert(merges.len());
-            merges.push(pair);
-            last = id;
+            merges.push([left, right]);
         }
         Ok((tokens, merges))
     }

@@ -67,8 +67,6 @@ fn add_tokenizer(metadata: &mut Metadata, tokenizer: &Tokenizer) -> Result<()> {
         Scheme::ByteLevel { words, is_nfc } => {
             set("tokenizer.ggml.model", text("gpt2"));
             set("tokenizer.ggml.pre", text(words));
-            let merges = tokenizer.merges.iter().map(|pair| text(&pair.join(" ")));
-            set("tokenizer.ggml.merges", array(String, merges)?);
             set("draftmesh.normalizes_to_nfc", Bool(*is_nfc));
         }
         Scheme::SentencePiece(prefix) => {
@@ -83,6 +81,13 @@ fn add_tokenizer(metadata: &mut Metadata, tokenizer: &Tokenizer) -> Result<()> {
     }
     set("tokenizer.ggml.eos_token_id", count(tokenizer.eos));
     set("draftmesh.end_token_ids", array(U32, tokenizer.end_tokens.iter().copied().map(count))?);
+    set("draftmesh.lists_all_end_tokens", Bool(true));
+    for (side, key) in ["draftmesh.merges.left", "draftmesh.merges.right"].into_iter().enumerate() {
+        set(key, array(U32, tokenizer.merges.iter().map(|pair| count(pair[side])))?);
+    }
+    set("draftmesh.ignores_merges", Bool(tokenizer.ignores_merges));
+    let named = tokenizer.named.iter().flat_map(|(name, spelling)| [text(name), text(spelling)]);
+    set("draftmesh.named_tokens", array(String, named)?);
     set("tokenizer.ggml.add_bos_token", Bool(tokenizer.adds_bos));
     // `transformers` adds nothing to what a chat template writes.
     set("draftmesh.adds_bos_to_chats", Bool(false));

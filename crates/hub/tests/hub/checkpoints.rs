@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use half::{bf16, f16};
-use safetensors::tensor::{Dtype, TensorView};
+use safetensors::tensor::{Dtype, SafeTensors, TensorView};
 use serde_json::{Value, json};
 
 use crate::tokenizers::{FIRST_ADDED, Style, TEMPLATE, tokenizer};
@@ -59,6 +59,12 @@ pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
     files.extend(described.map(|(name, json)| (name.into(), json.to_string().into())));
     files.insert("chat_template.jinja".into(), TEMPLATE.into());
     files
+}
+
+/// All the tensors of a checkpoint's shards, as one file.
+pub(crate) fn in_one_file(files: &Files) -> Vec<u8> {
+    let shards = files.values().filter_map(|bytes| SafeTensors::deserialize(bytes).ok());
+    safetensors::serialize(shards.flat_map(|shard| shard.tensors()), None).unwrap()
 }
 
 pub(crate) fn save(files: &Files, folder: &Path) {

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use crate::checkpoints::{Files, llama, with};
-use crate::folders::convert;
+use crate::checkpoints::{Files, in_one_file, llama, with};
+use crate::folders::{assert_refused, convert};
 use crate::load;
 use crate::mock::{Mock, is_large};
 
@@ -174,4 +174,22 @@ fn only_weights_that_the_hub_serves_without_a_token_are_public() {
         assert_eq!(draftmesh_hub::is_public(NAME.as_ref(), &hub.settings), !is_gated);
         assert_eq!(hub.state().requests, requests, "a later start used the network");
     }
+}
+
+#[test]
+fn a_repositorys_single_file_is_preferred_to_its_shards() {
+    let mut files = llama();
+    files.insert("model.safetensors".into(), in_one_file(&llama()));
+    files.get_mut(SHARD).unwrap().rchunks_mut(64).next().unwrap().fill(0);
+    assert_fetches(&Mock::start(files));
+}
+
+#[test]
+fn a_model_with_an_adapter_is_refused_by_name_and_as_a_folder() {
+    let mut files = llama();
+    files.insert("adapter_config.json".into(), r#"{"peft_type": "LORA"}"#.into());
+    assert_refused(&files, "adapter");
+    let hub = Mock::start(files);
+    assert_fails(&hub, NAME, "adapter");
+    assert_eq!(hub.state().sent, 0);
 }

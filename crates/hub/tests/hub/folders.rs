@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::checkpoints::{Files, llama, save, with};
+use crate::checkpoints::{Files, in_one_file, llama, save, with};
 use crate::offline;
 use crate::tokenizers::TEMPLATE;
 
@@ -20,7 +20,7 @@ pub(crate) fn convert(files: &Files) -> Result<Vec<u8>, String> {
 }
 
 #[track_caller]
-fn assert_refused(files: &Files, expected: &str) {
+pub(crate) fn assert_refused(files: &Files, expected: &str) {
     let error = convert(files).err().unwrap_or_default();
     assert!(error.contains(expected), "{error:?} does not mention {expected:?}");
 }
@@ -33,7 +33,7 @@ fn a_conversion_has_the_same_bytes_on_every_machine() {
         "original_max_position_embeddings": 8192,
     });
     let bytes = convert(&with(llama(), "config.json", "rope_scaling", scaling)).unwrap();
-    assert_eq!(&blake3::hash(&bytes).to_hex()[..32], "b4e75526c6a456759707ff9f1c288930");
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..32], "079218b84b110b0e358dd2b915e5a18a");
 }
 
 #[test]
@@ -75,7 +75,9 @@ fn a_chat_template_is_found_in_each_place_where_transformers_has_kept_it() {
 
 #[test]
 fn what_the_backend_would_compute_differently_is_refused() {
-    let cases: [(&str, Value, &str); 10] = [
+    let cases: [(&str, Value, &str); 12] = [
+        ("is_causal", false.into(), "is_causal"),
+        ("transformers_weights", "other.safetensors".into(), "transformers_weights"),
         ("model_type", "phi3".into(), "the architecture phi3 is not supported"),
         ("architectures", json!(["LlamaForSequenceClassification"]), "ForSequenceClassification"),
         ("rope_scaling", json!({"rope_type": "yarn", "factor": 4.0}), "yarn scaling"),
@@ -129,4 +131,53 @@ fn a_damaged_folder_gets_an_error_that_names_the_fault() {
         &with(llama(), "model.safetensors.index.json", "weight_map", outside),
         "outside",
     );
+}
+
+#[test]
+fn a_folder_with_two_sets_of_weights_is_refused_but_a_leftover_index_is_ignored() {
+    let mut files = llama();
+    files.insert("model.safetensors".into(), in_one_file(&llama()));
+    assert_refused(&files, "two sets of weights");
+    files.retain(|name, _| !name.starts_with("model-0"));
+    assert!(convert(&files).unwrap() == convert(&llama()).unwrap());
+}
+
+#[test]
+fn settings_that_transformers_applies_to_every_reply_are_refused_unless_they_are_off() {
+    for (file, key, on, off) in [
+        ("generation_config.json", "suppress_tokens", json!([5]), json!([])),
+        ("generation_config.json", "forced_bos_token_id", json!(0), json!(null)),
+        ("generation_config.json", "min_new_tokens", json!(3), json!(0)),
+        ("generation_config.json", "stop_strings", json!("END"), json!(null)),
+        ("tokenizer_config.json", "split_special_tokens", json!(true), json!(false)),
+        ("tokenizer_config.json", "add_prefix_space", json!(true), json!(false)),
+    ] {
+        assert_refused(&with(llama(), file, key, on), key);
+        convert(&with(llama(), file, key, off)).unwrap();
+    }
+}
+
+#[test]
+fn the_older_key_for_rope_neither_hides_nor_contradicts_the_newer() {
+    let linear = |factor: f64| json!({"rope_type": "linear", "factor": factor});
+    let newer = with(llama(), "config.json", "rope_parameters", linear(2.0));
+    let beside = |older| with(newer.clone(), "config.json", "rope_scaling", older);
+    for older in [json!({}), linear(2.0)] {
+        assert!(convert(&beside(older)).unwrap() == convert(&newer).unwrap());
+    }
+    assert_refused(&beside(linear(4.0)), "contradicts rope_parameters");
+}
+
+#[test]
+fn the_previous_releases_conversion_is_kept_until_the_model_is_changed() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (folder, settings) = (scratch.path().join("tiny"), offline(scratch.path()));
+    save(&llama(), &folder);
+    let resolve = || draftmesh_hub::resolve(&folder, &settings).unwrap();
+    let newest = resolve();
+    let earlier = newest.parent().unwrap().with_file_name("v3");
+    fs::rename(newest.parent().unwrap(), &earlier).unwrap();
+    assert_eq!(resolve(), earlier.join("tiny.gguf"));
+    assert_eq!(draftmesh_hub::resolve_afresh(&folder, &settings).unwrap(), newest);
+    assert_eq!(resolve(), newest);
 }

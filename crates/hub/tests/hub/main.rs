@@ -1,5 +1,6 @@
 //! Conversions of tiny random checkpoints, and downloads from a mock hub.
 
+mod cache;
 mod checkpoints;
 mod downloads;
 mod exact;
@@ -7,6 +8,7 @@ mod families;
 mod folders;
 mod mock;
 mod smaller;
+mod special_tokens;
 mod tokenizers;
 
 use std::num::NonZero;

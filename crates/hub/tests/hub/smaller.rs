@@ -51,7 +51,7 @@ fn a_copy_has_the_same_bytes_on_every_machine_and_is_not_copied_again() {
     assert!(smaller_copy(&converted(&llama(), scratch.path()), &copy).unwrap());
     assert_eq!(
         &blake3::hash(&fs::read(&copy).unwrap()).to_hex()[..32],
-        "736a95e9bca0b831babd76b5328ba444"
+        "45247ab6c6fc396c04dcbba9313d7919"
     );
     assert!(!smaller_copy(&copy, &again).unwrap() && !again.exists());
 }

@@ -1,0 +1,77 @@
+//! Files that are in the shared cache already, whichever program put them there.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::checkpoints::llama;
+use crate::folders::convert;
+use crate::mock::Mock;
+
+type Use = fn(&Mock) -> Result<PathBuf, String>;
+
+const CONVERTED: Use = |hub| hub.resolve("owner/tiny");
+const GGUF: Use = |hub| hub.resolve("owner/tiny/tiny.gguf");
+const FOLDER: Use = |hub| {
+    draftmesh_hub::folder("owner/tiny".as_ref(), |_| true, &hub.settings)
+        .map_err(|it| it.to_string())
+};
+
+/// A hub whose model is in the cache as another program leaves it, and the folder of its snapshot.
+fn cached() -> (Mock, PathBuf) {
+    let mut files = llama();
+    files.insert("tiny.gguf".into(), convert(&llama()).unwrap());
+    files.insert("modules.json".into(), "[]".into());
+    files.insert("1_Pooling/config.json".into(), "{ }".into());
+    let mut hub = Mock::start(files);
+    let snapshot = FOLDER(&hub).unwrap();
+    fs::create_dir_all(snapshot.join("../../refs")).unwrap();
+    fs::write(snapshot.join("../../refs/main"), "a".repeat(40)).unwrap();
+    fs::remove_dir_all(hub.settings.assets.as_ref().unwrap()).unwrap();
+    hub.settings.is_offline = true;
+    (hub, snapshot)
+}
+
+#[test]
+fn a_damaged_file_is_refused_offline_and_fetched_again_online_however_it_is_used() {
+    for (using, name) in [
+        (CONVERTED, "model-00002-of-00002.safetensors"),
+        (CONVERTED, "chat_template.jinja"),
+        (GGUF, "tiny.gguf"),
+        (FOLDER, "model-00001-of-00002.safetensors"),
+        (FOLDER, "1_Pooling/config.json"),
+    ] {
+        for is_copy_of_link in [false, true] {
+            let (mut hub, snapshot) = cached();
+            let file = snapshot.join(name);
+            let mut bytes = fs::read(&file).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            if is_copy_of_link {
+                fs::remove_file(&file).unwrap();
+            }
+            fs::write(&file, bytes).unwrap();
+            assert!(using(&hub).unwrap_err().contains(&format!("{name} is damaged")));
+            hub.settings.is_offline = false;
+            using(&hub).unwrap();
+            assert!(fs::read(&file).unwrap() == hub.state().files[name], "{name}");
+        }
+    }
+}
+
+#[test]
+fn an_optional_file_whose_blob_is_lost_is_not_taken_to_be_absent() {
+    let (hub, snapshot) = cached();
+    fs::remove_file(snapshot.join("generation_config.json").canonicalize().unwrap()).unwrap();
+    assert!(CONVERTED(&hub).unwrap_err().contains("generation_config.json is damaged"));
+}
+
+#[test]
+fn another_programs_download_is_used_offline_if_it_shows_what_modules_the_model_has() {
+    let (hub, snapshot) = cached();
+    assert_eq!(FOLDER(&hub).unwrap(), snapshot);
+    fs::remove_file(snapshot.join("modules.json")).unwrap();
+    assert!(FOLDER(&hub).unwrap_err().contains("lacks modules.json"));
+    let absent = snapshot.join("../../.no_exist").join("a".repeat(40));
+    fs::create_dir_all(&absent).unwrap();
+    fs::write(absent.join("modules.json"), "").unwrap();
+    assert_eq!(FOLDER(&hub).unwrap(), snapshot);
+}

@@ -1,0 +1,78 @@
+//! A conversion's tokens mean what its checkpoint says, and nothing is inferred from their spelling.
+
+use cpu::CpuTarget;
+use model::{Message, Model, Role, Token};
+use serde_json::{Value, json};
+
+use crate::checkpoints::{Files, llama, save, with};
+use crate::tokenizers::FIRST_ADDED;
+use crate::{load, logits_after, offline};
+
+fn model(files: &Files) -> CpuTarget {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path().join("tiny");
+    save(files, &folder);
+    load(&draftmesh_hub::resolve(&folder, &offline(scratch.path())).unwrap())
+}
+
+fn tokenizer_file() -> Value {
+    serde_json::from_slice(&llama()["tokenizer.json"]).unwrap()
+}
+
+#[test]
+fn a_token_that_ends_another_familys_replies_does_not_end_this_models() {
+    let token = Token(FIRST_ADDED + 4);
+    for (spelling, is_special) in [("</s>", false), ("<eos>", false), ("<|endoftext|>", true)] {
+        let mut added = tokenizer_file()["added_tokens"].take();
+        added[4] = json!({"id": token.0, "content": spelling, "special": is_special});
+        let model = model(&with(llama(), "tokenizer.json", "added_tokens", added));
+        let tokenizer = model.tokenizer();
+        let prompt = tokenizer.encode_chat(&[Message::new(Role::User, spelling)]);
+        assert_eq!(prompt.contains(&token), !is_special, "{spelling}");
+        assert_eq!(tokenizer.bytes(token).is_empty(), is_special, "{spelling}");
+        assert!(logits_after(model, &prompt).iter().any(|it| it.0 == token), "{spelling}");
+    }
+}
+
+#[test]
+fn a_template_gets_exactly_the_tokens_that_the_tokenizer_names() {
+    let (bos, halt) = (Some(FIRST_ADDED), Some(FIRST_ADDED + 3));
+    for (variable, key, value, expected) in [
+        ("bos_token", "bos_token", json!("<bos>"), bos),
+        ("bos_token", "bos_token", json!(null), None),
+        ("bos_token", "bos_token", json!("<halt>"), halt),
+        ("eos_token", "eos_token", json!(null), None),
+        ("pad_token", "pad_token", json!("<halt>"), halt),
+        ("unk_token", "unk_token", json!({"content": "<halt>"}), halt),
+        ("boi_token", "extra_special_tokens", json!({"boi_token": "<halt>"}), halt),
+    ] {
+        let mut files = with(llama(), "tokenizer_config.json", key, value);
+        let template = format!("{{{{ {variable} }}}}{{{{ messages[-1].content }}}}");
+        files.insert("chat_template.jinja".into(), template.into());
+        let prompt = model(&files).tokenizer().encode_chat(&[Message::new(Role::User, "x")]);
+        let expected = Vec::from_iter(expected.into_iter().chain([b'x'.into()]).map(Token));
+        assert_eq!(prompt, expected, "{variable}");
+    }
+}
+
+#[test]
+fn only_the_listed_pairs_are_merged_and_in_their_order() {
+    let [x, z, xy, yz, xyz]: [u32; 5] = [b'x'.into(), b'z'.into(), 337, 338, 339];
+    for (merges, ignore_merges, expected) in [
+        (json!(["x y", "y z", "x yz"]), false, vec![xy, z]),
+        (json!(["y z", "x y", "xy z"]), false, vec![x, yz]),
+        (json!(["x y", "y z", "xy z"]), false, vec![xyz]),
+        (json!(["x y"]), false, vec![xy, z]),
+        (json!(["x y"]), true, vec![xyz]),
+    ] {
+        let mut vocab = tokenizer_file()["model"]["vocab"].take();
+        vocab.as_object_mut().unwrap().retain(|_, id| id.as_u64() < Some(xy.into()));
+        for (spelling, id) in [("xy", xy), ("yz", yz), ("xyz", xyz)] {
+            vocab[spelling] = json!(id);
+        }
+        let bpe = json!({"type": "BPE", "vocab": vocab, "merges": merges, "ignore_merges": ignore_merges});
+        let tokens =
+            model(&with(llama(), "tokenizer.json", "model", bpe)).tokenizer().encode_text("xyz");
+        assert_eq!(tokens[1..], Vec::from_iter(expected.into_iter().map(Token)), "{merges}");
+    }
+}

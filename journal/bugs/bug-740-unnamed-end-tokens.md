@@ -1,0 +1,13 @@
+# Bug 740: replies ended at tokens that the checkpoint does not name
+
+**Found by** an independent check of models.
+
+**How it showed.** A Gemma's reply ended with `stop` at HTML's `</s>`.
+
+**Cause.** The backend guessed end tokens from their spelling, even in a conversion that lists them.
+
+**Fix.** A new conversion says that its list is complete. Earlier ones keep their text until the model is changed; see [the design](../publishers-libraries.md).
+
+**Cost, and what is left.** A standard GGUF file is still judged by spelling. llama.cpp's logs, in its pull request 21760, show it overriding the same token. Changing that would change the file's fingerprint, and strand running replies at the upgrade. A newly converted Gemma has another vocabulary fingerprint than such a file, so its draft model must be converted too.
+
+**Test.** `a_token_that_ends_another_familys_replies_does_not_end_this_models`, in `hub`.
