@@ -22,6 +22,8 @@ const REPORTS_WITHIN: Duration = Duration::from_secs(15);
 /// What a gateway knows of its embedding model. Chats are served whatever state that is in.
 pub struct EmbeddingModel {
     pub(crate) name: String,
+    /// Its owner on the hub. A folder has none.
+    owner: Option<String>,
     state: watch::Sender<State>,
 }
 
@@ -52,8 +54,9 @@ enum Stage {
 }
 
 impl EmbeddingModel {
-    pub(crate) fn new(name: String) -> Self {
-        Self { name, state: watch::Sender::default() }
+    pub(crate) fn new(full_name: &str) -> Self {
+        let (owner, name) = split_owner(full_name);
+        Self { name: name.into(), owner: owner.map(Into::into), state: watch::Sender::default() }
     }
 
     /// Records an attempt to load the model, with `None` if it failed.
@@ -61,9 +64,11 @@ impl EmbeddingModel {
         self.state.send_modify(|state| state.stage = summary.map_or(Stage::Failed, Stage::Loaded));
     }
 
-    /// Whether `name` means this model. It may have its owner in front, as on the hub.
+    /// Whether `name` means this model. It may have its owner in front, as on the hub. Another owner's model of
+    /// the same name is another model.
     pub(crate) fn is_called(&self, name: &str) -> bool {
-        name.rsplit('/').next() == Some(&self.name)
+        let (owner, name) = split_owner(name);
+        name == self.name && (owner.is_none() || owner == self.owner.as_deref())
     }
 
     /// What this gateway's report says of the model.
@@ -143,4 +148,8 @@ impl EmbeddingModel {
             self.name
         )
     }
+}
+
+fn split_owner(name: &str) -> (Option<&str>, &str) {
+    name.rsplit_once('/').map_or((None, name), |(owner, name)| (Some(owner), name))
 }

@@ -40,8 +40,8 @@ impl fmt::Debug for EmbeddingQueue {
 }
 
 impl EmbeddingQueue {
-    /// Also returns the end from which the `workers` take their jobs.
-    pub fn new(name: String, workers: NonZeroUsize) -> (Arc<Self>, mpsc::Receiver<EmbeddingJob>) {
+    /// `name` is `OWNER/NAME`, or a folder's name. Also returns the end from which the `workers` take their jobs.
+    pub fn new(name: &str, workers: NonZeroUsize) -> (Arc<Self>, mpsc::Receiver<EmbeddingJob>) {
         let (workers, turns) = (workers.get(), Turns::default());
         let (jobs, receiver) = mpsc::channel(workers);
         (Arc::new(Self { model: EmbeddingModel::new(name), workers, jobs, turns }), receiver)

@@ -41,7 +41,7 @@ impl Flags {
     /// Begins to load the model, if there is one. Chats do not wait for that, or for the hub.
     pub(crate) fn start(&self) -> Option<Arc<EmbeddingQueue>> {
         let (given, workers) = (self.embedding_model.clone()?, self.embedding_workers);
-        let (queue, jobs) = EmbeddingQueue::new(name(&given), workers.into());
+        let (queue, jobs) = EmbeddingQueue::new(&name(&given), workers.into());
         let (loading, jobs) = (queue.clone(), Arc::new(Mutex::new(jobs)));
         tokio::spawn(async move {
             let first = keep_trying(&given, &loading.model).await;
@@ -95,10 +95,12 @@ fn cannot_use(given: &Path) -> String {
     format!("cannot use --embedding-model {}", given.display())
 }
 
-/// The name of the folder, or of the repository without its owner and revision.
+/// The name of the folder, or `OWNER/NAME` for a repository.
 fn name(given: &Path) -> String {
     let path = std::path::absolute(given).unwrap_or_default();
-    without_revision(&path.file_name().unwrap_or_default().to_string_lossy()).into()
+    let of_folder =
+        || without_revision(&path.file_name().unwrap_or_default().to_string_lossy()).into();
+    hub::repository(given).unwrap_or_else(of_folder)
 }
 
 fn without_revision(name: &str) -> &str {

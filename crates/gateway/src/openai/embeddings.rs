@@ -100,14 +100,15 @@ pub(crate) async fn embed(
         let Embedding { vector, tokens, truncated } = embedding.ok_or_else(|| {
             ApiError::unreachable("the embedding model failed; the gateway's log says why")
         })?;
-        gateway.check_key(caller)?;
+        // Each text is counted at once, since the client may hang up before the last.
         gateway.service.metrics().usage.add(Count::PromptTokens(caller), tokens);
+        let tally = Tally { embedding_tokens: tokens as u64, ..Tally::default() };
+        gateway.service.count_usage(&queue.model.name, caller, tally);
+        gateway.check_key(caller)?;
         prompt_tokens += tokens;
         let (index, embedding) = (data.len(), encoding.write(&vector));
         data.push(EmbeddedText { object: "embedding", index, embedding, truncated });
     }
-    let tally = Tally { embedding_tokens: prompt_tokens as u64, ..Tally::default() };
-    gateway.service.count_usage(&queue.model.name, caller, tally);
     let usage = EmbeddingUsage { prompt_tokens, total_tokens: prompt_tokens };
     let model = queue.model.name.clone();
     Ok((NO_STORE, Json(EmbeddingList { object: "list", model, data, usage })))

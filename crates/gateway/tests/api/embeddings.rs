@@ -17,7 +17,7 @@ pub(crate) const MINI: EncoderSummary = EncoderSummary { dimensions: 2, digest: 
 
 /// A gateway that has yet to load its model.
 async fn loading() -> (Rig, Arc<EmbeddingQueue>, Receiver<EmbeddingJob>) {
-    let (queue, jobs) = EmbeddingQueue::new("mini".into(), NonZeroUsize::MIN);
+    let (queue, jobs) = EmbeddingQueue::new("owner/mini", NonZeroUsize::MIN);
     (Rig::with(|settings| settings.embeddings = Some(queue.clone())).await, queue, jobs)
 }
 
@@ -121,6 +121,7 @@ async fn a_bad_request_is_refused_by_its_field_before_any_text_is_embedded() {
         (json!({"input": "a", "encoding_format": "int8"}), 400, "encoding_format"),
         (json!({"input": "a", "normalize": false}), 400, "normalize"),
         (json!({"input": "a", "model": "stand-in"}), 404, "model"),
+        (json!({"input": "a", "model": "another/mini"}), 404, "model"),
         (json!({"input": "a", "model": "default"}), 404, "model"),
     ] {
         assert_eq!(ask(&rig, &[], body).await.unwrap().error_param().await, (status, field.into()));

@@ -31,7 +31,7 @@ async fn next_batch(
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_repeated_unchanged_until_it_is_confirmed_and_a_flood_makes_only_one_more() {
-    let (queue, mut jobs) = EmbeddingQueue::new("mini".into(), NonZeroUsize::MIN);
+    let (queue, mut jobs) = EmbeddingQueue::new("mini", NonZeroUsize::MIN);
     queue.model.set_loaded(Some(MINI));
     hear_from_anchor(&queue, Vec::new());
     let mut rig =
@@ -59,4 +59,21 @@ async fn a_batch_is_repeated_unchanged_until_it_is_confirmed_and_a_flood_makes_o
         second = next_batch(&mut rig, Ok(Sheets::default())).await;
     }
     assert_eq!(second, (BatchId { number: 2, ..first.0 }, vec![("mini".into(), 200)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn texts_that_were_embedded_before_a_client_hung_up_are_counted() {
+    let (queue, mut jobs) = EmbeddingQueue::new("mini", NonZeroUsize::MIN);
+    queue.model.set_loaded(Some(MINI));
+    hear_from_anchor(&queue, Vec::new());
+    let mut rig =
+        Rig::with(|it| (it.name, it.embeddings) = (Some("gateway".into()), Some(queue))).await;
+    let body = json!({"model": "mini", "input": ["ab", "c"]}).to_string().into_bytes();
+    let leaving = rig.send("POST /v1/embeddings", &[], body);
+    answer(jobs.recv().await.unwrap());
+    let mut second = jobs.recv().await.unwrap();
+    leaving.abort();
+    second.answer.closed().await;
+    let batch = tokio::time::timeout(4 * REPORT_EVERY, next_batch(&mut rig, Ok(Sheets::default())));
+    assert_eq!(batch.await.unwrap().1, [("mini".into(), 2)]);
 }
