@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use model::Fingerprint;
 use protocol::{Address, AnchorId};
 use tokio::time::Instant;
 
@@ -21,6 +22,8 @@ pub(crate) struct Callers {
 struct Caller {
     address: Address,
     called: Instant,
+    /// `None` for a witness.
+    model: Option<Fingerprint>,
 }
 
 impl Callers {
@@ -36,6 +39,11 @@ impl Callers {
         self.last_call(id).is_some_and(|at| at.elapsed() < time)
     }
 
+    /// Whether a replica's last call showed that it would vote for an anchor with this model.
+    pub(crate) fn accepts_model(&self, id: AnchorId, model: Fingerprint) -> bool {
+        lock(&self.all).get(&id).is_some_and(|caller| caller.model.is_none_or(|its| its == model))
+    }
+
     /// Where those listen that have called from another ledger within `time`.
     pub(crate) fn of_other_ledgers(&self, time: Duration) -> BTreeSet<Address> {
         let mut apart = lock(&self.apart);
@@ -43,9 +51,15 @@ impl Callers {
         apart.keys().cloned().collect()
     }
 
-    pub(super) fn record(&self, id: AnchorId, address: &Address, is_apart: bool) {
+    pub(super) fn record(
+        &self,
+        id: AnchorId,
+        address: &Address,
+        is_apart: bool,
+        model: Option<Fingerprint>,
+    ) {
         let called = Instant::now();
-        lock(&self.all).insert(id, Caller { address: address.clone(), called });
+        lock(&self.all).insert(id, Caller { address: address.clone(), called, model });
         if is_apart {
             lock(&self.apart).insert(address.clone(), called);
         }
