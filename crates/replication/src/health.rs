@@ -6,10 +6,11 @@
 //! committed, and says how many it has applied. A replica serves only while it gets such answers,
 //! and soon applies as many itself.
 
+mod reach;
 mod slow_quorum;
 
 use std::convert::Infallible;
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use protocol::AnchorId;
 use protocol::cluster::Awaited;
 use tokio::time::{Instant, sleep};
 
+use self::reach::Reach;
 use self::slow_quorum::SlowQuorum;
 use crate::applier::Raft;
 use crate::membership::{description, policy, rejoin};
@@ -39,8 +41,6 @@ const MAX_STALL: Duration = Duration::from_millis(1_500);
 /// If a voter's next ping has not come for this long, the leader concludes that the voter cannot dial it,
 /// or that its proposals, behind which a ping waits, only trickle in.
 const UNREACHED_AFTER: Duration = LEASE.saturating_mul(2);
-/// How long that conclusion stands, so that one ping does not call off a handover over a congested link.
-const UNREACHED_FOR: Duration = Duration::from_secs(3);
 /// How long a leader that steps down stays silent. It is long enough for several elections among
 /// the others.
 const STEP_ASIDE_FOR: Duration = Duration::from_secs(2);
@@ -136,8 +136,7 @@ struct Leadership {
     committed: u64,
     /// When it last committed something, or had nothing to commit.
     progressed: Instant,
-    /// When most voters' pings were last overdue.
-    unreached: Option<Instant>,
+    reach: Reach,
     quorum: SlowQuorum,
 }
 
@@ -147,7 +146,7 @@ impl Leadership {
             since: Instant::now(),
             committed: 0,
             progressed: Instant::now(),
-            unreached: None,
+            reach: Reach::default(),
             quorum: SlowQuorum::default(),
         }
     }
@@ -158,7 +157,10 @@ impl Leadership {
         if !leads {
             node.has_slow_quorum.store(false, Ordering::Relaxed);
             node.is_unreached.store(false, Ordering::Relaxed);
-            *self = Self::new();
+            // Behind a congested link, a leader often loses touch with its quorum for a moment.
+            let reach =
+                metrics.state.is_leader().then(|| take(&mut self.reach)).unwrap_or_default();
+            *self = Self { reach, ..Self::new() };
             return false;
         }
         let committed = metrics.cluster_committed.next_index();
@@ -181,18 +183,15 @@ impl Leadership {
         let is_recent = |at| node.delays().is_within(UNREACHED_AFTER, at);
         let calls =
             |id: &AnchorId| *id == metrics.id || node.callers.last_ping(*id).is_some_and(is_recent);
-        if !is_recent(self.since) && !most(&calls) {
-            self.unreached = Some(Instant::now());
-        }
-        // A leader that few can call still serves by itself, so it gives way only to one that could win.
-        let is_unreached = self.unreached.is_some_and(|at| at.elapsed() < UNREACHED_FOR);
-        node.is_unreached.store(is_unreached, Ordering::Relaxed);
-        if stuck && most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id)) {
-            tracing::warn!(
-                "this anchor leaves the leadership to the other voters: nothing commits"
-            );
+        self.reach.observe(!is_recent(self.since) && !most(&calls), Instant::now());
+        node.is_unreached.store(self.reach.is_unreached(), Ordering::Relaxed);
+        if most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id))
+            && (stuck || self.reach.take_silence(Instant::now()))
+        {
+            let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
+            tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
             node.connections.mute_for(STEP_ASIDE_FOR);
-            *self = Self::new();
+            *self = Self { reach: take(&mut self.reach), ..Self::new() };
         }
         stalled
     }
