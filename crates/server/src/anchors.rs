@@ -116,11 +116,10 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         patience: wait.clamp(ONE_ANSWER, LONGEST_SILENCE),
     };
     let deadline = Instant::now() + flags.wait;
-    let mut list = caller.send(request).await?;
-    while !is_done(request, &list) && Instant::now() < deadline {
-        sleep(POLL_INTERVAL).await;
-        list = caller.send(request).await?;
-    }
+    let list = match request {
+        AdminRequest::Remove(id) => caller.remove(id, deadline).await?,
+        _ => caller.repeat(request, deadline).await?,
+    };
     print(&list, &caller.reasons_for_waiting(&list).await);
     if !is_done(request, &list) {
         bail!(
@@ -149,6 +148,35 @@ struct Caller {
 }
 
 impl Caller {
+    /// Sends a request until it has taken full effect, or the deadline has passed.
+    async fn repeat(
+        &mut self,
+        request: AdminRequest,
+        deadline: Instant,
+    ) -> Result<Vec<AnchorInfo>> {
+        loop {
+            let list = self.send(request).await?;
+            if is_done(request, &list) || Instant::now() >= deadline {
+                return Ok(list);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// A removal can be refused after it has drained the anchor, if another removal has overtaken it. The
+    /// drain is then undone.
+    async fn remove(&mut self, id: AnchorId, deadline: Instant) -> Result<Vec<AnchorInfo>> {
+        let before = self.send(AdminRequest::List).await?;
+        let outcome = self.repeat(AdminRequest::Remove(id), deadline).await;
+        let is_refused =
+            outcome.as_ref().is_err_and(|it| it.downcast_ref() == Some(&AdminError::TooFew));
+        let is_drained = |list: &[AnchorInfo]| list.iter().any(|it| it.id == id && it.draining);
+        if is_refused && !is_drained(&before) && is_drained(&self.send(AdminRequest::List).await?) {
+            self.send(AdminRequest::Resume(id)).await?;
+        }
+        outcome
+    }
+
     /// Tries each anchor in turn until one that has a quorum answers.
     async fn send(&mut self, request: AdminRequest) -> Result<Vec<AnchorInfo>> {
         let (started, mut has_told) = (Instant::now(), false);

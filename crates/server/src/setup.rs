@@ -16,6 +16,7 @@ mod old_cluster;
 mod restore;
 mod restrictions;
 mod saved_usage;
+mod sites;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,6 +79,8 @@ pub(crate) struct Invite {
     /// Make it a witness, which only keeps the ledger and votes. Any small machine will do
     #[arg(long)]
     witness: bool,
+    #[command(flatten)]
+    priority: sites::Priority,
     #[command(flatten)]
     inviting: Inviting,
 }
@@ -220,7 +223,7 @@ async fn new_id(
 }
 
 /// Hands this server's settings, secrets and models to one more.
-pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Result<()> {
+pub(crate) async fn invite(Invite { server, witness, priority, inviting }: Invite) -> Result<()> {
     let Machine { name: server, site } = server;
     check_host(&server)?;
     check_resolves(&server)?;
@@ -254,6 +257,12 @@ pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Resu
     );
     let witness = was_witness.unwrap_or(witness);
     let site = site_of(site, known.and_then(|(id, _)| sites.get(id)), &sites)?;
+    if witness || !witnesses.is_empty() {
+        let before = Vec::from_iter(sites.values().filter(|_| !witnesses.is_empty()).cloned());
+        let others = sites.iter().filter(|(id, _)| known.is_none_or(|(own, _)| own != *id));
+        let after = others.map(|(_, it)| it.clone()).chain([site.clone().unwrap_or_default()]);
+        priority.check(&before, &Vec::from_iter(after))?;
+    }
     let id = match known {
         Some((id, _)) => *id,
         None => new_id(&links, &inviter, &address, installation::founder_ids(&own)).await?,

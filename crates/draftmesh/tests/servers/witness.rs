@@ -91,3 +91,21 @@ async fn a_recovery_on_the_witness_alone_does_not_claim_that_anything_is_served(
     .await;
     assert!(said.contains("nothing is served") && !said.contains("is serving"), "{said}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sites_on_which_a_witness_gets_no_fourth_vote_need_consent_and_doctor_reports_them() {
+    let mut machines = [(); 4].map(|()| Server::bare());
+    let [a, b, c, witness] = machines.each_ref().map(|machine| machine.name.clone());
+    let [first, others @ ..] = &mut machines;
+    let root = format!("--root {}", first.root.path().display());
+    let init = format!("init {a}@north {b}@north {c}@south --stand-in");
+    let refusal = first.refusal(&format!("{init} --witness {witness}@east {root}")).await;
+    assert!(refusal.contains("--sites-first"), "{refusal}");
+    first.invite(&init, &mut others[..2]).await;
+
+    let invite = format!("invite --witness {witness}@east");
+    assert!(first.refusal(&format!("{invite} {root}")).await.contains("--sites-first"));
+    first.invite(&format!("{invite} --sites-first"), &mut others[2..]).await;
+    let report = first.run("doctor").await;
+    assert!(report.contains("despite the witness"), "{report}");
+}

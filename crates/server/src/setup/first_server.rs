@@ -17,6 +17,7 @@ use super::environment;
 use super::installation::{self, Installation, LINK_PORT, addresses};
 use super::invitation::{self, Invitation};
 use super::machine::{self, Machine};
+use super::sites::Priority;
 use super::waiting::{self, await_anchor};
 use crate::maintenance::{Session, retrying};
 use crate::models;
@@ -40,6 +41,8 @@ pub(super) struct FirstServer {
     /// any three of the four then serve after a power cut
     #[arg(long, value_name = "NAME", conflicts_with = "no_standby")]
     witness: Option<Machine>,
+    #[command(flatten)]
+    priority: Priority,
     /// The model that answers. docs/real-models.md says which ones work
     #[arg(long, required_unless_present = "stand_in", value_name = "MODEL")]
     pub model: Option<PathBuf>,
@@ -92,6 +95,10 @@ impl FirstServer {
     /// the services' logs.
     pub(super) fn check(&self) -> Result<()> {
         machine::check_founders(&self.machines())?;
+        if self.witness.is_some() {
+            let sites = self.machines().into_iter().map(|it| it.site.unwrap_or_default());
+            self.priority.check(&[], &Vec::from_iter(sites))?;
+        }
         ensure!(
             self.servers.len() > 1 || self.no_standby,
             "{NO_STANDBY}. Name three servers, or accept that for a pilot with --no-standby"
