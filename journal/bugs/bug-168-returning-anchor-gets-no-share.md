@@ -1,4 +1,6 @@
-# Bug 168: with very few peers, an anchor that returns gets no new streams (open)
+# Bug 168: with very few peers, an anchor that returns gets no new streams
+
+It was fixed later, as [bug 620](bug-620-returning-anchor-gets-no-streams.md).
 
 ## How it showed
 With one peer and a light load, an independent check saw 20 of 20 streams go to one anchor after each of three restarts. An anchor that returns is

@@ -1,0 +1,18 @@
+# Bug 918: a slow witness and one crash had most requests refused
+
+## How it showed
+An independent check of the core made the witness's syncs take 1.7 s, and killed an anchor. From then on most new requests got 503.
+
+## Cause
+The dead anchor kept its vote, so every commit waited for that disk. A request needs several commits, and its gateway gives up after 4 s.
+
+## Fix
+If five commits in a row have each waited over 0.8 s for the last voter of the quorum, a voter that has been silent for 10 s loses its vote. The two fast anchors are then a quorum of three. A disk that hangs does not count, since the change could not be committed, and would only keep the witness from restarting.
+
+Longer timeouts were not built: a first token would take several seconds, and an outage would be reported late.
+
+## Test
+`a_dead_anchor_loses_its_vote_if_commits_would_otherwise_crawl_at_the_pace_of_the_witness` and `a_witness_whose_disk_hangs_beside_a_dead_anchor_can_still_be_restarted`.
+
+## Cost
+Requests can still be refused for the first 10 s and the slow commit that unlocks the voters. Until the anchor returns, a power cut needs the remaining three back.
