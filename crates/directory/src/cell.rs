@@ -3,7 +3,7 @@
 use ledger::Ledger;
 use link::{Link, Sender};
 use protocol::AnchorId;
-use protocol::cells::enrolment::{CellReply, CellRequest, ToCell};
+use protocol::cells::enrolment::{CellReply, CellRequest, Records, ToCell};
 use protocol::cells::peers::{Census, PeerFigures};
 use protocol::serving::Refusal;
 use protocol::usage::{Day, Request};
@@ -75,6 +75,10 @@ async fn answer(
         CellRequest::Usage(from) => {
             let today = ledger.today();
             CellReply::Usage(ledger.usage(Request::Read { from, to: Day::LAST }).await?, today)
+        }
+        CellRequest::Terminals(last) => {
+            let rows = ledger.inventory(generation).await?.terminals_after(last);
+            CellReply::Records(Records::Terminals(rows))
         }
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)

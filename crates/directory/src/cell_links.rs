@@ -175,7 +175,8 @@ impl CellLink {
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
-        if matches!(request, CellRequest::Usage(_)) && self.version < 15 {
+        if matches!(request, CellRequest::Usage(_) | CellRequest::Terminals(_)) && self.version < 15
+        {
             return Err(failure_at(&self.address, "it has yet to be upgraded"));
         }
         let message = ToCell { cluster: self.cluster, generation: self.generation, request };

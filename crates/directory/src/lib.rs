@@ -10,7 +10,7 @@
 //! | `operators` | lists, adds, drains and removes cells | every node |
 //! | `copies` | has every cell commit a change of the keys or the page before it is confirmed | every node |
 //! | `hand_over` | gives other cells what is known of a cell, before that one is forgotten | every node |
-//! | `usage` | keeps a copy of every cell's daily totals | the leader |
+//! | `usage`, `terminals` | keep copies of every cell's daily totals and list of terminals | the leader |
 //! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
 //! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
 //! | `leases` | divides each key's and join token's limit among the cells | the leader, and [`Borrower`] on every anchor |
@@ -29,6 +29,7 @@ mod node;
 mod operators;
 mod routes;
 mod sweep;
+mod terminals;
 mod upkeep;
 mod usage;
 

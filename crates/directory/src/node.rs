@@ -17,7 +17,7 @@ use crate::cell_links::CellLinks;
 use crate::leases::{Lender, Question};
 use crate::metrics::Metrics;
 use crate::routes::Routes;
-use crate::{census, copies, leases, operators, sweep, upkeep, usage};
+use crate::{census, copies, leases, operators, sweep, terminals, upkeep, usage};
 
 /// One node's share of the directory's work.
 #[derive(Clone)]
@@ -118,6 +118,7 @@ async fn lead(
             never = sweep::run(cells) => return never,
             never = leases::run(lease_links, &mut shortages) => return never,
             never = usage::run(cells) => return never,
+            never = terminals::run(cells) => return never,
             never = census::run(cells) => return never,
         }
     }

@@ -18,7 +18,7 @@ use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::terminals::Retirement;
+use protocol::terminals::{Retirement, Sighting};
 use protocol::usage::{BatchId, Day, Lines, Sheet, Supply, Today};
 use protocol::{
     AccountId, Address, AnchorId, Append, CallerId, CellId, JoinTokenId, LoadReport, PeerSupply,
@@ -138,6 +138,9 @@ pub enum DirectoryCommand {
     },
     /// Notes that the directory has copied a cell's totals for every day before this one. From version 21.
     NoteCopiedUsage(CellId, Day),
+    /// Replaces the part with this number in the directory's copy of a cell's terminals. An empty part ends
+    /// the list. From version 21.
+    CopyTerminals(CellId, u32, Vec<Sighting>),
 }
 
 /// A change to one lease.

@@ -10,6 +10,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::client::*;
+use crate::peers::Fleet;
 use crate::service::*;
 
 const FORGET: CellsRequest = CellsRequest::Change(CellId(1), CellChange::Forget);
@@ -88,6 +89,22 @@ fn a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short(
         let earlier =
             Request::by("op", "GET /operator/usage?to=2027-03-14").send(0).await.json().await;
         assert_eq!(earlier["forgotten"], json!([]));
+    });
+}
+
+#[test]
+fn a_terminal_that_only_a_forgotten_cell_had_seen_stays_on_the_list() {
+    let setup = Setup { adjust: Some(with_operator), ..Setup::TWO_MODELS };
+    let mut service = with_gateways(Service::with(setup));
+    Fleet::start(&mut service, 1, "token", 1);
+    service.run(async { sleep(Duration::from_secs(30)).await });
+    service.sim.crash("fleet-1");
+    service.cut_power(nodes(1));
+    service.run(async {
+        let list = async || Request::by("op", "GET /operator/terminals").send(0).await.json().await;
+        assert_eq!(list().await["terminals"], json!([]));
+        operate(FORGET).await.unwrap();
+        assert_eq!(list().await["terminals"][0]["name"], "desk");
     });
 }
 

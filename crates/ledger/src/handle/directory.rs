@@ -65,7 +65,7 @@ impl Ledger {
         held.map(|(id, it)| (id, Claim { generation, number: it.number, cell: it.cell })).collect()
     }
 
-    /// The records that no cell but `lost` may have: the claims on it and on the cells that are forgotten, and
+    /// The records that no cell but `lost` may have: its claims and terminals, those of forgotten cells, and
     /// all private chats, since the directory does not know where those ran.
     pub async fn records_without(&self, lost: Option<CellId>) -> Vec<Records> {
         let state = self.local.state().clone();
@@ -78,7 +78,11 @@ impl Ledger {
             // There may be millions of claims.
             tokio::task::yield_now().await;
         }
-        in_parts(streams.into_iter()).map(Records::Streams).chain(private_chats(&state)).collect()
+        let terminals = directory.terminals().filter(|&(cell, _)| is_gone(cell));
+        (in_parts(streams.into_iter()).map(Records::Streams))
+            .chain(private_chats(&state))
+            .chain(terminals.map(|(_, rows)| Records::Terminals(rows.into())))
+            .collect()
     }
 
     /// Records that no one knows which chats were private in `cell`.

@@ -7,7 +7,7 @@ use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::{CellLoad, Refusal, StreamAction, Traces};
-use protocol::terminals::{Sighting, Terminal, max_names};
+use protocol::terminals::{Sighting, Terminal, TerminalId, max_names};
 use protocol::usage::{self, SheetId};
 use protocol::{CallerId, ChatTurn, Privacy, Site, StreamId};
 use tokio::sync::watch;
@@ -32,11 +32,11 @@ impl Inventory {
             .map(Records::Streams)
             .chain(private_chats(&self.0))
             .chain(usage::in_parts(sheets).map(Records::Usage))
-            .chain(in_parts(self.terminals()).map(Records::Terminals))
+            .chain(in_parts(self.terminals(None)).map(Records::Terminals))
     }
 
-    fn terminals(&self) -> impl Iterator<Item = Sighting> {
-        self.0.terminal_list().after(None).map(|(id, terminal, _)| {
+    fn terminals(&self, last: Option<TerminalId>) -> impl Iterator<Item = Sighting> {
+        self.0.terminal_list().after(last).map(|(id, terminal, _)| {
             let grant = self.0.settings().grants().of(CallerId(id.token.0).into());
             let max_names = max_names(grant.map(|it| it.limits).unwrap_or_default());
             let own = self.0.enrolment().map(|it| (it.status().cell, terminal.tokens));
@@ -44,6 +44,11 @@ impl Inventory {
             terminal.inherited_tokens.extend(own);
             Sighting { id, max_names, terminal }
         })
+    }
+
+    /// One part of the list of terminals, from the row that follows `last`.
+    pub fn terminals_after(&self, last: Option<TerminalId>) -> Vec<Sighting> {
+        self.terminals(last).take(RECORDS_PER_PART).collect()
     }
 
     /// The layout that the cell had before its latest enrolment.

@@ -194,6 +194,9 @@ impl Parts {
             }
             DirectoryCommand::ImportRecords(_, Records::Usage(_) | Records::Terminals(_)) => {}
             DirectoryCommand::NoteCopiedUsage(cell, day) => directory.note_copied_usage(cell, day),
+            DirectoryCommand::CopyTerminals(cell, part, rows) => {
+                directory.copy_terminals(cell, part, rows)
+            }
             DirectoryCommand::FinishImport { cell, former_layout, export } => {
                 let is_newcomer =
                     cell != CellId(0) && directory.layout().stage(cell) == Some(Stage::Joining);

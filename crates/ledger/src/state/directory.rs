@@ -13,6 +13,7 @@ use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
 use protocol::cluster::LedgerId;
 use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grant, Grants};
+use protocol::terminals::Sighting;
 use protocol::usage::Day;
 use protocol::versioned::Since;
 use protocol::{AccountId, Address, CellId, StreamId};
@@ -26,6 +27,8 @@ use crate::command::LeaseChange;
 
 /// How many earlier generations are remembered. A cell that has missed more cannot be enrolled again.
 const MOST_ANCESTORS: usize = 128;
+
+type TerminalRows = Arc<Checked<Vec<Sighting>>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Directory {
@@ -41,6 +44,8 @@ pub(crate) struct Directory {
     inherited_revision: Since<21, u64>,
     /// For each cell, the first day for which the directory's copy of its totals may be short.
     usage_copied_until: Since<21, BTreeMap<CellId, Day>>,
+    /// Each cell's list of terminals, in numbered parts.
+    terminals: Since<21, BTreeMap<(CellId, u32), TerminalRows>>,
 }
 
 impl Directory {
@@ -71,6 +76,20 @@ impl Directory {
     pub(super) fn note_copied_usage(&mut self, cell: CellId, day: Day) {
         self.usage_copied_until.insert(cell, day);
         self.usage_copied_until.retain(|id, _| self.layout.cells.contains_key(id));
+    }
+
+    pub(crate) fn terminals(&self) -> impl Iterator<Item = (CellId, &[Sighting])> {
+        self.terminals.iter().map(|(&(cell, _), rows)| (cell, &rows.verified()[..]))
+    }
+
+    pub(super) fn copy_terminals(&mut self, cell: CellId, part: u32, rows: Vec<Sighting>) {
+        let is_past_end = |id, number| id == cell && number >= part && rows.is_empty();
+        let listed = &self.layout.cells;
+        self.terminals
+            .retain(|&(id, number), _| listed.contains_key(&id) && !is_past_end(id, number));
+        if !rows.is_empty() {
+            self.terminals.insert((cell, part), Arc::new(Checked::new(rows)));
+        }
     }
 
     /// Whether every stream and private chat of the service is on record here. A cell that is joining has
@@ -308,6 +327,7 @@ impl Checksummed for Directory {
             claims,
             leases,
             layout: _,
+            terminals: _,
             inherited_revision,
             usage_copied_until,
         } = self;

@@ -146,6 +146,7 @@ impl Cluster {
             DirectoryCommand::Describe(description(FIRST, "large")),
             DirectoryCommand::Change(FIRST, CellChange::Remove),
             DirectoryCommand::NoteCopiedUsage(FIRST, Day(20_270_109)),
+            DirectoryCommand::CopyTerminals(FIRST, 0, Vec::new()),
         ] {
             self.direct(command).unwrap();
         }

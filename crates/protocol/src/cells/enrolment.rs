@@ -6,7 +6,7 @@ use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
-use crate::terminals::Sighting;
+use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
 use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
 
@@ -44,6 +44,9 @@ pub enum CellRequest {
     Leases(LeaseRequest),
     /// Asks for the daily totals from this sheet on, from link version 15. Answered by [`CellReply::Usage`].
     Usage(SheetId),
+    /// Asks for the next rows of the list of terminals, from link version 15. Answered by
+    /// [`CellReply::Records`], which is empty at the end.
+    Terminals(Option<TerminalId>),
 }
 
 /// A change that the directory makes in a cell's ledger.
