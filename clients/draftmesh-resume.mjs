@@ -133,6 +133,10 @@ class Call {
   /** Whether to ask again after `response`. It takes a key that is offered, if no one could tell. */
   wantsRepeat(response) {
     const prefix = this.ownsKey && !this.hasBegun && response.headers.get(KEY_PREFIX);
+    // An attempt that went unanswered may have started a reply under the old key.
+    if (prefix && this.failures > 0 && response.status === 503 && this.isOwnReply()) {
+      this.withSameKey("DELETE", this.url, this.shared).goOnInBackground(this.shared);
+    }
     if (prefix) this.headers.set("idempotency-key", prefix + crypto.randomUUID());
     return Boolean(prefix) || RETRIED_STATUSES.includes(response.status);
   }
@@ -153,18 +157,27 @@ class Call {
   async close() {
     if (this.closed.signal.aborted) return;
     this.closed.abort(this.init.signal?.reason);
-    const isReply = this.ownsKey && /\/(completions|responses|messages)$/.test(this.url.pathname);
-    if (this.hasEnded || !isReply || this.fields.background) return;
+    if (this.hasEnded || !this.isOwnReply() || this.fields.background) return;
     // A response that the caller could fetch keeps its text so far. Any other reply is erased.
     const [url, isKept] = [new URL(this.url), this.responseId && this.fields.store !== false];
     if (isKept) url.pathname += `/${this.responseId}/cancel`;
-    const headers = [...this.headers].filter(([name]) => !name.startsWith("content-"));
-    const method = isKept ? "POST" : "DELETE";
-    const init = { ...this.init, method, headers, body: undefined, signal: undefined };
     const shared = { ...this.shared, attempts: this.shared.gateways.length };
-    const cancellation = new Call(shared, url, init);
-    if (await cancellation.isAnswered()) return;
-    Object.assign(cancellation, { shared: this.shared, isInBackground: true }).isAnswered();
+    const cancellation = this.withSameKey(isKept ? "POST" : "DELETE", url, shared);
+    if (!(await cancellation.isAnswered())) cancellation.goOnInBackground(this.shared);
+  }
+
+  isOwnReply() {
+    return this.ownsKey && /\/(completions|responses|messages)$/.test(this.url.pathname);
+  }
+
+  withSameKey(method, url, shared) {
+    const headers = [...this.headers].filter(([name]) => !name.startsWith("content-"));
+    const init = { ...this.init, method, headers, body: undefined, signal: undefined };
+    return new Call(shared, url, init);
+  }
+
+  goOnInBackground(shared) {
+    Object.assign(this, { shared, isInBackground: true }).isAnswered();
   }
 
   isAnswered() {

@@ -93,6 +93,8 @@ class _Call:
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
         self.response_id: str | None = None
+        # Calls that erase the keys which it has given up, and that have yet to be sent.
+        self.erasures: list[_Call] = []
 
     def attempt(self) -> httpx.Request:
         self.partial, self.to_skip, self.gateway = b"", self.unnumbered, self.gateways[0]
@@ -114,6 +116,9 @@ class _Call:
         if _is_events(response) and (tag := response.headers.get(REPLY_TAG)):
             self.headers.setdefault(REPLY_TAG, tag)
         if self.owns_key and not self.has_begun and (prefix := response.headers.get(KEY_PREFIX)):
+            # An attempt that went unanswered may have started a reply under the old key.
+            if self.is_repeat and response.status_code == 503 and self.is_own_reply():
+                self.erasures.append(self.with_same_key("DELETE", self.url, self.attempts))
             self.headers["idempotency-key"] = f"{prefix}{uuid.uuid4()}"
             return True
         return response.status_code in RETRIED_STATUSES
@@ -151,17 +156,22 @@ class _Call:
     def close(self) -> _Call | None:
         """Stops any further attempt. Returns the call that cancels the reply, if one is needed."""
         was_closed, self.is_closed = self.is_closed, True
-        is_reply = self.owns_key and self.url.path.endswith(REPLY_PATHS)
-        if was_closed or self.has_ended or not is_reply or self.fields.get("background"):
+        if was_closed or self.has_ended or not self.is_own_reply() or self.fields.get("background"):
             return None
         # A response that the caller could fetch keeps its text so far. Any other reply is erased.
         method, url = "DELETE", self.url
         if self.response_id and self.fields.get("store") is not False:
             method, url = "POST", url.copy_with(path=f"{url.path}/{self.response_id}/cancel")
+        return self.with_same_key(method, url, len(self.gateways))
+
+    def is_own_reply(self) -> bool:
+        return self.owns_key and self.url.path.endswith(REPLY_PATHS)
+
+    def with_same_key(self, method: str, url: httpx.URL, attempts: int) -> _Call:
         headers = {name: it for name, it in self.headers.items() if not name.startswith("content-")}
         timeout = {"read": SILENCE_S, "write": SILENCE_S}
         request = httpx.Request(method, url, headers=headers, extensions={"timeout": timeout})
-        cancellation = _Call(request, self.gateways, len(self.gateways))
+        cancellation = _Call(request, self.gateways, attempts)
         cancellation.is_repeat = True
         return cancellation
 
@@ -281,7 +291,13 @@ class ResumingTransport(httpx.BaseTransport):
             except httpx.TransportError as error:
                 if not call.may_retry(error):
                     raise
+            finally:
+                self.erase_old_keys(call)
             time.sleep(call.pause_s())
+
+    def erase_old_keys(self, call: _Call) -> None:
+        while call.erasures:
+            self.deliver_later(call.erasures.pop())
 
     def cancel(self, call: _Call) -> None:
         if cancellation := call.close():
@@ -291,9 +307,12 @@ class ResumingTransport(httpx.BaseTransport):
         """Asks each gateway once. If none can cancel, a thread makes the remaining attempts."""
         if not self.is_answered(cancellation):
             cancellation.attempts = self.attempts
-            # No thread can be started while the interpreter exits.
-            with contextlib.suppress(RuntimeError):
-                threading.Thread(target=self.is_answered, args=[cancellation], daemon=True).start()
+            self.deliver_later(cancellation)
+
+    def deliver_later(self, cancellation: _Call) -> None:
+        # No thread can be started while the interpreter exits.
+        with contextlib.suppress(RuntimeError):
+            threading.Thread(target=self.is_answered, args=[cancellation], daemon=True).start()
 
     def is_answered(self, cancellation: _Call) -> bool:
         try:
@@ -385,6 +404,8 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
             except httpx.TransportError as error:
                 if not call.may_retry(error):
                     raise
+            finally:
+                self.canceller.erase_old_keys(call)
             await anyio.sleep(call.pause_s())
 
     async def cancel(self, call: _Call) -> None:

@@ -31,7 +31,12 @@ async function outcome(script) {
   if ("events" in attempts[0]) query.set("stream", "true");
   const interruption = new AbortController();
   let [made, text, cancellations, first] = [0, "", ""];
+  const refusedKeys = new Set();
   const fetch = async (url, { method, headers, body, signal }) => {
+    if (method === "DELETE" && refusedKeys.has(headers.get("idempotency-key"))) {
+      cancellations += " DELETE of an old key";
+      return new Response(null, { status: 204 });
+    }
     let attempt = attempts[Math.min(made++, attempts.length - 1)];
     if (attempt.prefix) first = undefined;
     first ??= { method, path: url.pathname, key: headers.get("idempotency-key") };
@@ -61,6 +66,7 @@ async function outcome(script) {
     }
     failIfAsked(attempt);
     const { status, offers } = attempt;
+    if (offers) refusedKeys.add(first.key);
     const offer = offers ? { "x-draftmesh-key-prefix": offers } : {};
     return new Response(attempt.body ?? String(status), { status, headers: offer });
   };

@@ -6,6 +6,7 @@ request that was made to cancel the reply.
 A case lists its attempts, of which the last repeats. An attempt takes its `seconds`, and happens so
 many `times`. One that is `kept_alive` sends that text, keep-alives included, as a slow answer.
 One that `offers` a prefix sends it with its status, and the key must begin with an attempt's `prefix`.
+The erasure of a key that has had such an offer is answered outside the script.
 One that `tags` its events sends that reply tag, and one that is `tagged` must be asked with that tag.
 An attempt's `seen` is the Last-Event-ID that it must be asked with.
 `others` is how many other requests want a connection meanwhile. The first attempt also gives the
@@ -61,7 +62,7 @@ class Script:
     def __init__(self, attempts):
         self.attempts = [it for it in attempts for _ in range(it.get("times", 1))]
         first, self.made, self.cancellations = attempts[0], 0, ""
-        self.caller = first.get("caller")
+        self.caller, self.refused_keys = first.get("caller"), set()
         params = {"starting_after": first["after"]} if "after" in first else {}
         if "events" in first:
             params["stream"] = "true"
@@ -81,11 +82,17 @@ class Script:
         return httpx.MockTransport(lambda request: self.answer(request, limits.max_connections))
 
     def answer(self, request, max_connections):
+        key = request.headers.get("idempotency-key")
+        if request.method == "DELETE" and key in self.refused_keys:
+            self.cancellations += " DELETE of an old key"
+            return httpx.Response(204)
         attempt = self.attempts[min(self.made, len(self.attempts) - 1)]
         if max_connections and attempt.get("others", 0) >= max_connections:
             raise httpx.PoolTimeout("no connection came free")
-        this = request.method, request.url.path, request.headers.get("idempotency-key")
+        this = request.method, request.url.path, key
         assert (this[2] or "").startswith(attempt.get("prefix", ""))
+        if "offers" in attempt:
+            self.refused_keys.add(this[2])
         if self.made == 0 or "prefix" in attempt:
             self.first = this
         assert this[2] == self.first[2]
