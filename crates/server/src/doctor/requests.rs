@@ -1,5 +1,6 @@
 //! The last check: a real request through each gateway, by the names that patrons use.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -20,9 +21,10 @@ use crate::secrets::keys::Keys;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A new key reaches every gateway well within this time.
 const KEY_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_MODEL: &str = "default";
 
 /// Asks the gateway on each of `servers` by each of `names`, and then asks wherever the names lead.
-/// With no names, patrons use the servers' own.
+/// With no names, patrons use the servers' own. In a service of several models, it then asks each by name.
 pub(super) async fn check(
     servers: &[&str],
     names: &[String],
@@ -36,11 +38,18 @@ pub(super) async fn check(
     let names = || names.iter().map(String::as_str);
     for &server in servers {
         for name in names().chain(names().next().is_none().then_some(server)) {
-            caller.check(server, name, findings).await;
+            caller.check(server, name, DEFAULT_MODEL, findings).await;
         }
     }
     for name in names().filter(|name| !servers.contains(name)) {
-        caller.check(name, name, findings).await;
+        caller.check(name, name, DEFAULT_MODEL, findings).await;
+    }
+    let layout = crate::service::layout(secrets).await?.unwrap_or_default();
+    let models = BTreeSet::from_iter(layout.serving().map(|(_, cell)| &cell.description.model));
+    if let Some(server) = servers.first().filter(|_| models.len() > 1) {
+        for model in models {
+            caller.check(server, names().next().unwrap_or(server), model, findings).await;
+        }
     }
     if let Some((name, _)) = caller.key {
         let revoked = caller.keys.change(KeyAction::Revoke(name.clone())).await;
@@ -59,10 +68,11 @@ struct Caller<'a> {
 }
 
 impl Caller<'_> {
-    async fn check(&mut self, host: &str, name: &str, findings: &mut Findings) {
+    async fn check(&mut self, host: &str, name: &str, model: &str, findings: &mut Findings) {
         let (url, began) = (format!("https://{name}:{}", self.port), Instant::now());
         let way = if host == name { url } else { format!("{url} on {host}") };
-        match self.ask_with_credential(host, name).await {
+        let way = if model == DEFAULT_MODEL { way } else { format!("the model {model} at {way}") };
+        match self.ask_with_credential(host, name, model).await {
             Ok((StatusCode::OK, _)) => {
                 findings.ok("reply", format!("{way} answers, in {:.1?}", began.elapsed()));
             }
@@ -90,11 +100,16 @@ impl Caller<'_> {
     }
 
     /// Asks as a patron, and if that is refused, with an API key.
-    async fn ask_with_credential(&mut self, host: &str, name: &str) -> Result<(StatusCode, Value)> {
+    async fn ask_with_credential(
+        &mut self,
+        host: &str,
+        name: &str,
+        model: &str,
+    ) -> Result<(StatusCode, Value)> {
         let mut credential = format!("patron-{:032x}", rand::random::<u128>());
         let deadline = Instant::now() + KEY_TIMEOUT;
         loop {
-            let answer = self.ask(host, name, &credential).await?;
+            let answer = self.ask(host, name, model, &credential).await?;
             if answer.0 != StatusCode::UNAUTHORIZED || Instant::now() > deadline {
                 return Ok(answer);
             }
@@ -115,9 +130,15 @@ impl Caller<'_> {
         Ok(secret.clone())
     }
 
-    async fn ask(&self, host: &str, name: &str, credential: &str) -> Result<(StatusCode, Value)> {
+    async fn ask(
+        &self,
+        host: &str,
+        name: &str,
+        model: &str,
+        credential: &str,
+    ) -> Result<(StatusCode, Value)> {
         let messages = [json!({"role": "user", "content": "Hello."})];
-        let chat = json!({"model": "default", "messages": messages, "max_tokens": 4});
+        let chat = json!({"model": model, "messages": messages, "max_tokens": 4});
         let request = Request::post(format!("https://{host}:{}/v1/chat/completions", self.port))
             .header(header::HOST, format!("{name}:{}", self.port))
             .header(header::AUTHORIZATION, format!("Bearer {credential}"))
