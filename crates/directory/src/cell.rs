@@ -80,6 +80,10 @@ async fn answer(
             let rows = ledger.inventory(generation).await?.terminals_after(last);
             CellReply::Records(Records::Terminals(rows))
         }
+        CellRequest::Model => {
+            let (name, fingerprint) = ledger.named_model();
+            CellReply::Model(name, fingerprint)
+        }
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)
         }

@@ -32,6 +32,8 @@ pub(crate) enum Failure {
     WrongReply,
     #[error("it did not answer in time")]
     Late,
+    #[error("it has yet to be upgraded")]
+    Outdated,
     #[error("no other cell has taken over its records")]
     NoTaker,
     #[error(transparent)]
@@ -175,9 +177,10 @@ impl CellLink {
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
-        if matches!(request, CellRequest::Usage(_) | CellRequest::Terminals(_)) && self.version < 15
+        if matches!(request, CellRequest::Usage(_) | CellRequest::Terminals(_) | CellRequest::Model)
+            && self.version < 15
         {
-            return Err(failure_at(&self.address, "it has yet to be upgraded"));
+            return Err(Failure::Outdated);
         }
         let message = ToCell { cluster: self.cluster, generation: self.generation, request };
         let sent = timeout(ANSWER_TIMEOUT, self.requests.send(&message)).await;

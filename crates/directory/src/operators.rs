@@ -9,7 +9,7 @@ use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceSt
 use protocol::{Address, CellId, ClusterId};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
-use crate::{copies, hand_over};
+use crate::{copies, hand_over, model_names};
 
 /// Answers each request, until the link ends. `origin` is as for [`Directory::new`](crate::Directory::new).
 pub(crate) async fn serve(cells: &CellLinks, origin: Option<ClusterId>, link: Link) {
@@ -92,6 +92,17 @@ async fn add(
     let enrolled = status.copy;
     if layout.is_new() && enrolled.is_none() && origin.is_some_and(|origin| origin != cluster) {
         return Err(CellsError::NotFirst);
+    }
+    if layout.cell_of(cluster).is_none() {
+        if let Some(former) = enrolled.filter(|copy| layout.has_forgotten(copy.cell))
+            && status.running_streams + status.kept_streams > 0
+        {
+            return Err(CellsError::HasErasedReplies(former.cell));
+        }
+        // A cell that cannot be compared yet is recorded, and waits for that before it serves.
+        if let Err(Failure::Directory(error)) = model_names::check(cells, &description).await {
+            return Err(error);
+        }
     }
     cells.ledger.change_directory(DirectoryCommand::Add { description, enrolled }).await?;
     Ok(cluster)

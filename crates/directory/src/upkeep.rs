@@ -16,7 +16,7 @@ use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
 
 use crate::cell_links::{CellLinks, Failure};
-use crate::{copies, hand_over};
+use crate::{copies, hand_over, model_names};
 
 /// How often each cell is asked for its status, if the layout does not change.
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -132,6 +132,7 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
 /// Lets a new cell serve, once an older one knows of it. A directory that is recovered from an old copy
 /// could otherwise miss the cell, and grant second claims for its streams.
 async fn promote(cells: &CellLinks, id: CellId, layout: &Layout) -> Result<(), Failure> {
+    model_names::check(cells, &layout.cells[&id].description).await?;
     if layout.is_founding() && id != CellId(0) {
         hand_over::to_only_cell(cells, id, &layout.cells[&id].description).await?;
     }

@@ -118,6 +118,11 @@ impl Layout {
         self.cells.is_empty() && self.next_cell == CellId(0)
     }
 
+    /// Whether it comes from a directory that has been given one cell of a service, and has yet to learn the rest.
+    pub fn is_fragment(&self) -> bool {
+        self.cells.keys().any(|&id| id >= self.next_cell)
+    }
+
     /// Whether the first cell has yet to join.
     pub fn is_founding(&self) -> bool {
         self.cells.values().all(|cell| cell.stage == Stage::Joining)

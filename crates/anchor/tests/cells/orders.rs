@@ -1,5 +1,6 @@
 //! An operator's orders hold whatever claim or key a request comes with.
 
+use draftmesh_anchor::Settings;
 use protocol::CellId;
 use protocol::cells::Stage;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
@@ -106,5 +107,29 @@ fn a_key_that_names_a_cell_yet_to_come_is_refused_and_never_reported_as_erased()
         for request in [Request::new(ERASE), Request::chat(0), Request::response(0)] {
             assert_eq!(request.keyed("draftmesh-cell-2-a").send(0).await.status, 400);
         }
+    });
+}
+
+#[test]
+fn a_cluster_whose_model_has_the_name_of_another_is_not_added() {
+    let one_name = |_, settings: &mut Settings| settings.model_name = "model".into();
+    Service::with(Setup { adjust: Some(one_name), ..Setup::TWO_MODELS }).run(async {
+        add(0).await;
+        open(1, opening(1, None)).await.unwrap();
+        let outcome = operate(CellsRequest::Add(addresses(1))).await;
+        assert_eq!(outcome, Err(CellsError::NameTaken(CellId(0))));
+    });
+}
+
+#[test]
+fn a_forgotten_cell_is_added_again_only_once_its_replies_have_expired() {
+    Service::joined().run(async {
+        let request = opening(1, Some(route(1, 1, None).await));
+        open(1, request.clone()).await.unwrap();
+        change(1, CellChange::Forget).await;
+        let again = CellsRequest::Add(addresses(1));
+        assert_eq!(operate(again.clone()).await, Err(CellsError::HasErasedReplies(CellId(1))));
+        assert_eq!(insist(DIRECTORY, again).await.added, Some(CellId(2)));
+        assert_eq!(open(1, request).await, Err(Refusal::Erased));
     });
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use model::Role;
 use protocol::cells::{ClaimRequest, RouteRequest, Routing};
 use protocol::serving::{OpenStream, Opened, Refusal, StreamAction, first_turn};
 use protocol::{CellId, Position};
@@ -46,7 +47,9 @@ impl Attempt {
 /// private. A chat that has had no reply yet had no record to lose.
 fn with_first_turns_level(routing: Routing, request: &OpenStream) -> Routing {
     let messages = request.callers_messages();
-    let is_first = routing.generation.is_some() && first_turn(messages).len() == messages.len();
+    let is_first = routing.generation.is_some()
+        && first_turn(messages).len() == messages.len()
+        && messages.iter().all(|it| it.role != Role::Assistant);
     Routing {
         chat_privacy: routing.chat_privacy.or(is_first.then_some(request.privacy)),
         ..routing

@@ -98,6 +98,8 @@ impl Shared {
     /// Takes the latest layout that any cluster has. A directory that has been recovered or replaced may count
     /// from a lower revision, so a layout is also given up once every cluster in reach has left its directory.
     pub(super) fn hear_layout(&self, cluster: ClusterId, layout: Option<Arc<Layout>>) {
+        // Requests would find only one cell in a fragment, whichever model they want.
+        let layout = layout.filter(|it| !it.is_fragment() || self.layout.borrow().is_none());
         let mut copies = lock(&self.copies);
         copies.remove(&cluster);
         copies.extend(layout.map(|layout| (cluster, layout)));

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, MutexGuard};
 
+use model::Fingerprint;
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
@@ -105,6 +106,11 @@ impl Ledger {
             running_streams: load.streams,
             kept_streams: state.streams().ended().len() as u32,
         })
+    }
+
+    /// The name and the fingerprint of this anchor's model.
+    pub fn named_model(&self) -> (String, Fingerprint) {
+        (self.local.model.name.clone(), self.local.model.fingerprint)
     }
 
     /// How busy the cell is, as this replica has it.

@@ -53,12 +53,25 @@ impl Parts {
             CellUpdate::Enrol { cell, ancestors, floor, layout } => {
                 let mut renewed = Enrolment::renewed(self.enrolment(), cell, &ancestors, layout)?;
                 renewed.leases = self.leases_under(&renewed);
+                if let Some(former) = self.enrolment().map(Enrolment::status)
+                    && self.version() >= 21
+                {
+                    *renewed.obeys_former_layout |= former.generation != generation;
+                    let layout = renewed.layout();
+                    if layout.has_forgotten(former.cell)
+                        && layout.stage(cell) == Some(Stage::Joining)
+                    {
+                        self.terminal_list.credit_to(former.cell);
+                    }
+                }
                 self.enrolment.insert(renewed).raise_floor(floor);
                 // The directory is about to read what the cell has, and would not hear of these.
                 self.streams.drop_pending(|_| true);
             }
             CellUpdate::Copy(layout, export) => {
-                self.enrolment.as_mut().filter(is_own)?.copy(layout, export.revision());
+                let enrolment = self.enrolment.as_mut().filter(is_own)?;
+                enrolment.copy(layout, export.revision());
+                *enrolment.obeys_former_layout = false;
                 self.settings.import(*export);
             }
             CellUpdate::Leases(update) => {
@@ -152,7 +165,7 @@ impl Parts {
         let directory = self.directory.get_or_insert_default();
         match command {
             DirectoryCommand::Add { description, enrolled } => {
-                return Outcome::CellsChanged(directory.add(description, enrolled));
+                return Outcome::CellsChanged(directory.add(description, enrolled, version));
             }
             // A cell that has yet to be read may know of later orders, which would undo this one.
             DirectoryCommand::Change(_, change)
@@ -163,7 +176,7 @@ impl Parts {
                 return Outcome::CellsChanged(Err(CellsError::Importing));
             }
             DirectoryCommand::Change(cell, change) => {
-                return Outcome::CellsChanged(directory.change(cell, change));
+                return Outcome::CellsChanged(directory.change(cell, change, version));
             }
             DirectoryCommand::Begin { ledger, replaced } => {
                 directory.begin(ledger, replaced, version)

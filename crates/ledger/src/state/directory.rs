@@ -42,6 +42,8 @@ pub(crate) struct Directory {
     leases: LeaseTable,
     /// The revision of the latest layout of an earlier generation whose orders this layout has.
     inherited_revision: Since<21, u64>,
+    /// Every cell that this generation knew of was forgotten unread, so the service may have others.
+    may_have_missed_cells: Since<21, bool>,
     /// For each cell, the first day for which the directory's copy of its totals may be short.
     usage_copied_until: Since<21, BTreeMap<CellId, Day>>,
     /// Each cell's list of terminals, in numbered parts.
@@ -195,6 +197,7 @@ impl Directory {
         &mut self,
         description: CellDescription,
         enrolled: Option<CopyStatus>,
+        version: u32,
     ) -> Result<(), CellsError> {
         let is_ours = |it| it == self.generation || self.ancestors.contains(&it);
         let foreign = enrolled.filter(|copy| !is_ours(copy.generation));
@@ -209,6 +212,14 @@ impl Directory {
                 || defaults.any(|(_, it)| it.description.model == description.model)
         };
         let cell = |stage| Cell { description, stage, is_default };
+        // The cell was added in a part of the log that a recovery has lost, and its layout lists the others.
+        let is_missed = |copy: &CopyStatus| copy.cell >= self.layout.next_cell && !self.is_whole();
+        let missed = enrolled.filter(|copy| version >= 21 && is_missed(copy));
+        if let Some(copy) = missed.filter(|_| foreign.is_none() || *self.may_have_missed_cells) {
+            foreign.inspect(|copy| self.replace_directory_of(copy));
+            self.edit(|layout| layout.cells.insert(copy.cell, cell(Stage::Serving)));
+            return Ok(());
+        }
         match foreign {
             // The service has lost its directory. The other cells are found in this one's layout.
             Some(copy) if self.layout.is_new() => {
@@ -216,6 +227,7 @@ impl Directory {
                 self.edit(|layout| layout.cells.insert(copy.cell, cell(Stage::Serving)));
             }
             Some(_) => return Err(CellsError::OtherService),
+            None if *self.may_have_missed_cells => return Err(CellsError::NotFirst),
             None if !self.is_whole() && !self.layout.cells.is_empty() => {
                 return Err(CellsError::Importing);
             }
@@ -259,6 +271,7 @@ impl Directory {
 
     /// Repeats the operator's orders that a cell has heard of, and that a recovery may have lost.
     fn inherit_orders(&mut self, former: &Layout) {
+        *self.may_have_missed_cells = false;
         let is_later = former.revision > *self.inherited_revision;
         *self.inherited_revision = former.revision.max(*self.inherited_revision);
         self.edit(|layout| {
@@ -278,7 +291,12 @@ impl Directory {
         }
     }
 
-    pub(super) fn change(&mut self, id: CellId, change: CellChange) -> Result<(), CellsError> {
+    pub(super) fn change(
+        &mut self,
+        id: CellId,
+        change: CellChange,
+        version: u32,
+    ) -> Result<(), CellsError> {
         let mut layout = self.layout.verified().clone();
         let is_removal = matches!(change, CellChange::Remove | CellChange::Forget);
         if is_removal && layout.has_forgotten(id) {
@@ -299,6 +317,9 @@ impl Directory {
         let has_default = |layout: &Layout| layout.serving().any(|(_, cell)| cell.is_default);
         if change != CellChange::Forget && has_default(&self.layout) && !has_default(&layout) {
             return Err(CellsError::LastDefault);
+        }
+        if version >= 21 && layout.cells.is_empty() && self.unread().any(|it| it == id) {
+            *self.may_have_missed_cells = true;
         }
         self.imported.retain(|id| layout.cells.contains_key(id));
         self.edit(|present| *present = layout);
@@ -329,9 +350,10 @@ impl Checksummed for Directory {
             layout: _,
             terminals: _,
             inherited_revision,
+            may_have_missed_cells,
             usage_copied_until,
         } = self;
-        let progress = (imported, inherited_revision, usage_copied_until);
+        let progress = (imported, inherited_revision, may_have_missed_cells, usage_copied_until);
         checksum(&(generation, ancestors, progress, claims.next_number(), leases.checksum()))
     }
 }

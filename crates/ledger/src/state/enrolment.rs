@@ -9,6 +9,7 @@ use protocol::cells::enrolment::CopyStatus;
 use protocol::cells::{Cell, Claim, Layout, Routing, Stage};
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::Refusal;
+use protocol::versioned::Since;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::leases::HeldLeases;
@@ -28,6 +29,8 @@ pub(crate) struct Enrolment {
     /// The numbers of the other claims that are fenced.
     fences: CheckedMap<u64, ()>,
     pub(super) leases: HeldLeases,
+    /// A new generation of the directory has yet to read this cell, and may lack orders that the cell has had.
+    pub(super) obeys_former_layout: Since<21, bool>,
 }
 
 impl Enrolment {
@@ -79,20 +82,25 @@ impl Enrolment {
             }
             Some(claim) if !is_ours(claim) => Err(Refusal::Unavailable),
             Some(claim) if is_fenced(claim) => Err(Refusal::Fenced),
-            _ if self.is_listed_as(|it| it.stage == Stage::Leaving) => Err(Refusal::Fenced),
+            _ if self.is_listed_as(&self.layout, |it| it.stage == Stage::Leaving) => {
+                Err(Refusal::Fenced)
+            }
             _ => Ok(()),
         }
     }
 
     /// Whether the operator's orders bar a new stream here, whatever claim it has.
     pub(super) fn declines(&self, is_for_default: bool) -> bool {
-        self.is_listed_as(|it| it.stage == Stage::Draining || is_for_default && !it.is_default)
+        let former = self.former_layout.as_ref().filter(|_| *self.obeys_former_layout);
+        self.is_listed_as(former.unwrap_or(&self.layout), |it| {
+            matches!(it.stage, Stage::Draining | Stage::Leaving) || is_for_default && !it.is_default
+        })
     }
 
     /// The layout can be large, so it is verified only before a request is turned away.
-    fn is_listed_as(&self, condition: impl Fn(&Cell) -> bool) -> bool {
+    fn is_listed_as(&self, layout: &Checked<Layout>, condition: impl Fn(&Cell) -> bool) -> bool {
         let holds = |layout: &Layout| layout.cells.get(&self.cell).is_some_and(&condition);
-        holds(&self.layout) && holds(self.layout.verified())
+        holds(layout) && holds(layout.verified())
     }
 
     pub(super) fn fence(&mut self, claim: Claim) {
@@ -129,7 +137,8 @@ impl Checksummed for Enrolment {
             former_layout: _,
             fences: _,
             leases,
+            obeys_former_layout,
         } = self;
-        checksum(&(cell, generation, export_revision, floor, leases.revision))
+        checksum(&(cell, generation, export_revision, floor, leases.revision, obeys_former_layout))
     }
 }

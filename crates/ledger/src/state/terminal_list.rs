@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::JoinTokenId;
 use protocol::integrity::checksum;
 use protocol::terminals::{ListChanges, Retirement, Sighting, Terminal, TerminalId};
+use protocol::{CellId, JoinTokenId};
 use serde::{Deserialize, Serialize};
 
 use super::checksums::{CheckedMap, Checksummed};
@@ -69,6 +69,16 @@ impl TerminalList {
                 }
             };
             self.rows.insert(id, Row { terminal: terminal.into(), written_s: now.as_secs() });
+        }
+    }
+
+    /// Counts every terminal's tokens so far as those of `former`, as the cells that took over its rows do.
+    /// They would otherwise be counted twice when its cluster is added again.
+    pub(super) fn credit_to(&mut self, former: CellId) {
+        for (id, row) in self.rows.clone().iter() {
+            let mut terminal = Terminal { tokens: 0, ..(*row.terminal).clone() };
+            terminal.inherited_tokens.insert(former, row.terminal.tokens);
+            self.rows.insert(id, Row { terminal: terminal.into(), ..*row });
         }
     }
 

@@ -1,5 +1,6 @@
 //! What the directory and a cell say to each other. Each request can be repeated without harm.
 
+use model::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
@@ -47,6 +48,8 @@ pub enum CellRequest {
     /// Asks for the next rows of the list of terminals, from link version 15. Answered by
     /// [`CellReply::Records`], which is empty at the end.
     Terminals(Option<TerminalId>),
+    /// From link version 15. Answered by [`CellReply::Model`].
+    Model,
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -92,6 +95,8 @@ pub enum CellReply {
     Failed(String),
     /// The first of those sheets, and the day for which the cell is now counting.
     Usage(Sheets, Day),
+    /// The name and the fingerprint of the anchor's model.
+    Model(String, Fingerprint),
 }
 
 /// Some of a cell's records, each with any account that is charged for it.

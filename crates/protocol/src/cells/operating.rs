@@ -101,17 +101,35 @@ pub enum CellsError {
     /// The cluster would found a second service with the keys of the first.
     #[error(
         "this directory's secrets are those of another cluster, which no revocation would reach; add \
-         that cluster first, or any cell of its service. If all of them are gone, found the directory \
-         again with `draftmesh secrets copy` from this cluster"
+         that cluster first, or any cell of its service. If all of them are gone, `draftmesh restore` \
+         a backup"
     )]
     NotFirst,
+    /// The cluster was this cell, and would serve replies that have been reported as erased.
+    #[error(
+        "that cluster was {0}, and still has replies that count as erased; add it once they have \
+         expired, or start it afresh"
+    )]
+    HasErasedReplies(CellId),
+    /// One name would stand for two models.
+    #[error(
+        "{0} serves another model under the same name; give this one the same file and settings, or \
+         another --model-name"
+    )]
+    NameTaken(CellId),
 }
 
 impl CellsError {
     /// The nearest error that a link of this version can carry.
     pub fn for_link(self, version: u8) -> Self {
         match self {
-            Self::NotHandedOver(_) | Self::SeveralClusters(_) | Self::NotFirst if version < 15 => {
+            Self::NotHandedOver(_)
+            | Self::SeveralClusters(_)
+            | Self::NotFirst
+            | Self::HasErasedReplies(_)
+            | Self::NameTaken(_)
+                if version < 15 =>
+            {
                 Self::Unreachable(self.to_string())
             }
             _ => self,

@@ -43,7 +43,10 @@ impl Changes {
             let Some(unread) = joining.or(status.awaited.first()) else {
                 return lag(status, cell, status.layout.revision);
             };
-            let reason = silence(status, *unread).map(|it| format!(", but {it}"));
+            // A new cell also waits for older ones to hear of it, and to show that they have its model.
+            let mut suspects = [unread].into_iter().chain(status.cells.keys());
+            let reason =
+                suspects.find_map(|&it| silence(status, it)).map(|it| format!(", but {it}"));
             Some(format!("the directory must read {unread}{}", reason.unwrap_or_default()))
         };
         self.watch(status, awaited).await
