@@ -34,6 +34,12 @@ const OPERATORS_COMMANDS: [(&str, &str); 10] = [
     ("usage", "status"),
 ];
 
+/// The flags that default to a setting of another name, each with that setting's table and name.
+const BORROWED: [(&str, &str, &str); 2] = [
+    ("anchor-metrics", "anchor", "metrics-listen"),
+    ("gateway-metrics", "gateway", "metrics-listen"),
+];
+
 /// The settings that an earlier release had, each with its table and the reason why it has gone.
 const REMOVED: [(&str, &str, &str); 1] = [("anchor", "grace", "every reply now runs to its end")];
 
@@ -105,8 +111,10 @@ impl Config {
             // may give --join although the shared file has --anchors.
             if !given.iter().any(|other| conflict(command, flag, other))
                 && let Some(file) = &file
-                && let Some((value, origin)) =
-                    file.get(role, name).or_else(|| file.get(shared?, name))
+                && let Some((value, origin)) = file
+                    .get(role, name)
+                    .or_else(|| file.get(shared?, name))
+                    .or_else(|| file.borrowed_by(name))
             {
                 config.add(flag, name, value, origin)?;
             }
@@ -191,6 +199,11 @@ impl File {
     fn get(&self, role: &str, name: &str) -> Option<(&Value, String)> {
         let value = self.tables.get(role)?.get(name)?;
         Some((value.get_ref(), self.origin(role, name, value)))
+    }
+
+    fn borrowed_by(&self, flag: &str) -> Option<(&Value, String)> {
+        let (_, table, name) = BORROWED.iter().find(|it| it.0 == flag)?;
+        self.get(table, name)
     }
 
     fn origin(&self, role: &str, name: &str, value: &Spanned<Value>) -> String {

@@ -1,5 +1,6 @@
 //! `draftmesh cells`: sets up, lists, drains and removes the cells of a service.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -67,7 +68,15 @@ enum Verb {
         cells: Vec<u16>,
     },
     /// Print a file of targets for Prometheus, each with its cell and its site
-    Targets { job: Job },
+    Targets {
+        job: Job,
+        /// An address with the port of every anchor's metrics [default: this machine's --metrics-listen]
+        #[arg(long, value_name = "IP:PORT")]
+        anchor_metrics: Option<SocketAddr>,
+        /// The same for every gateway
+        #[arg(long, value_name = "IP:PORT")]
+        gateway_metrics: Option<SocketAddr>,
+    },
 }
 
 /// Waits until the change has taken full effect, and prints the list of cells.
@@ -77,8 +86,11 @@ pub(crate) async fn run(Flags { verb, directory, secrets, wait }: Flags) -> Resu
     let status = match verb {
         Verb::Init(flags) => return setup::cells::init(flags, wait).await,
         Verb::Invite(flags) => return setup::cells::invite(flags, wait).await,
-        Verb::Targets { job } => {
-            let port = if job == Job::Anchors { ANCHOR_METRICS_PORT } else { GATEWAY_METRICS_PORT };
+        Verb::Targets { job, anchor_metrics, gateway_metrics } => {
+            let port = match job {
+                Job::Anchors => anchor_metrics.map_or(ANCHOR_METRICS_PORT, |it| it.port()),
+                Job::Gateways => gateway_metrics.map_or(GATEWAY_METRICS_PORT, |it| it.port()),
+            };
             return targets::print(&secrets, job, port).await;
         }
         Verb::List => changes()?.directory.send(&CellsRequest::List).await,

@@ -57,6 +57,11 @@ async fn a_running_cluster_becomes_the_first_cell_and_loses_nothing() {
     let targets: Value = serde_json::from_str(&targets).unwrap();
     assert_eq!(targets[8]["targets"][0], format!("{}:7402", second[2].name));
     assert_eq!(targets[8]["labels"].to_string(), r#"{"cell":"1","site":"east"}"#);
+
+    let settings = first[0].root.path().join("here.toml");
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace(":7403", ":9403")).unwrap();
+    let targets = first[0].run("cells targets gateways").await;
+    assert!(targets.contains(&format!("{}:9403", second[2].name)), "{targets}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -130,6 +135,26 @@ async fn a_model_is_changed_cell_by_cell_and_no_request_is_refused() {
     first[0].run(&format!("draft-model {model} --cell 1")).await;
     let has_draft = |it: &Server| it.path("/var/lib/draftmesh-models/current/draft.gguf").exists();
     assert!(second.iter().all(has_draft) && !first.iter().any(has_draft));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn doctor_asks_each_model_of_a_service_for_a_reply() {
+    let service = Service::start().await;
+    service.first[0].run(&format!("model {} --cell 1", small_model())).await;
+    let findings = service.first[0].run("doctor").await;
+    for model in ["stand-in", "SmolLM2"] {
+        assert!(findings.contains(&format!("the model {model}")), "{findings}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_choice_of_default_cells_fails_until_every_cell_has_heard_of_it() {
+    let Service { first, mut second, directory: _directory, .. } = Service::start().await;
+    futures::future::join_all(second.iter_mut().map(Server::stop)).await;
+    let refusal = first[0].refusal("cells default 0 --wait 1s").await;
+    assert!(refusal.contains("cell-1 does not answer"), "{refusal}");
+    second.iter_mut().for_each(Server::start);
+    until(async || first[0].try_run("cells default 0").await.status.success()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
