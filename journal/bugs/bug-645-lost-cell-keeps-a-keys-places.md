@@ -1,0 +1,13 @@
+# Bug 645: a lost cell keeps a key's places (open)
+
+## How it showed
+It was a known issue of version 0.2.
+
+## Cause
+Only a cell can give up its lease.
+
+## What was considered
+No fix keeps the promise that `--at-once` holds for all cells together. The directory cannot tell a lost cell from one that is cut off and still starts that key's streams. `cells forget` is the operator's word that it is lost, and frees the places.
+
+## Test
+`a_key_whose_only_place_is_in_a_lost_cell_is_served_by_another` is expected to fail.

@@ -1,0 +1,16 @@
+# Bug 923: two models answered under one name
+
+## How it showed
+An independent check of the operator's tools added a cell with another model under the first one's name. One request and seed got two texts.
+
+## Cause
+Cells were compared by their models' names only.
+
+## Fix
+The directory compares fingerprints when a cluster is added, and again before it lets it serve. A change of model to a file of the same name still gives either model until the last cell has changed, as `default` does.
+
+## Cost
+A new cell waits while every cell of its name is down, until one returns or all are forgotten.
+
+## Test
+`a_cluster_whose_model_has_the_name_of_another_is_not_added`.
