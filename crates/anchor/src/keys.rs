@@ -97,7 +97,9 @@ async fn answer(
         Request::ReadHoldings(first) => Ok(Reply::Holdings(ledger.holdings(first).await?)),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
-        _ if directory.is_some() && !ledger.is_directory_whole() => {
+        Request::ReadLedger { .. } | Request::Change(_)
+            if directory.is_some() && !ledger.is_directory_whole() =>
+        {
             Err(CellsError::Importing.into())
         }
         Request::ReadLedger { known } => {

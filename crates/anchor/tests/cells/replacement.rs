@@ -5,7 +5,7 @@ use std::time::Duration;
 use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
 use secrets::Folder;
-use secrets::remote::Reading;
+use secrets::remote::{Reading, accept_loss};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -101,10 +101,13 @@ fn a_terminal_that_only_a_forgotten_cell_had_seen_stays_on_the_list() {
     service.sim.crash("fleet-1");
     service.cut_power(nodes(1));
     service.run(async {
-        let list = async || Request::by("op", "GET /operator/terminals").send(0).await.json().await;
-        assert_eq!(list().await["terminals"], json!([]));
+        let list = async |gateway| {
+            Request::by("op", "GET /operator/terminals").send(gateway).await.json().await
+        };
+        assert_eq!(list(0).await["terminals"], json!([]));
         operate(FORGET).await.unwrap();
-        assert_eq!(list().await["terminals"][0]["name"], "desk");
+        // The first gateway reuses its list for a while.
+        assert_eq!(list(2).await["terminals"][0]["name"], "desk");
     });
 }
 
@@ -117,6 +120,9 @@ fn a_directory_that_has_yet_to_read_a_cell_does_not_offer_its_keys_as_the_latest
     service.run(async {
         until(|service| service.awaited == [CellId(1)]).await;
         assert!(Reading::of_first(&links(), &addresses(DIRECTORY), None).await.is_err());
+        accept_loss(&links(), &addresses(DIRECTORY)[0])
+            .await
+            .expect("the recovery can be finished");
     });
 }
 
