@@ -213,6 +213,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "they count as one")]
+    fn two_gateways_with_one_name_are_both_listed() {
+        let monitor = &mut Monitor::default();
+        sample(monitor, 100, &[(1, gateway("twin", 900, 70)), (1, gateway("twin", 30, 5))]);
+        assert_eq!(monitor.gateways.len(), 3, "they count as one");
+    }
+
+    #[test]
     fn another_gateways_requests_count_once_through_stale_copies_and_its_restart() {
         let monitor = &mut Monitor::default();
         assert_eq!(sample(monitor, 100, &[(1, gateway("other", 900, 70))]), 0);
