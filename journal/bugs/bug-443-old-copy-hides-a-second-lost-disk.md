@@ -27,3 +27,8 @@ The check added two steps. Real anchors commit heartbeats all the time, so in th
 
 The anchors could also give up D4 and wait for an operator beside an empty disk, as they do for two in bug 145. That would turn one lost disk into an outage, and still leave this bug.
 Two old copies look exactly like a power cut of those two anchors, with no disk lost at all. To refuse that, the anchors would have to wait for an operator whenever a majority had restarted, and that operator would know no more than whoever put the copies back.
+
+## Beside a running gateway
+A later independent check pointed out that a gateway which keeps running has seen the lost commits, and still answered 404 with no warning. That case is fixed: [the gateway compares histories](../precedence.md#a-rollback), and answers 503 until an operator accepts the loss.
+The tests are `a_gateway_serves_nothing_from_servers_that_were_rolled_back_until_the_loss_is_accepted`, `nor_does_it_from_a_pilot_that_was_rolled_back` and `a_rollback_is_noticed_exactly_if_it_loses_a_write_however_far_the_ledger_goes_on`.
+The argument above still holds where every gateway has restarted too.

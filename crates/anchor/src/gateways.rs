@@ -76,12 +76,13 @@ enum CloseReason {
 
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
+    let version = link.version();
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
     let model = service.model_name.clone();
     let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
-    let announcements = Announcements::new(service.ledger.clone(), status);
+    let announcements = Announcements::new(service.ledger.clone(), status).on_link(version);
     let mut connection = Connection {
         service,
         sender,
@@ -281,6 +282,7 @@ impl Connection {
             FromGateway::Backup { stream, from, key } => self.backups.follow(stream, from, key),
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
+            FromGateway::Revocations(revoked) => self.announcements.note_revocations(revoked),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }
         Ok(())

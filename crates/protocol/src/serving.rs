@@ -24,6 +24,7 @@ pub use self::limit::Limit;
 use crate::cells::{Layout, RouteRequest, Routing};
 use crate::changes::ChangeCount;
 use crate::cluster::{Awaited, LedgerId, Membership};
+use crate::history::History;
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
@@ -169,6 +170,9 @@ pub enum FromGateway {
         /// What to do.
         request: ListRequest,
     },
+    /// The revocations that the gateway knows of and the anchor lacks. It replaces any earlier list, and is
+    /// sent only to an anchor that has sent a [`ToGateway::History`].
+    Revocations(Vec<Grant>),
 }
 
 /// Work for an anchor's tokenizer.
@@ -388,6 +392,11 @@ pub enum ToGateway {
         /// The rows that were asked for.
         outcome: Result<Vec<ListRow>, Refusal>,
     },
+    /// The ledger's history, from link version 15 on. Sent before the anchor says that it is serving, and
+    /// again after each new timeline.
+    History(History),
+    /// How many writes that history has now. Sent ahead of each answer, and a few times a second.
+    Writes(u64),
 }
 
 /// How an anchor is doing.

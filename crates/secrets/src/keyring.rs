@@ -60,6 +60,12 @@ impl Keyring {
         self.0.send_if_modified(|known| std::mem::replace(known, new) != *known);
     }
 
+    /// Refuses the keys that its ledger has lost, which has only `kept` left. They count as revoked, since a
+    /// folder's copy of one ledger's keys never shrinks.
+    pub fn refuse_all_but(&self, kept: &Grants) {
+        self.merge(self.all().iter().filter(|it| kept.latest(it).is_none()).map(Grant::revoked));
+    }
+
     /// All that it knows of, revoked ones included.
     pub fn all(&self) -> Grants {
         self.0.borrow().keys.clone()

@@ -8,16 +8,19 @@ use ledger::Ledger;
 use protocol::AnchorId;
 use protocol::cells::Layout;
 use protocol::cluster::{Awaited, Membership};
+use protocol::history::History;
 use protocol::integrity::Checked;
-use protocol::keys::Grants;
+use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
 use protocol::serving::{Status, ToGateway};
 use replication::Listing;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-/// How often a lone anchor looks for a change of its membership.
-const REVIEW_MEMBERSHIP_EVERY: Duration = Duration::from_millis(250);
+/// The link version from which a gateway is told of the ledger's history.
+const FIRST_WITH_HISTORY: u8 = 15;
+/// How often an anchor looks for new writes, and a lone one for a change of its membership.
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often an anchor says how busy its cell is. A gateway hears that from each of the cell's anchors.
 const SAY_LOAD_EVERY: Duration = Duration::from_millis(500);
 
@@ -26,7 +29,12 @@ pub(crate) struct Announcements {
     ledger: Ledger,
     /// As it was last sent.
     status: Status,
-    review_membership: Instant,
+    /// As it was last sent.
+    history: Option<History>,
+    link_version: u8,
+    /// The ledger knows of these for as long as they are kept here.
+    reported_revocations: Arc<Vec<Grant>>,
+    review: Instant,
     say_load: Instant,
     grants: watch::Receiver<Arc<Grants>>,
     page: watch::Receiver<Arc<Checked<Page>>>,
@@ -46,7 +54,10 @@ impl Announcements {
         }
         Self {
             status: Status { boot_id: ledger.boot_id(), site: ledger.site().clone(), ..status },
-            review_membership: Instant::now(),
+            history: None,
+            link_version: *link::VERSIONS.start(),
+            reported_revocations: Arc::default(),
+            review: Instant::now(),
             say_load: Instant::now(),
             grants: unseen(ledger.grants()),
             page: unseen(ledger.page()),
@@ -59,8 +70,36 @@ impl Announcements {
         }
     }
 
-    /// The next change of the keys, the page or the layout that has been applied, if any.
+    /// Also announces what a link of this `version` can carry, and the oldest cannot.
+    pub(crate) fn on_link(self, version: u8) -> Self {
+        Self { link_version: version, ..self }
+    }
+
+    /// Keeps what the gateway says in return: the revocations that this node has not announced.
+    pub(crate) fn note_revocations(&mut self, revoked: Vec<Grant>) {
+        self.reported_revocations = Arc::new(revoked);
+        self.ledger.note_revocations(&self.reported_revocations);
+    }
+
+    /// The next change of the keys, the page, the layout or the history that has been applied, if any.
     pub(crate) fn next_change(&mut self) -> Option<ToGateway> {
+        self.next_setting().or_else(|| self.next_history(true))
+    }
+
+    /// News of a timeline, or else of further writes if those `are_wanted`.
+    fn next_history(&mut self, are_wanted: bool) -> Option<ToGateway> {
+        let now = (self.link_version >= FIRST_WITH_HISTORY).then(|| self.ledger.history())?;
+        if let Some(said) = self.history.as_mut().filter(|said| said.is_in_timeline_of(&now)) {
+            let is_news =
+                are_wanted && std::mem::replace(&mut said.writes, now.writes) != now.writes;
+            return is_news.then_some(ToGateway::Writes(now.writes));
+        }
+        // The gateway has ignored the list of anchors if it was waiting for an operator to accept a loss.
+        self.listings.mark_changed();
+        Some(ToGateway::History(self.history.insert(now).clone()))
+    }
+
+    fn next_setting(&mut self) -> Option<ToGateway> {
         fn take<T: Clone>(watched: &mut watch::Receiver<T>) -> Option<T> {
             watched.has_changed().unwrap_or(false).then(|| watched.borrow_and_update().clone())
         }
@@ -76,7 +115,9 @@ impl Announcements {
     /// Waits for any news. None is lost if the wait is given up.
     pub(crate) async fn next(&mut self) -> ToGateway {
         loop {
-            if let Some(change) = self.next_change() {
+            if let Some(change) = self.next_setting() {
+                // A gateway that has a new key must know of the write that made it.
+                self.review = Instant::now();
                 return change;
             }
             let is_serving = self.status.serving;
@@ -87,7 +128,12 @@ impl Announcements {
                 Ok(()) = self.page.changed() => self.page.mark_changed(),
                 Ok(()) = self.layout.changed() => self.layout.mark_changed(),
                 Ok(()) = self.serving.changed() => {
-                    self.status.serving = *self.serving.borrow_and_update();
+                    let is_serving = *self.serving.borrow_and_update();
+                    if let Some(history) = self.next_history(false) {
+                        self.serving.mark_changed();
+                        return history;
+                    }
+                    self.status.serving = is_serving;
                     return self.status();
                 }
                 Ok(()) = self.awaited.changed() => return self.status(),
@@ -99,10 +145,13 @@ impl Announcements {
                     self.say_load = Instant::now() + SAY_LOAD_EVERY;
                     return ToGateway::Load(self.ledger.cell_load());
                 }
-                () = sleep_until(self.review_membership), if is_serving => {
-                    self.review_membership = Instant::now() + REVIEW_MEMBERSHIP_EVERY;
+                () = sleep_until(self.review), if is_serving => {
+                    self.review = Instant::now() + REVIEW_EVERY;
                     if self.is_membership_outdated() {
                         return self.status();
+                    }
+                    if let Some(history) = self.next_history(true) {
+                        return history;
                     }
                 }
             }

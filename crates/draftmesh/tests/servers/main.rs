@@ -7,6 +7,7 @@ extern crate cpu as draftmesh_cpu;
 mod backups;
 mod cells;
 mod certificates;
+mod choices;
 mod files;
 mod held_reply;
 mod interrupted;

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose, RoundTrips};
 use protocol::cells::Layout;
-use protocol::keys::Grants;
+use protocol::cluster::Awaited;
+use protocol::history::History;
+use protocol::keys::{Grant, Grants};
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId, Site};
 use tokio::sync::{mpsc, watch};
@@ -43,6 +45,12 @@ pub(super) struct AnchorConnection {
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
     /// says that it is serving.
     pub(super) is_removed: bool,
+    /// The ledger's history, as its anchor has it.
+    pub(super) history: Option<History>,
+    /// Its anchor says that it serves, but from a ledger that lacks writes which this gateway has seen.
+    pub(super) has_lost_writes: bool,
+    /// The revocations that its anchor was last told that it lacks.
+    pub(super) reported_revocations: Vec<Grant>,
 }
 
 impl AnchorConnection {
@@ -50,8 +58,14 @@ impl AnchorConnection {
     pub(super) fn serving(&self) -> Option<AnchorId> {
         self.status
             .as_ref()
-            .filter(|status| status.serving && !self.is_removed)
+            .filter(|status| status.serving && !self.is_removed && !self.has_lost_writes)
             .map(|status| status.anchor)
+    }
+
+    /// Why the anchor at the other end does not serve, if that is known.
+    pub(super) fn awaited(&self) -> Option<Awaited> {
+        let said = || self.status.as_ref()?.awaited.clone();
+        self.has_lost_writes.then_some(Awaited::Loss).or_else(said)
     }
 
     pub(super) fn site(&self) -> Option<&Site> {

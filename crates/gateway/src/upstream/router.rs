@@ -2,6 +2,7 @@
 //! what each link brings, and when it fails. Nothing here waits.
 
 mod copies;
+mod losses;
 mod membership;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ pub(super) struct AnchorRouter {
     /// The latest membership that this gateway's server has recorded, or that an anchor has served
     /// under beside others.
     membership: Option<MembershipId>,
+    seen: losses::Seen,
     /// Places in `connections` that are not in use.
     vacant: Vec<ConnectionId>,
     /// The addresses in the settings, which are always dialled.
@@ -78,6 +80,7 @@ impl AnchorRouter {
             cluster: contacts.cluster,
             ledger: None,
             membership: contacts.last_membership.clone(),
+            seen: losses::Seen::default(),
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),
@@ -131,7 +134,7 @@ impl AnchorRouter {
 
     pub(super) fn awaited(&self) -> Option<Awaited> {
         let ours = self.connections.iter().filter(|it| it.is_ours());
-        ours.filter_map(|it| it.status.as_ref()?.awaited.clone()).max()
+        ours.filter_map(AnchorConnection::awaited).max()
     }
 
     pub(super) fn discovered(&self) -> watch::Receiver<BTreeSet<Address>> {
@@ -196,6 +199,12 @@ impl AnchorRouter {
                 }
                 self.handle_status(connection, status);
             }
+            // The request was sent before the loss showed.
+            ToGateway::Opened { request_id, .. } | ToGateway::Answer { request_id, .. }
+                if self.connections[connection.0].has_lost_writes =>
+            {
+                self.answer(request_id, Err(Refusal::Unavailable))
+            }
             ToGateway::Opened { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Opened))
             }
@@ -252,13 +261,25 @@ impl AnchorRouter {
                     asker.send((*asked, News::Working)).ok();
                 }
             }
-            ToGateway::Report { request_id, report } => {
+            ToGateway::History(history) => {
+                self.connections[connection.0].history = Some(history);
+                self.review_losses();
+            }
+            ToGateway::Writes(writes) => {
+                self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
+                self.review_losses();
+            }
+            ToGateway::Report { request_id, mut report } => {
+                if self.connections[connection.0].has_lost_writes {
+                    (report.serving, report.ledger.awaited) = (false, Some(Awaited::Loss));
+                }
                 let is_ours = self.connections[connection.0].is_ours();
                 if let Some((_, reports)) = self.surveys.remove(&request_id).filter(|_| is_ours) {
                     reports.try_send(*report).ok();
                 }
             }
             _ if !self.connections[connection.0].is_ours() => {}
+            _ if self.connections[connection.0].has_lost_writes => {}
             ToGateway::Deliveries(deliveries) => {
                 for delivery in deliveries {
                     self.follows.deliver(delivery, &mut self.connections);

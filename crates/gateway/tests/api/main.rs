@@ -14,6 +14,7 @@ mod hostile;
 mod keep_alive;
 mod keys;
 mod limits;
+mod losses;
 mod membership;
 mod memory;
 mod messages;

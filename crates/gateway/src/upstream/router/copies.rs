@@ -5,7 +5,7 @@ use super::{AnchorConnection, AnchorRouter};
 impl AnchorRouter {
     /// Passes on the latest copies of the anchors that serve the ledger which this gateway follows. Any other
     /// anchor may have an old copy, on which a revoked operator has made keys.
-    pub(super) fn share_copies(&self) {
+    pub(super) fn share_copies(&mut self) {
         self.share_layout();
         let heard = self.serving().filter_map(|it| it.status.as_ref().zip(it.keys.as_ref()));
         if let Some((status, keys)) = heard.max_by_key(|(_, keys)| keys.revision()) {
@@ -15,6 +15,7 @@ impl AnchorRouter {
         if let Some(page) = pages.max_by_key(|page| page.settings.revision) {
             self.shared.hear_page(self.cluster, page);
         }
+        self.report_revocations();
     }
 
     pub(super) fn share_layout(&self) {

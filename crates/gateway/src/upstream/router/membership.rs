@@ -54,6 +54,7 @@ impl AnchorRouter {
         }
         self.update_discovered();
         self.mark_removed();
+        self.mark_losses();
         self.share_copies();
         if self.model.is_some() {
             self.shared.hear_anchor();
@@ -140,6 +141,7 @@ impl AnchorRouter {
         self.recorded.clear();
         self.update_discovered();
         self.mark_removed();
+        self.mark_losses();
         self.reroute();
         // One that was only a moment behind does not say its status again when it catches up.
         for (index, _) in vouched_for {

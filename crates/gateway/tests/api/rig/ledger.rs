@@ -93,7 +93,7 @@ impl Ledger {
             }
             FromGateway::CatchUp { .. } => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
-            FromGateway::Acknowledge { .. } => {}
+            FromGateway::Acknowledge { .. } | FromGateway::Revocations(_) => {}
             FromGateway::Open { request_id, opening } => {
                 let streams = opening.stream.choices().take(opening.choices.into());
                 let outcome = streams.map(|stream| self.open(stream, &opening)).collect();

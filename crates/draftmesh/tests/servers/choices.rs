@@ -1,0 +1,199 @@
+//! What `anchors choose` and `anchors recover` list, and what they keep in force.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::restored_pilots::{WHOLE, grow, serving};
+use crate::rig::{Server, cluster, copy, pilot, until};
+
+/// Stores a response, and returns its path.
+async fn store(server: &Server, key: &str) -> String {
+    let request = json!({"model": "default", "input": "Hello", "max_output_tokens": 16});
+    let response = server.set_up("POST /v1/responses", key, &request.to_string()).await;
+    format!("/v1/responses/{}", response["id"].as_str().unwrap())
+}
+
+/// The first status of a fetch that does not ask the client to try again.
+async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
+    let mut status = 0;
+    until(async || {
+        status = server.http(&format!("GET {path}"), key, "").await.0;
+        ![0, 503].contains(&status)
+    })
+    .await;
+    status
+}
+
+/// Restarts every anchor, and does `work` with each server meanwhile. The gateways keep running.
+async fn while_anchors_are_off(servers: &mut [Server], work: impl Fn(usize, &Server)) {
+    for server in &mut *servers {
+        server.anchor.take().unwrap().kill().await.unwrap();
+    }
+    servers.iter().enumerate().for_each(|(number, server)| work(number, server));
+    for server in &mut *servers {
+        server.anchor = server.command("anchor").spawn().ok();
+    }
+}
+
+/// Takes images, and then makes a response, adds one key and revokes `leaked`. Returns the images, the
+/// response's path and the new key.
+async fn write_after_images(servers: &mut [Server]) -> (Vec<TempDir>, String, String) {
+    let images = Vec::from_iter(servers.iter().map(|_| tempfile::tempdir().unwrap()));
+    let leaked = servers[0].run("secrets add DIR api-key leaked").await;
+    while_anchors_are_off(servers, |n, it| copy(WHOLE, it.root.path(), images[n].path())).await;
+    until(async || servers[0].metric("draftmesh_serving").await == 1.0).await;
+    servers[0].run("secrets revoke DIR leaked").await;
+    let added = servers[0].run("secrets add DIR api-key added").await;
+    let path = store(&servers[0], &added).await;
+    assert_eq!(fetch(&servers[0], &path, &leaked).await, 401);
+    (images, path, added)
+}
+
+async fn a_rollback_must_be_accepted(servers: &mut [Server]) {
+    until(async || servers[0].metric("draftmesh_serving").await == 1.0).await;
+    let key = servers[0].run("secrets add DIR api-key old").await;
+    let (images, path, added) = write_after_images(servers).await;
+    while_anchors_are_off(servers, |n, it| copy(WHOLE, images[n].path(), it.root.path())).await;
+    let server = &servers[0];
+    server.until_status_says("accept the loss by running `draftmesh anchors choose`").await;
+    for key in [&key, &added] {
+        assert_eq!(server.http(&format!("GET {path}"), key, "").await.0, 503);
+    }
+    assert!(server.refusal("anchors choose 0").await.contains("nothing was changed"));
+
+    assert!(server.run("anchors choose 0 --yes").await.contains("leaked"));
+    assert!(!server.run("secrets list DIR").await.contains("leaked"));
+    assert_eq!([fetch(server, &path, &key).await, fetch(server, &path, &added).await], [404, 401]);
+}
+
+#[tokio::test]
+async fn a_gateway_serves_nothing_from_servers_that_were_rolled_back_until_the_loss_is_accepted() {
+    a_rollback_must_be_accepted(&mut cluster("--stand-in").await).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_from_a_pilot_that_was_rolled_back() {
+    a_rollback_must_be_accepted(&mut [pilot().await]).await;
+}
+
+#[tokio::test]
+async fn a_recovery_keeps_a_revocation_that_only_a_running_gateway_knows_of() {
+    let mut servers = cluster("--stand-in").await;
+    let (images, path, added) = write_after_images(&mut servers).await;
+    let [survivor, lost @ ..] = &mut servers;
+    for server in lost {
+        server.stop().await;
+    }
+    let restore = |_, it: &Server| copy(WHOLE, images[0].path(), it.root.path());
+    while_anchors_are_off(std::slice::from_mut(survivor), restore).await;
+    let plan =
+        async || String::from_utf8(survivor.try_run("anchors recover").await.stdout).unwrap();
+    until(async || plan().await.contains("Revoked elsewhere")).await;
+    survivor.run("anchors recover --yes").await;
+    assert!(!survivor.run("secrets list DIR").await.contains("leaked"));
+    assert_eq!(fetch(survivor, &path, &added).await, 401);
+}
+
+/// Stops every server, and starts the first again from its `image`.
+async fn restore_alone(pilot: &mut Server, image: &TempDir, others: &mut [Server]) {
+    for server in others.iter_mut().chain([&mut *pilot]) {
+        server.stop().await;
+    }
+    copy(WHOLE, image.path(), pilot.root.path());
+    pilot.start();
+    until(async || serving(pilot).await == Some(1)).await;
+}
+
+/// Returns the list that `anchors choose 1` prints before it asks, once that has these `words`.
+async fn until_a_choice_lists(server: &Server, words: &str) -> String {
+    let mut listed = String::new();
+    until(async || {
+        listed = String::from_utf8(server.try_run("anchors choose 1").await.stdout).unwrap();
+        listed.contains(words) && listed.contains("Type yes")
+    })
+    .await;
+    listed
+}
+
+#[tokio::test]
+async fn a_choice_lists_the_replies_that_it_loses_and_repeats_the_revocations_and_erasures() {
+    let mut pilot = pilot().await;
+    let key = pilot.run("secrets add DIR api-key catalogue").await;
+    let leaked = pilot.run("secrets add DIR api-key leaked").await;
+    let (erased, kept) = (store(&pilot, &key).await, store(&pilot, &key).await);
+    let (image, mut others) = grow(&mut pilot).await;
+    restore_alone(&mut pilot, &image, &mut others).await;
+    pilot.run("secrets revoke DIR leaked").await;
+    pilot.set_up(&format!("DELETE {erased}"), &key, "").await;
+    let lost = store(&pilot, &key).await;
+
+    others.iter_mut().for_each(Server::start);
+    pilot.until_status_says("the ledger has split").await;
+    let listed = until_a_choice_lists(&others[0], "Replies held only there: 1 (").await;
+    assert!(listed.contains("Replies erased or expired only there: 1 ("), "{listed}");
+    others[0].run("anchors choose 1 --yes").await;
+    for server in others.iter().chain([&pilot]) {
+        for (path, key, status) in
+            [(&kept, &key, 200), (&erased, &key, 404), (&lost, &key, 404), (&kept, &leaked, 401)]
+        {
+            assert_eq!(fetch(server, path, key).await, status);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_choice_reaches_an_anchor_that_has_the_same_number_as_one_of_the_ledger_that_is_kept() {
+    let (mut pilot, mut namesake) = (pilot().await, [Server::bare()]);
+    let (image, mut others) = grow(&mut pilot).await;
+    restore_alone(&mut pilot, &image, &mut others).await;
+    pilot.invite(&format!("invite {}", namesake[0].name), &mut namesake).await;
+
+    others.iter_mut().for_each(Server::start);
+    pilot.until_status_says("the ledger has split").await;
+    until_a_choice_lists(&others[0], "on anchor-0, anchor-1 does not serve").await;
+    let both = format!("--anchors {},{}", others[0].address(), namesake[0].address());
+    until(async || {
+        others[0].refusal(&format!("anchors choose 1 {both}")).await.contains("each have their own")
+    })
+    .await;
+    // The order reaches only the anchors that answer, and each restarts when it learns of the split.
+    until(async || others[0].run("anchors choose 1 --yes").await.contains(&namesake[0].address()))
+        .await;
+    until(async || namesake[0].anchor.as_mut().unwrap().try_wait().unwrap().is_some()).await;
+    until(async || serving(&others[0]).await == Some(3)).await;
+}
+
+#[tokio::test]
+async fn the_list_of_anchors_says_why_one_refuses_an_old_data_folder() {
+    let (mut servers, image) =
+        (cluster("--stand-in").await, [(); 3].map(|()| tempfile::tempdir().unwrap()));
+    while_anchors_are_off(&mut servers, |n, it| copy(&["var"], it.root.path(), image[n].path()))
+        .await;
+    until(async || servers[0].metric("draftmesh_serving").await == 1.0).await;
+    let key = servers[0].run("secrets add DIR api-key later").await;
+    until(async || servers.iter().all(|it| it.secrets().export().unwrap().keys.knows(&key))).await;
+    while_anchors_are_off(&mut servers, |n, it| copy(&["var"], image[n].path(), it.root.path()))
+        .await;
+    until(async || {
+        let listed = String::from_utf8(servers[0].try_run("anchors list").await.stdout).unwrap();
+        listed.matches("so the ledger is an old copy").count() == 3 && !listed.contains("down")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_list_of_anchors_gives_up_after_its_wait_if_its_certificate_is_refused() {
+    let (pilot, stranger) = (pilot().await, Server::bare());
+    stranger.run("secrets init DIR").await;
+    let list = format!("anchors list --secrets DIR --anchors {} --wait", pilot.address());
+    assert!(stranger.refusal(&format!("{list} 5s")).await.contains("Still waiting"));
+    // A busy machine may delay any one run.
+    until(async || {
+        let started = Instant::now();
+        stranger.refusal(&format!("{list} 1s")).await;
+        started.elapsed() < Duration::from_secs(5)
+    })
+    .await;
+}

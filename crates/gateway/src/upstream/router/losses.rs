@@ -1,0 +1,85 @@
+//! Keeps the gateway from answering out of a ledger that has lost writes which it has seen.
+
+use protocol::cluster::{Awaited, LedgerId};
+use protocol::history::{Comparison, History};
+use protocol::keys::Grant;
+use protocol::serving::{FromGateway, Status};
+
+use super::{AnchorConnection, AnchorRouter};
+
+/// The latest history that a serving anchor has told of.
+#[derive(Default)]
+pub(super) struct Seen {
+    ledger: Option<LedgerId>,
+    history: History,
+}
+
+impl Seen {
+    /// `None` unless the anchor says that it serves. One of an earlier release tells of no history.
+    fn judge<'a>(&self, it: &'a AnchorConnection) -> Option<(Comparison, &'a Status, &'a History)> {
+        let status = it.status.as_ref().filter(|status| status.serving && !it.is_removed)?;
+        let history = it.history.as_ref()?;
+        let left = self.ledger.filter(|_| self.ledger != status.ledger);
+        let is_ordered =
+            left.zip(status.membership.as_ref()).is_some_and(|(left, it)| it.id.replaces(left));
+        let comparison =
+            if is_ordered { Comparison::Accepted } else { history.compare_with(&self.history) };
+        Some((comparison, status, history))
+    }
+}
+
+impl AnchorRouter {
+    /// Takes in the anchors' histories, and marks those that lack a write. Returns whether a mark has changed.
+    pub(super) fn mark_losses(&mut self) -> bool {
+        for connection in &self.connections {
+            let Some((comparison, status, history)) = self.seen.judge(connection) else { continue };
+            // Another ledger's keys replace these anyway, and those of a service outlast any one ledger.
+            if comparison == Comparison::Accepted
+                && status.ledger == self.seen.ledger
+                && self.shared.layout.borrow().is_none()
+                && let Some(keys) = &connection.keys
+            {
+                self.shared.keys.refuse_all_but(keys);
+            }
+            if matches!(comparison, Comparison::Complete | Comparison::Accepted) {
+                self.seen = Seen { ledger: status.ledger, history: history.clone() };
+            }
+        }
+        let mut has_changed = false;
+        for connection in &mut self.connections {
+            let lost = self.seen.judge(connection).filter(|it| it.0 == Comparison::Lost);
+            let anchor = lost.map(|(_, status, _)| status.anchor);
+            if std::mem::replace(&mut connection.has_lost_writes, anchor.is_some())
+                != anchor.is_some()
+            {
+                has_changed = true;
+                anchor.inspect(|anchor| tracing::warn!(%anchor, "{}", Awaited::Loss));
+            }
+        }
+        has_changed
+    }
+
+    /// Does the same after an anchor's history has changed.
+    pub(super) fn review_losses(&mut self) {
+        if self.mark_losses() {
+            self.share_copies();
+            self.reroute();
+        }
+    }
+
+    /// Tells each anchor that this gateway does not use of the revocations which it lacks. An operator who
+    /// then recovers or chooses its ledger can have them repeated.
+    pub(super) fn report_revocations(&mut self) {
+        for connection in self.connections.iter_mut().filter(|it| it.history.is_some()) {
+            let is_lacking = |grant: &Grant| {
+                !grant.is_in_force() && !connection.keys.as_ref().is_some_and(|it| it.covers(grant))
+            };
+            let known = connection.serving().is_none().then(|| Vec::from(self.shared.keys.all()));
+            let lacking = Vec::from_iter(known.into_iter().flatten().filter(is_lacking));
+            if lacking != connection.reported_revocations {
+                connection.reported_revocations = lacking.clone();
+                connection.send(FromGateway::Revocations(lacking));
+            }
+        }
+    }
+}

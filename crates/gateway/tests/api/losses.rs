@@ -1,0 +1,70 @@
+//! What a gateway does when its ledger has lost writes that it has seen.
+
+use protocol::cluster::{LedgerId, Membership, MembershipId};
+use protocol::history::History;
+use protocol::serving::{Status, ToGateway};
+
+use crate::rig::{Rig, settle, status};
+
+/// `before`, followed by a new timeline that has this many `writes`.
+fn continued(before: &History, boot_id: u64, writes: u64) -> History {
+    let mut history = before.clone();
+    history.begin_timeline(boot_id, false);
+    history.writes += writes;
+    history
+}
+
+/// Has every anchor stop, and serve again with `history`. Returns the status of `/health`.
+async fn serve_from(rig: &Rig, history: &History) -> u16 {
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    for anchor in 0..3 {
+        rig.say(anchor, ToGateway::History(history.clone()));
+        rig.set_serving(anchor, true);
+    }
+    health(rig).await
+}
+
+async fn health(rig: &Rig) -> u16 {
+    settle().await;
+    rig.get("/health").await.status
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_more_writes_nor_another_restart_hide_a_rollback_until_it_is_accepted() {
+    let (rig, image) = (Rig::start().await, continued(&History::default(), 1, 5));
+    assert_eq!(serve_from(&rig, &image).await, 200);
+    rig.say(1, ToGateway::Writes(6));
+    settle().await;
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 3, "two only lag");
+
+    let overtaken = continued(&image, 2, 100);
+    let mut restarted = continued(&overtaken, 3, 0);
+    for history in [&overtaken, &restarted] {
+        assert_eq!(serve_from(&rig, history).await, 503);
+    }
+    assert!(rig.get("/health").await.json().await.to_string().contains("anchors choose"));
+    restarted.begin_timeline(3, true);
+    rig.say(0, ToGateway::History(restarted));
+    assert_eq!(health(&rig).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_serves_again_with_no_order_if_the_later_ledger_comes_back() {
+    let (rig, image) = (Rig::start().await, continued(&History::default(), 1, 5));
+    let later = continued(&image, 2, 1);
+    assert_eq!(serve_from(&rig, &later).await, 200);
+    assert_eq!(serve_from(&rig, &continued(&image, 3, 0)).await, 503);
+    assert_eq!(serve_from(&rig, &continued(&later, 4, 0)).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_an_order_has_put_in_place_is_followed_although_it_lacks_writes() {
+    let (rig, image) = (Rig::start().await, continued(&History::default(), 1, 5));
+    serve_from(&rig, &continued(&image, 2, 1)).await;
+    assert_eq!(serve_from(&rig, &continued(&image, 3, 0)).await, 503);
+    let ledger = LedgerId { generation: 1, ..LedgerId::default() };
+    let id = MembershipId { ledger, term: 2, index: 9, replaced: vec![0] };
+    let (ledger, membership) = (Some(ledger), Some(Membership { id, is_lone: false }));
+    rig.say(0, ToGateway::Status(Status { ledger, membership, ..status(0, true) }));
+    assert_eq!(health(&rig).await, 200);
+}
