@@ -100,6 +100,7 @@ since changed; [a table below](#old-words) translates them.
 - [witness.md](witness.md): a fourth voter with no model, with which any three machines serve.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
+- [precedence.md](precedence.md): which of two ledgers goes on when they meet, and how a gateway notices a rollback.
 - [stalls.md](stalls.md): timeouts that follow stalls, overbooked hosts and long round trips.
 - [health.md](health.md): detecting anchors that have only partly failed, replacing a dead leader quickly, and detecting
   replicas whose states differ.

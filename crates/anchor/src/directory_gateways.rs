@@ -15,9 +15,10 @@ use crate::gateways::{MAX_UNANSWERED, SEND_TIMEOUT, next_result};
 /// Serves one gateway until its link ends.
 pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory, link: Link) {
     let version = link.version();
+    let version = link.version();
     let (mut sender, mut requests) = link.split();
     let mut announcements =
-        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() });
+        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() }).on_link(version);
     let mut answers = JoinSet::new();
     loop {
         let mut messages = Vec::new();

@@ -69,6 +69,12 @@ impl History {
         self.timelines.last() == other.timelines.last()
     }
 
+    /// Whether an operator has accepted a loss since this history was as `earlier`.
+    pub fn is_accepted_since(&self, earlier: &Self) -> bool {
+        let is_new = |it: &&Timeline| Some(*it) != earlier.timelines.last();
+        self.timelines.iter().rev().take_while(is_new).any(|it| it.accepts_loss)
+    }
+
     /// Says whether this history has the writes of `seen`.
     pub fn compare_with(&self, seen: &Self) -> Comparison {
         let shared = self.timelines.iter().enumerate().rev().find_map(|(own, timeline)| {

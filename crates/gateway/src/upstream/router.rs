@@ -134,7 +134,7 @@ impl AnchorRouter {
 
     pub(super) fn awaited(&self) -> Option<Awaited> {
         let ours = self.connections.iter().filter(|it| it.is_ours());
-        ours.filter_map(AnchorConnection::awaited).max()
+        ours.filter_map(AnchorConnection::awaited).max().or_else(|| self.loss_among_disowned())
     }
 
     pub(super) fn discovered(&self) -> watch::Receiver<BTreeSet<Address>> {
@@ -261,10 +261,7 @@ impl AnchorRouter {
                     asker.send((*asked, News::Working)).ok();
                 }
             }
-            ToGateway::History(history) => {
-                self.connections[connection.0].history = Some(history);
-                self.review_losses();
-            }
+            ToGateway::History(history) => self.handle_history(connection, history),
             ToGateway::Writes(writes) => {
                 self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
                 self.review_losses();

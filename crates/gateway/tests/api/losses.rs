@@ -62,9 +62,30 @@ async fn a_ledger_that_an_order_has_put_in_place_is_followed_although_it_lacks_w
     let (rig, image) = (Rig::start().await, continued(&History::default(), 1, 5));
     serve_from(&rig, &continued(&image, 2, 1)).await;
     assert_eq!(serve_from(&rig, &continued(&image, 3, 0)).await, 503);
+    recover(&rig);
+    assert_eq!(health(&rig).await, 200);
+}
+
+/// Has anchor 0 serve a ledger that has replaced the first.
+fn recover(rig: &Rig) {
     let ledger = LedgerId { generation: 1, ..LedgerId::default() };
     let id = MembershipId { ledger, term: 2, index: 9, replaced: vec![0] };
     let (ledger, membership) = (Some(ledger), Some(Membership { id, is_lone: false }));
     rig.say(0, ToGateway::Status(Status { ledger, membership, ..status(0, true) }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_to_a_ledger_that_was_replaced_needs_a_new_acceptance() {
+    let (rig, image) = (Rig::start().await, continued(&History::default(), 1, 5));
+    serve_from(&rig, &continued(&image, 2, 1)).await;
+    recover(&rig);
+    settle().await;
+    let mut rolled_back = continued(&image, 3, 0);
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    rolled_back.begin_timeline(3, true);
+    assert_eq!(serve_from(&rig, &rolled_back).await, 503);
+    assert!(rig.get("/health").await.json().await.to_string().contains("anchors choose"));
+    rolled_back.begin_timeline(3, true);
+    rig.say(1, ToGateway::History(rolled_back));
     assert_eq!(health(&rig).await, 200);
 }

@@ -199,3 +199,60 @@ fn narrow(mut found: Withdrawals, named: &[String]) -> Result<Withdrawals> {
     found.erased.retain(|_, _| named.contains("erasures"));
     Ok(found)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use link::{Identity, Tcp};
+    use protocol::AccountId;
+    use secrets::KeyLimits;
+
+    use super::*;
+
+    fn withdrawals(names: &[&str], erased: &[u128]) -> Withdrawals {
+        let revoked =
+            |name: &&str| Grant::new(name, Kind::ApiKey, KeyLimits::default(), name).revoked();
+        let erased = erased.iter().map(|id| (StreamId(*id), AccountId(7))).collect();
+        Withdrawals { revoked: Vec::from_iter(names.iter().map(revoked)).into(), erased }
+    }
+
+    #[test]
+    fn only_what_the_operator_names_is_repeated_and_a_mistyped_name_is_refused() {
+        let found = withdrawals(&["ann", "shop"], &[1]);
+        for (answer, expected) in [
+            ("all", Some(found.clone())),
+            ("none", Some(Withdrawals::default())),
+            ("shop", Some(withdrawals(&["shop"], &[]))),
+            ("erasures,ann", Some(withdrawals(&["ann"], &[1]))),
+            ("shpo", None),
+            ("none,all", None),
+        ] {
+            let named = Vec::from_iter(answer.split(',').map(String::from));
+            assert_eq!(narrow(found.clone(), &named).ok(), expected, "{answer}");
+        }
+    }
+
+    #[tokio::test]
+    async fn what_an_interrupted_command_had_agreed_to_is_taken_up_by_the_next_for_that_cluster() {
+        let path = tempfile::tempdir().unwrap();
+        let order = Order {
+            links: &Links::new(Arc::new(Tcp), Identity::unchecked()),
+            anchors: &[],
+            secrets: &Folder::at(path.path()),
+            secrets_path: path.path().into(),
+            yes: true,
+            repeat: Vec::new(),
+            wait: Duration::ZERO,
+        };
+        let save = |cluster, mut agreed| {
+            order.save(ClusterId(cluster), &mut agreed).map(|()| agreed).unwrap()
+        };
+        save(1, withdrawals(&["ann"], &[u128::MAX]));
+        assert_eq!(save(2, Withdrawals::default()), Withdrawals::default());
+        assert_eq!(
+            save(1, withdrawals(&["shop"], &[])),
+            withdrawals(&["ann", "shop"], &[u128::MAX])
+        );
+    }
+}

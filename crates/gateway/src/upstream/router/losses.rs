@@ -1,11 +1,12 @@
 //! Keeps the gateway from answering out of a ledger that has lost writes which it has seen.
 
+use protocol::ClusterId;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::history::{Comparison, History};
 use protocol::keys::Grant;
 use protocol::serving::{FromGateway, Status};
 
-use super::{AnchorConnection, AnchorRouter};
+use super::{AnchorConnection, AnchorRouter, ConnectionId};
 
 /// The latest history that a serving anchor has told of.
 #[derive(Default)]
@@ -67,6 +68,32 @@ impl AnchorRouter {
         }
     }
 
+    pub(super) fn handle_history(&mut self, id: ConnectionId, history: History) {
+        let is_unserved = self.anchors_serving() == 0;
+        let connection = &mut self.connections[id.0];
+        let is_accepted =
+            connection.history.as_ref().is_some_and(|it| history.is_accepted_since(it));
+        connection.history = Some(history);
+        // The servers may be back in a ledger that this gateway has left for good. An old acceptance says
+        // nothing about that, so only one that is made while this link is up counts.
+        let is_chosen = |it: &mut Status| is_unserved && is_accepted && serves(it, self.cluster);
+        if let Some(status) = connection.disowned.take_if(is_chosen) {
+            (self.ledger, self.membership) = (None, None);
+            self.handle_status(id, status);
+        }
+        self.review_losses();
+    }
+
+    /// What to tell the operator if the anchors serve from such a ledger, and it lacks writes.
+    pub(super) fn loss_among_disowned(&self) -> Option<Awaited> {
+        let lacks_writes = |it: &AnchorConnection| {
+            let comparison = it.history.as_ref().map(|it| it.compare_with(&self.seen.history));
+            it.disowned.as_ref().is_some_and(|status| serves(status, self.cluster))
+                && matches!(comparison, Some(Comparison::Lost | Comparison::Accepted))
+        };
+        self.connections.iter().any(lacks_writes).then_some(Awaited::Loss)
+    }
+
     /// Tells each anchor that this gateway does not use of the revocations which it lacks. An operator who
     /// then recovers or chooses its ledger can have them repeated.
     pub(super) fn report_revocations(&mut self) {
@@ -82,4 +109,8 @@ impl AnchorRouter {
             }
         }
     }
+}
+
+fn serves(status: &Status, cluster: Option<ClusterId>) -> bool {
+    status.serving && status.ledger.map(|it| it.cluster) == cluster
 }
