@@ -15,7 +15,6 @@ use crate::gateways::{MAX_UNANSWERED, SEND_TIMEOUT, next_result};
 /// Serves one gateway until its link ends.
 pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory, link: Link) {
     let version = link.version();
-    let version = link.version();
     let (mut sender, mut requests) = link.split();
     let mut announcements =
         Announcements::new(ledger.clone(), Status { anchor, ..Status::default() }).on_link(version);
@@ -29,9 +28,12 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
                 // An answer never overtakes a change that was applied before it was made.
                 messages.extend(std::iter::from_fn(|| announcements.next_change()).chain(answer));
             }
-            request = requests.recv(), if answers.len() < MAX_UNANSWERED => {
-                let Ok(request) = request else { return };
-                answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request, version));
+            request = requests.recv(), if answers.len() < MAX_UNANSWERED => match request {
+                Ok(FromGateway::Revocations(revoked)) => announcements.note_revocations(revoked),
+                Ok(request) => {
+                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request, version));
+                }
+                Err(_) => return,
             }
         }
         for message in messages {

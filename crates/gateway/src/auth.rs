@@ -41,6 +41,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         gateway: &Arc<Gateway>,
     ) -> Result<Self, ApiError> {
         let arrived = Instant::now();
+        gateway.check_no_loss()?;
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;

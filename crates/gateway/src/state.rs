@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use protocol::CallerId;
+use protocol::cluster::Awaited;
 use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
 use tokio::time::Instant;
@@ -69,6 +70,14 @@ impl Gateway {
             }
             _ => ApiError::unavailable(self.service.awaited()),
         }
+    }
+
+    /// Fails at once, with the reason, while this gateway waits for an operator to accept a loss. In a service
+    /// of several cells, the others may still take the request.
+    pub(crate) fn check_no_loss(&self) -> Result<(), ApiError> {
+        let is_waiting =
+            self.service.anchors_serving() == 0 && self.service.awaited() == Some(Awaited::Loss);
+        if is_waiting { Err(self.unavailable()) } else { Ok(()) }
     }
 
     /// Fails if the caller's key has been revoked since its request was accepted.

@@ -42,7 +42,9 @@ async fn neither_more_writes_nor_another_restart_hide_a_rollback_until_it_is_acc
     for history in [&overtaken, &restarted] {
         assert_eq!(serve_from(&rig, history).await, 503);
     }
-    assert!(rig.get("/health").await.json().await.to_string().contains("anchors choose"));
+    for path in ["/health", "/v1/models", "/v1/responses/resp_1"] {
+        assert!(rig.get(path).await.json().await.to_string().contains("anchors choose"));
+    }
     restarted.begin_timeline(3, true);
     rig.say(0, ToGateway::History(restarted));
     assert_eq!(health(&rig).await, 200);
