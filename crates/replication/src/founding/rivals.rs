@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep};
 use crate::Error;
 use crate::founding::meeting::successor;
 use crate::node::Node;
-use crate::raft::is_following;
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
 
@@ -85,8 +84,9 @@ async fn watch_absent_members(node: &Node) {
         sleep(BETWEEN_INQUIRIES).await;
         let Some(raft) = node.raft.get() else { continue };
         let metrics = raft.metrics().borrow_watched().clone();
-        let is_absent =
-            |id| metrics.state.is_leader() && id != metrics.id && !is_following(&metrics, id);
+        let is_absent = |id| {
+            metrics.state.is_leader() && id != metrics.id && !node.is_followed_by(&metrics, id)
+        };
         let absent = metrics.membership_config.nodes().filter(|(id, _)| is_absent(**id));
         let mut answers = FuturesUnordered::new();
         for (id, member) in absent {
