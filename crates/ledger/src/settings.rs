@@ -89,8 +89,9 @@ pub struct Settings {
     pub tombstone_bytes: u64,
     /// How streams are placed while this anchor leads.
     pub placement: Policy,
-    /// The date at start-up, from which streams' creation times are computed. The ledger never
-    /// reads the system's date itself, so that a simulation can set it.
+    /// Reads the machine's date, which may be corrected at any time. A simulation has none.
+    pub clock: Option<fn() -> SystemTime>,
+    /// With no `clock`, the date at start-up.
     pub started: SystemTime,
     /// Gives the local date, by which the daily totals are kept while this anchor leads.
     pub today: fn() -> Today,
@@ -104,6 +105,11 @@ pub struct Settings {
 impl Settings {
     /// The default room for tombstones, in which one key can begin 145 streams a second.
     pub const TOMBSTONE_BYTES: u64 = 240 << 20;
+
+    /// The date, once the anchor has run for `uptime`.
+    pub(crate) fn date(&self, uptime: Duration) -> SystemTime {
+        self.clock.map_or(self.started + uptime, |read| read())
+    }
 
     /// The usual settings, with no address for peers, the date 1970 and a seed of zero.
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, cache_tokens: u64) -> Self {
@@ -160,5 +166,18 @@ impl Settings {
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_date_follows_a_clock_that_was_corrected_after_the_start() {
+        let corrected = || SystemTime::UNIX_EPOCH + Duration::from_secs(3 * 86_400);
+        let settings =
+            Settings { clock: Some(corrected), ..Settings::new(AnchorId(0), BTreeMap::new(), 1) };
+        assert_eq!(settings.date(Duration::from_secs(5)), corrected());
     }
 }

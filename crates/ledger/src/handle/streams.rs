@@ -56,7 +56,7 @@ impl Ledger {
     /// Logs as little as possible, since every entry is written to every anchor's disk. Neither a repeat
     /// nor a request that would be refused is logged.
     async fn submit(&self, mut request: StreamRequest) -> Result<Vec<Opened>, Refusal> {
-        let date = self.settings.started + self.started.elapsed();
+        let date = self.settings.date(self.started.elapsed());
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let is_for_default = request.routing.is_some() && request.model_name.is_none();
         request.bind_to(self.local.model.fingerprint, &self.local.model.name);

@@ -142,7 +142,7 @@ impl Flags {
             storage_bytes: u64::from(self.storage_mib) << 20,
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))
                 .max(ledger::Settings::TOMBSTONE_BYTES),
-            started: SystemTime::now(),
+            clock: Some(SystemTime::now),
             today: || protocol::usage::Today::at(&jiff::ZonedDateTime::now()),
             seed: rand::random(),
             secret: rand::random(),
