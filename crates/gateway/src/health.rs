@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::ApiError;
+use crate::limits::connections::ClientConnection;
 use crate::state::{ANY_MODEL, Gateway};
 
 /// The query of a health check.
@@ -38,6 +39,7 @@ enum Purpose {
     responses((status = OK, body = Value)))]
 pub(crate) async fn health(
     State(gateway): State<Arc<Gateway>>,
+    Extension(client): Extension<ClientConnection>,
     query: Result<Query<Check>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let Query(Check { purpose, model }) =
@@ -56,6 +58,10 @@ pub(crate) async fn health(
                 gateway.model(model.as_deref()).await?;
             }
             let message = "no anchor has room for even a short request";
+            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "service_full", message))
+        }
+        (_, Some(Purpose::New)) if !client.has_memory() => {
+            let message = "this gateway has no memory for even a short request";
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "service_full", message))
         }
         (anchors, _) => Ok(Json(json!({"status": "ok", "anchors_serving": anchors}))),

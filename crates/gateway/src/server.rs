@@ -175,6 +175,10 @@ async fn serve_http(
         let held = answering.try_read();
         async move {
             let Ok(mut response) = answer.await;
+            // The client may leave the answer unread, so no handler's goes uncharged.
+            if let Err(error) = guard.cover(response.body().size_hint().lower() as usize) {
+                response = error.into_response();
+            }
             guard.pace().await;
             // A client that kept its connection might send a request just as the gateway closes it.
             if gateway.shutdown.has_begun() && response.body().size_hint().exact().is_some() {

@@ -14,6 +14,7 @@ use link::{Acceptor, Tcp};
 use prometheus_client::registry::Registry;
 use protocol::Address;
 use protocol::cells::Layout;
+use rustix::process::{Resource, getrlimit};
 use secrets::{Folder, Keyring, Role};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
@@ -80,7 +81,7 @@ pub(crate) struct Flags {
     /// for this machine on any port, and `*` for all
     #[arg(long, value_delimiter = ',', value_name = "ORIGIN,..")]
     allow_origins: Vec<String>,
-    /// Beyond this many, each new client takes the place of an idle one
+    /// Beyond this many, each new client takes the place of an idle one. It is lowered to fit the limit on open files
     #[arg(long, default_value = "8192", value_name = "N")]
     max_connections: NonZeroU16,
     /// How long to go on accepting requests after SIGTERM, with /health failing, so that a load
@@ -143,7 +144,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         keys,
         patrons: flags.patrons,
         seed: None,
-        max_connections: flags.max_connections.get().into(),
+        max_connections: within_open_files(flags.max_connections.get().into()),
         shutdown_delay: flags.shutdown_delay,
         drain: flags.drain,
         resident_bytes,
@@ -195,4 +196,15 @@ impl Flags {
         let acceptor = self.certificate.is_some().then(|| clusters.preferring(&pem)).transpose();
         acceptor.context("cannot use --certificate with --certificate-key")
     }
+}
+
+/// Idle clients give way only once all connections are taken, so that must come before the files run out.
+fn within_open_files(connections: usize) -> usize {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+    // The rest are for links to anchors, for files, and for clients that are being closed.
+    let room = limit - (limit / 8).max(128).min(limit / 2);
+    if room < connections {
+        tracing::warn!("the limit on open files allows only {room} of --max-connections; raise it");
+    }
+    connections.min(room)
 }

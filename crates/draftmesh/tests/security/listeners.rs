@@ -167,3 +167,25 @@ async fn a_name_that_the_operators_certificate_lacks_gets_the_clusters() {
     let clusters = site.secrets_folder().join("authority.pem");
     assert_eq!(status(curl(&url).arg("--cacert").arg(clusters)).await, 200);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_lock_no_one_out_of_a_gateway_that_may_open_few_files() {
+    const FILES: usize = 400;
+    let site = Site::start(1, |node| {
+        if node.role == Role::Gateway {
+            let script = format!("ulimit -n {FILES}; exec \"$@\"");
+            node.command.splice(..0, ["sh", "-c", &script, "sh"].map(String::from));
+        }
+    })
+    .await;
+    let mut idle = Vec::new();
+    for _ in 0..FILES + 50 {
+        idle.push(
+            TcpStream::connect(site.manifest.urls[0].trim_start_matches("http://")).await.unwrap(),
+        );
+    }
+    assert_eq!(status(&mut site.chat(&site.manifest.api_key, &question(1))).await, 200);
+    // A gateway that had run out of files would have served no one until it had closed these for their silence.
+    let open = idle.iter().filter(|it| it.try_read(&mut [0]).is_err()).count();
+    assert!(open > FILES / 2, "only {open} are open");
+}

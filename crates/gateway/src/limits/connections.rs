@@ -72,7 +72,7 @@ struct Admitted {
     /// The grant of the request's key. `None` for a patron.
     grant: Option<Arc<Grant>>,
     accounts_turns: Arc<Semaphore>,
-    _permit: Arc<Permit>,
+    permit: Arc<Permit>,
 }
 
 /// Dropping this says that the connection's request has been answered.
@@ -139,6 +139,11 @@ impl ClientConnection {
         RequestGuard(self.clone())
     }
 
+    /// Whether the gateway has the memory for a new caller's request.
+    pub(crate) fn has_memory(&self) -> bool {
+        self.limits.quotas.has_memory()
+    }
+
     fn client(&self) -> MutexGuard<'_, Client> {
         self.client.lock().expect("no holder panics")
     }
@@ -177,11 +182,7 @@ impl ClientConnection {
     fn serve(&self, grant: Option<Arc<Grant>>, permit: Permit) -> Arc<Permit> {
         let permit = Arc::new(permit);
         let accounts_turns = self.limits.turns.of(Payer::Account(permit.account()));
-        self.serving.send_replace(Some(Admitted {
-            grant,
-            accounts_turns,
-            _permit: permit.clone(),
-        }));
+        self.serving.send_replace(Some(Admitted { grant, accounts_turns, permit: permit.clone() }));
         permit
     }
 
@@ -212,6 +213,11 @@ impl ClientConnection {
 }
 
 impl RequestGuard {
+    /// Charges the request's caller for an answer of `bytes`, unless its handler has reserved as much.
+    pub(crate) fn cover(&self, bytes: usize) -> Result<(), ApiError> {
+        self.0.serving.borrow().as_ref().map_or(Ok(()), |request| request.permit.cover(bytes))
+    }
+
     /// Waits before an answer is sent, if its request was charged to no quota and its address has sent
     /// too many of those.
     pub(crate) async fn pace(&self) {

@@ -74,8 +74,8 @@ impl Memory {
         Self { resident_bytes, accounts: BTreeMap::new(), patrons: 0, total: 0 }
     }
 
-    /// Says whether the account had room for `bytes` more, which it then holds.
-    pub(super) fn reserve(&mut self, account: AccountId, bytes: usize) -> bool {
+    /// How many more bytes the account may take.
+    pub(super) fn room_of(&self, account: AccountId) -> usize {
         let own = self.accounts.get(&account).copied().unwrap_or(0);
         let held = if account.is_patrons() { self.patrons } else { own };
         let really_free = MOST_RESIDENT_BYTES.saturating_sub(*self.resident_bytes.borrow());
@@ -84,9 +84,14 @@ impl Memory {
         // what is free.
         let room = share.saturating_sub(held) / (SHARE_OF_FREE_ROOM + 1);
         // The patrons at one address must leave as much free for other patrons as they hold.
-        let room = if account.is_address() { room.saturating_sub(own) / 2 } else { room };
+        if account.is_address() { room.saturating_sub(own) / 2 } else { room }
+    }
+
+    /// Says whether the account had room for `bytes` more, which it then holds.
+    pub(super) fn reserve(&mut self, account: AccountId, bytes: usize) -> bool {
+        let room = self.room_of(account);
         if bytes <= room {
-            self.accounts.insert(account, own + bytes);
+            *self.accounts.entry(account).or_default() += bytes;
             self.patrons += if account.is_patrons() { bytes } else { 0 };
             self.total += bytes;
         }

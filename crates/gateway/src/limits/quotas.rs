@@ -13,7 +13,7 @@ use secrets::KeyLimits;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::memory::{CONNECTION_BYTES, Memory, Traffic, UNMETERED_TRAFFIC_BYTES};
+use super::memory::{CONNECTION_BYTES, LARGEST_SHARE, Memory, Traffic, UNMETERED_TRAFFIC_BYTES};
 use super::swept_map::SweptMap;
 use super::usage::{RETRY_AFTER, Usage};
 use crate::ApiError;
@@ -159,6 +159,11 @@ impl Quotas {
         Ok(permit)
     }
 
+    /// Whether a caller who holds nothing would get the memory for a connection.
+    pub(super) fn has_memory(&self) -> bool {
+        self.table().memory.room_of(AccountId::default()) >= CONNECTION_BYTES
+    }
+
     fn table(&self) -> MutexGuard<'_, QuotaTable> {
         self.0.lock().expect("no holder panics")
     }
@@ -199,11 +204,20 @@ impl Permit {
 
     /// Sets `bytes` of the gateway's memory aside until the request has been answered.
     pub(crate) fn reserve_memory(&self, bytes: usize) -> Result<(), ApiError> {
+        if self.reserved_bytes.load(Ordering::Relaxed) + bytes > LARGEST_SHARE {
+            let message = "this request needs more memory than a gateway gives to any; split it into smaller ones";
+            return Err(ApiError::new(StatusCode::BAD_REQUEST, "request_too_large", message));
+        }
         if !self.quotas.table().memory.reserve(self.account, bytes) {
             return Err(no_room(self.kind, Limit::GatewayMemory));
         }
         self.reserved_bytes.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Reserves whatever is still needed for the request to hold `bytes` in all.
+    pub(super) fn cover(&self, bytes: usize) -> Result<(), ApiError> {
+        self.reserve_memory(bytes.saturating_sub(self.reserved_bytes.load(Ordering::Relaxed)))
     }
 
     /// Counts `bytes` that are to be parsed, or that pass between this gateway and an anchor.
@@ -324,6 +338,15 @@ fn busy(reason: &str) -> ApiError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_idle_gateway_gives_a_request_its_memory_or_says_that_it_never_will() {
+        let (quotas, limits) = (Quotas::new(90, watch::channel(0).1), KeyLimits::default());
+        let permit =
+            quotas.admit(QuotaOwner::Caller(CallerId(1)), &limits, RequestKind::New).unwrap();
+        let error = std::iter::repeat_with(|| permit.reserve_memory(1 << 20)).find_map(Result::err);
+        assert_eq!(axum::response::IntoResponse::into_response(error.unwrap()).status(), 400);
+    }
 
     #[test]
     fn patrons_at_many_addresses_still_leave_room_for_a_key() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use secrets::{Grant, KeyLimits, Keyring, Kind};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
@@ -97,4 +98,43 @@ async fn a_keys_requests_are_charged_for_their_connections_buffers() {
     }
     assert_eq!(rig.get("/v1/models").await.status, 429);
     assert_eq!(rig.send("GET /v1/models", &[OTHER_KEY], Vec::new()).await.unwrap().status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_with_no_memory_left_fails_the_check_for_new_requests() {
+    let (rig, measured) = measured_gateway().await;
+    for (resident_bytes, expected) in [(0, 200), (1280 << 20, 503)] {
+        measured.send_replace(resident_bytes);
+        assert_eq!(rig.get("/health?for=new").await.status, expected);
+        assert_eq!(rig.get("/health").await.status, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_its_handler_did_not_pay_for_is_charged_until_it_has_been_read() {
+    // Only 4 MiB are free, and a list of these keys takes 1.
+    let (resident_bytes, mut keys) = (watch::channel(1276 << 20).1, Keyring::default());
+    let rig = Rig::with(|it| (it.resident_bytes, keys) = (resident_bytes, it.keys.clone())).await;
+    let key = |number: u32| {
+        Grant::new(
+            &format!("{number:1000}"),
+            Kind::ApiKey,
+            KeyLimits::default(),
+            &number.to_string(),
+        )
+    };
+    keys.merge((0..900).map(key));
+    let list = async || {
+        rig.send("GET /operator/keys", &[("authorization", "Bearer operator-key")], vec![])
+            .await
+            .unwrap()
+    };
+    let mut unread = Vec::new();
+    while unread.len() < 30 {
+        unread.push(list().await);
+    }
+    assert_eq!([unread[0].status, unread[29].status], [200, 429]);
+    drop(unread);
+    settle().await;
+    assert_eq!(list().await.status, 200);
 }
