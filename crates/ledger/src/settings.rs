@@ -141,6 +141,7 @@ impl Settings {
             storage_bytes: 256 << 20,
             tombstone_bytes: Self::TOMBSTONE_BYTES,
             placement: Policy::default(),
+            clock: None,
             started: SystemTime::UNIX_EPOCH,
             today: Today::default,
             seed: 0,
