@@ -140,7 +140,7 @@ impl Chat {
         &self,
         tokenizer: &dyn Tokenizer,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
-        grammar::source::check_length(self.json_schema.as_deref(), &self.tools)?;
+        grammar::source::check_readable(self.json_schema.as_deref(), &self.tools)?;
         let prompt = match &self.form {
             PromptForm::Templated if self.messages.is_empty() => {
                 return Err(Unservable::new("messages", "A chat needs at least one message."));

@@ -12,6 +12,7 @@ mod draft;
 mod embedding;
 mod ending;
 mod grammar;
+pub mod json_text;
 mod logit_processors;
 mod logprobs;
 mod message;

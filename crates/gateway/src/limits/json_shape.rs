@@ -3,15 +3,13 @@
 use std::cell::Cell;
 use std::fmt;
 
+use model::json_text::RESERVED_PREFIX;
 use serde::Deserializer;
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 
 /// The most arrays and objects in one body. Each takes hundreds of bytes once it is parsed, however
 /// short its text. The largest body has room for fewer even if it holds only empty messages.
 const MAX_CONTAINERS: usize = 32_768;
-/// serde_json gives a meaning of its own to names that begin like this. For example, it parses the
-/// string under one of them as more JSON, whose values the body was never charged for.
-const RESERVED_PREFIX: &str = "$serde_json::";
 
 /// Fails if `text` is not JSON, or could take more memory than it was charged.
 pub(crate) fn check(text: &[u8]) -> serde_json::Result<()> {
@@ -65,6 +63,7 @@ impl<'de> Visitor<'de> for Shape<'_> {
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
+        // The body was never charged for the values that serde_json would find under such a name.
         if self.is_name && text.starts_with(RESERVED_PREFIX) {
             return Err(E::custom(format!("no member's name may begin with `{RESERVED_PREFIX}`")));
         }

@@ -51,7 +51,8 @@ struct Faults<'a> {
 }
 
 impl JsonSchema {
-    pub(super) fn new(schema: Map<String, Value>, is_strict: bool) -> Self {
+    /// Fails if the adjusted schema cannot be read again, as when rewriting has nested it too deeply.
+    pub(super) fn new(schema: Map<String, Value>, is_strict: bool) -> serde_json::Result<Self> {
         let mut root = Value::Object(schema);
         subschemas::rebase_references(&mut root);
         equivalents::rewrite(&mut root);
@@ -60,11 +61,14 @@ impl JsonSchema {
         if !is_strict {
             relaxing::drop_known_faults(&mut root);
         }
-        Self { text: root.to_string(), is_strict }
+        let text = root.to_string();
+        serde_json::from_str::<Value>(&text)?;
+        Ok(Self { text, is_strict })
     }
 
     fn root(&self) -> Value {
-        serde_json::from_str(&self.text).unwrap_or_default()
+        serde_json::from_str(&self.text)
+            .expect("`new` read it, and it has only lost keywords since")
     }
 
     /// Why llguidance would accept this schema and yet not enforce it, if it would.

@@ -46,6 +46,10 @@ impl<'a> Schema<'a> {
         }
     }
 
+    fn parse(&self) -> Result<Map<String, Value>, Unservable> {
+        serde_json::from_str(self.text()).map_err(|error| self.refuse(error))
+    }
+
     pub(super) fn refuse(&self, reason: impl Display) -> Unservable {
         match self {
             Self::Answer(_) => refusal("response_format", "The schema", reason),
@@ -68,11 +72,12 @@ fn refusal(field: &'static str, subject: &str, reason: impl Display) -> Unservab
     Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
 }
 
-/// Refuses schemas that are too long. This must come before anything parses them, since parsed JSON
-/// can take over a hundred times the memory of its text.
-pub(crate) fn check_length(json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable> {
+/// Refuses schemas that are too long, or are not JSON objects. This must come before anything else
+/// parses them, since parsed JSON can take over a hundred times the memory of its text.
+pub(crate) fn check_readable(json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable> {
     let schemas = Schema::all(json_schema, tools);
-    check_bytes(&schemas, schemas.iter().map(|schema| schema.text().len()).sum())
+    check_bytes(&schemas, schemas.iter().map(|schema| schema.text().len()).sum())?;
+    schemas.iter().try_for_each(|schema| schema.parse().map(drop))
 }
 
 fn check_bytes(schemas: &[Schema], bytes: usize) -> Result<(), Unservable> {
@@ -93,7 +98,7 @@ pub(crate) fn for_reply(
         return Ok(None);
     }
     tools.offered.iter().try_for_each(|tool| check_is_object(tool, tools.is_strict(tool)))?;
-    let source = Source::new(json_schema, tools, format);
+    let source = Source::new(json_schema, tools, format)?;
     for (value, origin) in source.values.iter().zip(&source.origins) {
         value.fault().map_or(Ok(()), |reason| Err(origin.refuse(reason)))?;
     }
@@ -105,6 +110,7 @@ pub(crate) fn for_reply(
 /// The grammar of a reply that has no tools, and whose answer follows this rule.
 pub(crate) fn for_answer(rule: &str, format: &ReplyFormat) -> String {
     write(Some(rule), &Tools::default(), format, &mut |_, _| unreachable!("there are no tools"))
+        .expect("only a tool's schema can be refused")
 }
 
 /// A call's arguments are always an object, so none could fit a schema of another type.
@@ -114,7 +120,7 @@ fn check_is_object(tool: &Tool, is_strict: bool) -> Result<(), Unservable> {
         true => *name != "object",
         false => other_types.iter().any(|it| name == it),
     };
-    let schema: Value = serde_json::from_str(&tool.parameters).unwrap_or_default();
+    let schema = Value::Object(Schema::Arguments(tool).parse()?);
     let excludes_objects = match &schema["type"] {
         only @ Value::String(_) => is_other(only),
         Value::Array(types) => types.iter().all(is_other),
@@ -129,22 +135,22 @@ impl<'a> Source<'a> {
         json_schema: Option<&'a str>,
         tools: &'a Tools,
         format: &ReplyFormat,
-    ) -> Self {
+    ) -> Result<Self, Unservable> {
         let (mut values, mut origins) = (Vec::new(), Vec::new());
-        let mut add = |origin, schema| {
+        let mut add = |origin: Schema<'a>, schema| {
             let is_strict = !matches!(origin, Schema::Arguments(tool) if !tools.is_strict(tool));
-            values.push(JsonSchema::new(schema, is_strict));
+            values.push(JsonSchema::new(schema, is_strict).map_err(|error| origin.refuse(error)));
             origins.push(origin);
             format!("json{}", values.len() - 1)
         };
-        // llguidance allows white space only after a value's first token.
-        let answer = json_schema.filter(|_| !must_call(tools, format)).map(|text| {
-            let value = add(Schema::Answer(text), serde_json::from_str(text).unwrap_or_default());
-            format!("/{WHITE_SPACE}/? {value}")
-        });
+        let answer = match json_schema.filter(|_| !must_call(tools, format)).map(Schema::Answer) {
+            // llguidance allows white space only after a value's first token.
+            Some(schema) => Some(format!("/{WHITE_SPACE}/? {}", add(schema, schema.parse()?))),
+            None => None,
+        };
         let mut add_arguments = |tool, schema| add(Schema::Arguments(tool), schema);
-        let rules = write(answer.as_deref(), tools, format, &mut add_arguments);
-        Self { rules, values, origins }
+        let rules = write(answer.as_deref(), tools, format, &mut add_arguments)?;
+        Ok(Self { rules, values: values.into_iter().collect::<Result<_, _>>()?, origins })
     }
 
     pub(super) fn text(&self) -> String {
@@ -167,7 +173,7 @@ fn write<'a>(
     tools: &'a Tools,
     format: &ReplyFormat,
     add_value: AddValue<'a, '_>,
-) -> String {
+) -> Result<String, Unservable> {
     let (open, close) = (literal(THINK_OPEN), literal(THINK_CLOSE));
     let mut rules = vec![r"ANY: /(?s:.*)/".to_owned(), r"BREAK: /\n{1,2}/".to_owned()];
     // Free text must not begin with the tag that opens reasoning. Otherwise the lexer could mistake
@@ -184,14 +190,14 @@ fn write<'a>(
     let mut answers = Vec::new();
     if let Some(calls) = &format.calls {
         let is_free = !must_call && answer.is_none();
-        rules.extend(call_rules(tools, calls, is_free, add_value));
+        rules.extend(call_rules(tools, calls, is_free, add_value)?);
         answers.push("calls");
     }
     if !must_call {
         rules.push(format!("answer: {}", answer.unwrap_or("FREE")));
         answers.push("answer");
     }
-    format!("start: {reasoning} ({})\n{}\n", answers.join(" | "), rules.join("\n"))
+    Ok(format!("start: {reasoning} ({})\n{}\n", answers.join(" | "), rules.join("\n")))
 }
 
 /// Defines `calls`, which free text may precede.
@@ -200,14 +206,14 @@ fn call_rules<'a>(
     format: &CallFormat,
     after_free_text: bool,
     add_value: AddValue<'a, '_>,
-) -> Vec<String> {
+) -> Result<Vec<String>, Unservable> {
     let only = if let ToolChoice::Named(name) = &tools.choice { Some(name) } else { None };
     let allowed = tools.offered.iter().filter(|tool| only.is_none_or(|name| *name == tool.name));
     let (mut rules, mut calls) = (Vec::new(), Vec::new());
     for (index, tool) in allowed.enumerate() {
         let arguments = match &format.parameters {
             Some(tags) => tagged_arguments_rule(tool, tags, &mut rules, |it| add_value(tool, it)),
-            None => add_value(tool, arguments_schema(tool)),
+            None => add_value(tool, arguments_schema(tool)?),
         };
         rules.push(format!("arguments{index}: {arguments}"));
         calls.push(call_rule(&tool.name, &format!("arguments{index}"), format));
@@ -223,7 +229,7 @@ fn call_rules<'a>(
     let between = format.between.as_ref().filter(|_| tools.parallel && only.is_none());
     let more = between.map(|between| format!("({} call)*", literal(between))).unwrap_or_default();
     rules.push(format!("calls: {open} call {more} {}", literal(&format.close)));
-    rules
+    Ok(rules)
 }
 
 /// A call to the function `name`, from that name to the end of its arguments and its id.
@@ -242,11 +248,11 @@ fn call_rule(name: &str, arguments: &str, format: &CallFormat) -> String {
 }
 
 /// A tool's arguments must be an object, even if their schema does not say so.
-fn arguments_schema(tool: &Tool) -> Map<String, Value> {
-    let mut schema: Map<_, _> = serde_json::from_str(&tool.parameters).unwrap_or_default();
+fn arguments_schema(tool: &Tool) -> Result<Map<String, Value>, Unservable> {
+    let mut schema = Schema::Arguments(tool).parse()?;
     schema.insert("type".into(), "object".into());
     if schema.get("properties").is_some_and(|it| *it == json!({})) || schema.len() == 1 {
         forbid_other_properties(&mut schema);
     }
-    schema
+    Ok(schema)
 }

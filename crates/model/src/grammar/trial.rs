@@ -84,7 +84,8 @@ impl Request {
     ) -> Result<(), TrialError> {
         let Some(text) = &mut self.processors.grammar else { return Ok(()) };
         let (json_schema, workers) = (chat.json_schema.as_deref(), GrammarWorkers::of(vocabulary));
-        let mut source = Source::new(json_schema, &chat.tools, &self.format);
+        let mut source =
+            Source::new(json_schema, &chat.tools, &self.format).map_err(TrialError::Refused)?;
         let schemas = Schema::all(json_schema, &chat.tools);
         let of_all = |reason: &dyn Display| source::refuse_all(&schemas, reason);
         for _ in 0..=RELAXATIONS {

@@ -6,6 +6,7 @@ use serde_json::{Map, Value, json};
 
 use super::subschemas;
 use crate::grammar::source::MAX_SOURCE_BYTES;
+use crate::json_text::RESERVED_PREFIX;
 
 /// The formats that llguidance enforces. Any other is an annotation, as JSON Schema allows.
 const FORMATS: [&str; 10] =
@@ -99,7 +100,8 @@ fn list_keys(
     let bytes = keys.iter().map(|key| key.to_string().len() + value_bytes).sum();
     *room_bytes = room_bytes.saturating_sub(bytes);
     let keys = (*room_bytes > 0).then_some(keys)?;
-    let members = keys.iter().map(|key| Some((key.as_str()?, values.clone())));
+    let can_be_read = |key: &&str| !key.starts_with(RESERVED_PREFIX);
+    let members = keys.iter().map(|key| Some((key.as_str().filter(can_be_read)?, values.clone())));
     Some((keyword, members.collect::<Option<Value>>()?))
 }
 
