@@ -154,7 +154,9 @@ impl Chat {
                     date: self.date,
                     must_be_quick: self.must_be_quick,
                 };
-                return tokenizer.encode_prompt(&self.messages, &options);
+                let (prompt, mut format) = tokenizer.encode_prompt(&self.messages, &options)?;
+                format.json |= options.must_call && format.calls.is_some();
+                return Ok((prompt, format));
             }
             PromptForm::Text => tokenizer
                 .encode_text(&String::from_iter(self.messages.iter().map(|it| &*it.content))),

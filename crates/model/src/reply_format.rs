@@ -115,6 +115,17 @@ impl ReplyParser {
         self.section == Section::Reasoning
     }
 
+    /// What [`Self::is_reasoning`] would say after `text` had been pushed.
+    pub(crate) fn is_reasoning_after(&self, text: &str) -> bool {
+        if text.is_empty() || !matches!(self.section, Section::MaybeReasoning | Section::Reasoning)
+        {
+            return self.is_reasoning();
+        }
+        let mut ahead = self.clone();
+        ahead.push(text.into());
+        ahead.is_reasoning()
+    }
+
     pub(crate) fn has_reached_calls(&self) -> bool {
         matches!(self.section, Section::FirstCall | Section::LaterCall)
     }
@@ -138,6 +149,8 @@ impl ReplyParser {
         match self.section {
             Section::Reasoning => ReplyParts { reasoning: held, ..none },
             Section::FirstCall | Section::LaterCall => none,
+            // There is no free text, so what is held is the start of a tag.
+            Section::MaybeReasoning | Section::MaybeCalls if self.format.json => none,
             _ => ReplyParts { content: held, ..none },
         }
     }

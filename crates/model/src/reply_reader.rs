@@ -15,15 +15,18 @@ use crate::{ReplyFormat, ReplyParser, ReplyParts, Request};
 /// What it finds does not depend on how the bytes were cut up. Bytes that are not UTF-8 become U+FFFD.
 #[derive(Clone, Serialize)]
 pub struct ReplyReader {
-    /// Bytes that have yet to be parsed, such as the start of a character.
+    /// The start of a character whose other bytes have yet to come.
     partial: Vec<u8>,
+    /// Text that [`Self::push_event`] has kept from the parser, since it may begin a stop string.
+    unparsed: String,
     parser: ReplyParser,
     stop: Vec<String>,
     /// The end of the answer so far, if it may yet turn out to begin a stop string.
     held: String,
     /// Which of `stop` ended the answer.
     stopped_by: Option<usize>,
-    /// Whether [`Self::push_event`] has met a whole stop string, in the answer or not. Until then it need cut nothing.
+    /// Whether [`Self::push_event`] has met a whole stop string, in the answer or not. From then on it
+    /// keeps nothing from the parser.
     has_met_stop: bool,
 }
 
@@ -32,6 +35,7 @@ impl ReplyReader {
     pub fn new(format: ReplyFormat, stop: &[String], seed: i64, prompt_tokens: u32) -> Self {
         Self {
             partial: Vec::new(),
+            unparsed: String::new(),
             parser: ReplyParser::new(format, seed, prompt_tokens),
             stop: stop.iter().filter(|string| !string.is_empty()).cloned().collect(),
             held: String::new(),
@@ -46,8 +50,8 @@ impl ReplyReader {
 
     /// Takes more bytes, and returns the parts that are now certain.
     pub fn push(&mut self, bytes: &[u8]) -> ReplyParts {
-        self.partial.extend_from_slice(bytes);
-        let parts = self.parse(self.partial.len() - unfinished_bytes(&self.partial));
+        self.decode(bytes);
+        let parts = self.parse(self.unparsed.len());
         self.cut(parts, self.has_reached_calls())
     }
 
@@ -55,28 +59,29 @@ impl ReplyReader {
     /// outside the answer too. Clients resume by an event's id, so the text up to each event must be the same
     /// in every release.
     pub fn push_event(&mut self, bytes: &[u8]) -> ReplyParts {
-        self.partial.extend_from_slice(bytes);
-        let whole = &self.partial[..self.partial.len() - unfinished_bytes(&self.partial)];
-        let occurs = |stop: &String| whole.windows(stop.len()).any(|it| it == stop.as_bytes());
-        self.has_met_stop |= self.stop.iter().any(occurs);
+        self.decode(bytes);
+        let text = &self.unparsed;
+        self.has_met_stop |= self.stop.iter().any(|stop| text.contains(stop));
         if self.has_met_stop {
             return self.push(&[]);
         }
-        let may_begin_stop = |tail| self.stop.iter().any(|stop| stop.as_bytes().starts_with(tail));
-        let certain = (0..whole.len()).find(|&start| may_begin_stop(&whole[start..]));
-        self.parse(certain.unwrap_or(whole.len()))
+        let may_begin_stop = |&at: &usize| self.stop.iter().any(|it| it.starts_with(&text[at..]));
+        let certain = text.char_indices().map(|(at, _)| at).find(may_begin_stop);
+        // No stop string begins in this much of the text, so it has nothing to cut.
+        self.parse(certain.unwrap_or(text.len()))
     }
 
     /// The reply is over: returns what was held back. An unfinished call is dropped.
     pub fn finish(&mut self) -> ReplyParts {
-        let mut parts = self.parse(self.partial.len());
+        self.unparsed += &String::from_utf8_lossy(&mem::take(&mut self.partial));
+        let mut parts = self.parse(self.unparsed.len());
         parts.extend(&self.parser.finish());
         self.cut(parts, true)
     }
 
     /// Whether the next token is part of the reasoning.
     pub fn is_reasoning(&self) -> bool {
-        self.parser.is_reasoning()
+        self.parser.is_reasoning_after(&self.unparsed)
     }
 
     /// How many characters of a plain reply are held back before the one in which `next` begins.
@@ -84,7 +89,8 @@ impl ReplyReader {
         let joined = [&self.partial, &next[..next.len().min(1)]].concat();
         let characters = String::from_utf8_lossy(&joined).chars().count();
         // An unfinished character that `next` does not continue becomes one of its own.
-        self.held.chars().count() + characters.saturating_sub(next.len().min(1))
+        let held = self.held.chars().chain(self.unparsed.chars()).count();
+        held + characters.saturating_sub(next.len().min(1))
     }
 
     /// The stop string that ended the answer, if one has.
@@ -101,10 +107,15 @@ impl ReplyReader {
         self.parser.has_reached_calls()
     }
 
-    fn parse(&mut self, length: usize) -> ReplyParts {
-        let text = String::from_utf8_lossy(&self.partial[..length]).into_owned();
+    fn decode(&mut self, bytes: &[u8]) {
+        self.partial.extend_from_slice(bytes);
+        let length = self.partial.len() - unfinished_bytes(&self.partial);
+        self.unparsed += &String::from_utf8_lossy(&self.partial[..length]);
         self.partial.drain(..length);
-        self.parser.push(text)
+    }
+
+    fn parse(&mut self, length: usize) -> ReplyParts {
+        self.parser.push(self.unparsed.drain(..length).collect())
     }
 
     /// Removes from `parts` a stop string and all that follows it, and holds back what may begin one.

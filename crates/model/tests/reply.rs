@@ -2,7 +2,7 @@
 
 use draftmesh_model::{
     CallFormat, Chat, Ending, Finish, Message, Reasoning, ReplyFormat, ReplyParts, ReplyReader,
-    Request, Role, Token, Unservable,
+    Request, Role, Token, Tool, ToolChoice, Tools, Unservable,
 };
 use proptest::prelude::*;
 use stand_in::Weights;
@@ -214,5 +214,52 @@ proptest! {
             (parts.reasoning, parts.content, reader.stop_string().map(String::from))
         });
         prop_assert_eq!(whole, in_events);
+    }
+}
+
+proptest! {
+    #[test]
+    fn events_end_at_the_same_stop_string_as_the_anchor_even_among_broken_characters(
+        tokens in prop::collection::vec(
+            prop::collection::vec(prop::sample::select(&b"ab\xc3\xa9\xff"[..]), 1..3),
+            0..12,
+        ),
+        stop in prop::collection::vec("[aé\u{fffd}]{1,2}", 1..3),
+    ) {
+        let [whole, in_events] = [ReplyReader::push, ReplyReader::push_event].map(|push| {
+            let mut reader = plain_reader(&stop);
+            let text: String = tokens.iter().map(|it| push(&mut reader, it).content).collect();
+            (text + &reader.finish().content, reader.stop_string().map(String::from))
+        });
+        prop_assert_eq!(whole, in_events);
+    }
+}
+
+#[test]
+fn a_stop_string_that_never_comes_does_not_change_which_tokens_are_reasoning() {
+    for stop in ["!", ">!", "</think>!", "<think>Hm!"] {
+        let mut reader = reasoning_reader(&[stop.to_owned()]);
+        let states = ["<think>", "Hm", "</think>", "Yes"].map(|token| {
+            reader.push_event(token.as_bytes());
+            reader.is_reasoning()
+        });
+        assert_eq!(states, [true, true, false, false], "{stop}");
+    }
+}
+
+#[test]
+fn a_required_call_that_is_cut_anywhere_shows_no_text_and_ends_with_length() {
+    let tool = Tool { name: "f".into(), description: String::new(), parameters: "{}".into() };
+    let tools = Tools { offered: vec![tool], choice: ToolChoice::Required, ..Tools::default() };
+    for stop in [vec![], vec!["<".to_owned()]] {
+        let request = prepare(Chat { tools: tools.clone(), stop, ..chat() }, 1000).unwrap();
+        for length in 1..CALL.len() {
+            let request = Request { max_tokens: length as u32, ..request.clone() };
+            let mut ending = Ending::new(&request, Weights::built_in().tokenizer());
+            assert_eq!(spelt(CALL).find_map(|token| ending.push(token)), Some(Finish::Length));
+            let mut reader = ReplyReader::new(request.format, &request.stop, 0, 0);
+            let shown = reader.push_event(&CALL.as_bytes()[..length]).content;
+            assert_eq!(shown + &reader.finish().content, "");
+        }
     }
 }
