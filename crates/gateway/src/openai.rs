@@ -1,5 +1,6 @@
 //! OpenAI's APIs on the wire: requests, replies, server-sent events and errors.
 
+pub(crate) mod arguments;
 pub(crate) mod chat;
 mod draft_metrics;
 pub(crate) mod embeddings;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::json_text::respell;
 use crate::{CallFormat, Message, Role, ToolCall};
 
 /// The longest listing of tools in a system prompt. A longer one leaves out their schemas, which
@@ -115,7 +116,7 @@ pub fn tools_as_text(messages: &[Message], tools: &[Tool]) -> Vec<Message> {
                 |it: &Message| format!("<tool_response>\n{}\n</tool_response>", it.content);
             Message::new(Role::User, lines(run.iter().map(result)))
         } else {
-            let call = |it: &ToolCall| spell(&it.name, &it.arguments);
+            let call = |it: &ToolCall| spell(&it.name, &respell(&it.arguments));
             let text = Some(content.clone()).filter(|text| !text.is_empty());
             Message::new(*role, lines(text.into_iter().chain(tool_calls.iter().map(call))))
         });

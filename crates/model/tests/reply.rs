@@ -2,7 +2,7 @@
 
 use draftmesh_model::{
     CallFormat, Chat, Ending, Finish, Message, Reasoning, ReplyFormat, ReplyParts, ReplyReader,
-    Request, Role, Token, Tool, ToolChoice, Tools, Unservable,
+    Request, Role, Token, Tool, ToolCall, ToolChoice, Tools, Unservable,
 };
 use proptest::prelude::*;
 use stand_in::Weights;
@@ -262,4 +262,16 @@ fn a_required_call_that_is_cut_anywhere_shows_no_text_and_ends_with_length() {
             assert_eq!(shown + &reader.finish().content, "");
         }
     }
+}
+
+#[test]
+fn an_earlier_call_makes_one_prompt_however_its_client_spells_the_arguments() {
+    let [compact, spread] =
+        [r#"{"a":"é","b":1}"#, "{\n  \"a\": \"\\u00e9\",\n  \"b\": 1\n}"].map(|it| {
+            let tool_calls =
+                vec![ToolCall { id: "1".into(), name: "f".into(), arguments: it.into() }];
+            let said = Message { tool_calls, ..Message::new(Role::Assistant, "") };
+            prepare(Chat::new(vec![said]), 1000).unwrap().prompt
+        });
+    assert_eq!(compact, spread);
 }

@@ -2,10 +2,10 @@
 
 use model::{Message, Role, ToolCall};
 use serde::Deserialize;
-use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use crate::ApiError;
+use crate::openai::arguments::ObjectArguments;
 use crate::openai::json::{TextOr, missing, must_be};
 use crate::openai::message::TextPart;
 
@@ -33,7 +33,7 @@ struct InputBlock {
     id: Option<String>,
     name: Option<String>,
     #[schema(value_type = Option<Object>)]
-    input: Option<Map<String, Value>>,
+    input: Option<ObjectArguments>,
     tool_use_id: Option<String>,
     content: Option<TextOr<TextPart>>,
     /// If true, the model is shown `Error: ` before the result.
@@ -129,7 +129,7 @@ impl InputBlock {
                 current(messages, role);
             }
             (BlockKind::ToolUse, Role::Assistant) => {
-                let arguments = self.input.map(|input| Value::Object(input).to_string());
+                let arguments = self.input.map(|input| input.0);
                 current(messages, role).tool_calls.push(ToolCall {
                     id: required(self.id, "id")?,
                     name: required(self.name, "name")?,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::schema_numbers;
+use super::{arguments, schema_numbers};
 use crate::ApiError;
 use crate::limits::quotas::Permit;
 use crate::limits::{body, json_shape};
@@ -35,10 +35,12 @@ pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
     let body = &*without_lone_surrogates(text.trim_start_matches('\u{feff}').as_bytes());
     json_shape::check(body).map_err(invalid)?;
     let rounded = schema_numbers::round_inward(body)?;
-    let mut members: serde_json::Map<_, _> =
-        serde_json::from_slice(rounded.as_deref().unwrap_or(body)).map_err(invalid)?;
+    let text = str::from_utf8(rounded.as_deref().unwrap_or(body)).expect("only ASCII was replaced");
+    let mut members: serde_json::Map<_, _> = serde_json::from_str(text).map_err(invalid)?;
     members.retain(|_, value| !value.is_null());
-    Ok(Value::Object(members))
+    let mut body = Value::Object(members);
+    arguments::restore_long_numbers(text, &mut body).map_err(invalid)?;
+    Ok(body)
 }
 
 /// A client that cuts a text in UTF-16, as JavaScript does, can leave half of a character. That half

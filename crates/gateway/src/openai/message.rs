@@ -4,6 +4,7 @@ use model::{Message, Role, ToolCall};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
+use super::arguments::Arguments;
 use super::json::{TextOr, Unsupported};
 use super::tools::FunctionKind;
 
@@ -75,13 +76,19 @@ struct InputCall {
 #[derive(Deserialize, ToSchema)]
 struct InputFunction {
     name: String,
-    arguments: String,
+    /// A JSON object, or its text.
+    #[schema(value_type = Value)]
+    arguments: Arguments,
 }
 
 impl InputMessage {
     /// Converts the message. If a required member is missing, the error is its name.
     pub(crate) fn read(self) -> Result<Message, &'static str> {
-        let call = |id, InputFunction { name, arguments }| ToolCall { id, name, arguments };
+        let call = |id, InputFunction { name, arguments: Arguments(arguments) }| ToolCall {
+            id,
+            name,
+            arguments,
+        };
         let calls = self.tool_calls.into_iter().flatten().map(|it| call(it.id, it.function));
         // The older form has no ids, so the function's name pairs a call with its result.
         let older_call = self.function_call.map(|it| call(it.name.clone(), it));

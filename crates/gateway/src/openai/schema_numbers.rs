@@ -9,6 +9,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use axum::http::StatusCode;
+use model::json_text::{magnitude, token_length};
 use serde_json::Value;
 
 use crate::ApiError;
@@ -64,7 +65,7 @@ impl Place {
             (Self::Schema(field), "properties" | "patternProperties" | "$defs" | "definitions") => {
                 Self::Names(field)
             }
-            (Self::Schema(_), "default" | "examples") => Self::Elsewhere,
+            (Self::Schema(_), "default" | "examples" | "input_examples") => Self::Elsewhere,
             (Self::Schema(field) | Self::Names(field), _) => Self::Schema(field),
             (Self::Exact(..), _) => self,
             (Self::Body | Self::Elsewhere | Self::Bound(_), _) => Self::Elsewhere,
@@ -142,23 +143,6 @@ fn apply(body: &[u8], mut edits: Vec<(Range<usize>, String)>) -> Vec<u8> {
     [&changed, &body[copied..]].concat()
 }
 
-/// The length of the string or number that `text` begins with, or else one.
-fn token_length(text: &[u8]) -> usize {
-    match text[0] {
-        b'"' => {
-            let mut end = 1;
-            while text.get(end).is_some_and(|it| *it != b'"') {
-                end += if text[end] == b'\\' { 2 } else { 1 };
-            }
-            text.len().min(end + 1)
-        }
-        b'-' | b'0'..=b'9' => {
-            text.iter().take_while(|it| it.is_ascii_digit() || b"+-.eE".contains(it)).count()
-        }
-        _ => 1,
-    }
-}
-
 /// The double that must stand for this bound, if that is not the nearest one.
 fn round(bound: &[u8], inward: Ordering) -> Option<f64> {
     let (double, _) = rounding(bound).filter(|(_, side)| *side == inward)?;
@@ -172,18 +156,6 @@ fn rounding(number: &[u8]) -> Option<(f64, Ordering)> {
     let double = number.parse().ok().filter(|it: &f64| it.abs() < LARGE)?;
     let side = magnitude(number).cmp(&magnitude(&format!("{double:e}")));
     side.is_ne().then(|| (double, if number.starts_with('-') { side.reverse() } else { side }))
-}
-
-/// A number's power of ten and its significant digits, which sort as its size does. `None` for zero.
-fn magnitude(number: &str) -> Option<(i64, String)> {
-    let number = number.trim_start_matches('-');
-    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let digits = [whole, fraction].concat();
-    let zeros = digits.find(|digit| digit != '0')?;
-    // An exponent that is this long is a negative one, since the number is not large.
-    let exponent = i64::from(exponent.parse().unwrap_or(i32::MIN));
-    Some((exponent + whole.len() as i64 - zeros as i64, digits.trim_matches('0').into()))
 }
 
 #[cfg(test)]

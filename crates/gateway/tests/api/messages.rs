@@ -198,3 +198,37 @@ async fn errors_have_anthropics_shape_wherever_they_arise() {
         assert_eq!([&answer["type"], &answer["error"]["type"]], ["error", expected], "{request}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_number_in_an_earlier_call_keeps_its_digits_in_every_api() {
+    let said = |name: &str, value| {
+        let question = json!({"role": "user", "content": "And?"});
+        json!({"messages": [question, {"role": "assistant", name: value}, question]})
+    };
+    let function = json!({"name": "f", "arguments": "ARGUMENTS"});
+    let block = json!({"type": "tool_use", "id": "1", "name": "f", "input": "ARGUMENTS"});
+    let item =
+        json!({"type": "function_call", "call_id": "1", "name": "f", "arguments": "ARGUMENTS"});
+    for (route, fields) in [
+        (MESSAGES, said("content", json!([block]))),
+        (
+            "POST /v1/chat/completions",
+            said("tool_calls", json!([{"id": "1", "function": function}])),
+        ),
+        ("POST /v1/chat/completions", said("function_call", function)),
+        ("POST /v1/responses", json!({"messages": null, "instructions": "", "input": [item]})),
+    ] {
+        let long = ["123456789012345678901234", "-9223372036854775809", "0.12345678901234567891"];
+        let long = long.map(|number| format!(r#"{{"a":[{{"input":{number}}}]}}"#));
+        // A repeat finds its stream by this text, so any other object must be written as it always was.
+        let usual =
+            (r#"{"b": 1.50, "a": 18446744073709551615}"#, r#"{"b":1.5,"a":18446744073709551615}"#);
+        for (sent, expected) in long.iter().map(|it| (&**it, &**it)).chain([usual]) {
+            let mut rig = Rig::start().await;
+            let text = String::from_utf8(body(fields.clone())).unwrap();
+            let _response = rig.send(route, &[], text.replace(r#""ARGUMENTS""#, sent).into());
+            let chat = rig.hear_open().await.opening.chat;
+            assert_eq!(chat.messages[1].tool_calls[0].arguments, expected, "{route}");
+        }
+    }
+}

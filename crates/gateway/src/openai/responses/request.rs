@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
 use crate::ApiError;
+use crate::openai::arguments::Arguments;
 use crate::openai::json::{self, TextOr, Whole, missing, must_be};
 use crate::openai::memory_estimate::ReplySize;
 use crate::openai::message::{InputRole, TextPart};
@@ -82,7 +83,9 @@ struct InputItem {
     content: Option<TextOr<TextPart>>,
     call_id: Option<String>,
     name: Option<String>,
-    arguments: Option<String>,
+    /// A JSON object, or its text.
+    #[schema(value_type = Option<Value>)]
+    arguments: Option<Arguments>,
     output: Option<TextOr<TextPart>>,
 }
 
@@ -276,7 +279,7 @@ impl InputItem {
             ItemKind::FunctionCall => call_message(ToolCall {
                 id: self.call_id.ok_or("call_id")?,
                 name: self.name.ok_or("name")?,
-                arguments: self.arguments.ok_or("arguments")?,
+                arguments: self.arguments.ok_or("arguments")?.0,
             }),
             ItemKind::FunctionCallOutput => Message {
                 tool_call_id: Some(self.call_id.or(self.name).ok_or("call_id")?),
