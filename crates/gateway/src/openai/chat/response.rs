@@ -181,10 +181,10 @@ impl CompletionEncoder {
     /// miss them or get them twice.
     fn token_event(&self, events: &mut Vec<u8>, id: Position, token: &ChoiceStep) {
         let ChoiceStep { index, ref step, finished } = *token;
-        if index > 0 && step.position == Position(1) && step.logprob.is_some() && !self.bare {
-            // Begin each later choice with an empty chunk, because OpenAI's Python helper counts
-            // the log probabilities of such a choice's first chunk twice. The chunk holds nothing,
-            // so it does no harm if a client that resumes gets it again.
+        if step.position == Position(1) && step.logprob.is_some() && !self.bare {
+            // Begin each choice with an empty chunk, because the stream helpers of OpenAI's SDKs count
+            // the log probabilities of a choice's first chunk twice. The chunk holds nothing, so it
+            // does no harm if a client that resumes gets it again.
             let delta = Some(Delta::default());
             data(events, &self.envelope(CHUNK, &[Choice { index, delta, ..Choice::default() }]));
         }
