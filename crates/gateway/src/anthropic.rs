@@ -46,7 +46,8 @@ pub(crate) async fn create_message(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let request = request::read(json::receive(body, &caller.permit).await?, Purpose::Reply)?;
+    let (request, display) =
+        request::read(json::receive(body, &caller.permit).await?, Purpose::Reply)?;
     let (streamed, max_tokens) = (request.streamed, request.chat.max_tokens);
     let (stream, reading) = open::prepare(&gateway, framing, &caller, &headers, &request).await?;
     // A token can make several events or none, so a resumed stream is read again from its start.
@@ -54,7 +55,7 @@ pub(crate) async fn create_message(
     let reply = open_all(&gateway, &caller, request, stream, from_start).await?.remove(0);
 
     let headers = stream_headers(&reply.opened, reply.cell);
-    let reply = MessageReply::new(reply, stream.id, max_tokens);
+    let reply = MessageReply::new(reply, stream.id, max_tokens, display);
     let body = match streamed {
         true => sse::respond(MessageEvents::after(reading.seen.0, reply).await?),
         false => reply.whole().await?,
@@ -80,7 +81,8 @@ pub(crate) async fn count_tokens(
     caller: Caller,
     body: Body,
 ) -> Result<Json<TokenCount>, ApiError> {
-    let request = request::read(json::receive(body, &caller.permit).await?, Purpose::Count)?;
+    let (request, _) = request::read(json::receive(body, &caller.permit).await?, Purpose::Count)?;
+    let request = request.check_as_new()?;
     let task = TokenizerTask::Encode(Box::new(request.chat));
     let prompt = tokenize::run(&gateway, &caller, request.model, task).await?;
     Ok(Json(TokenCount { input_tokens: prompt.tokens.len() }))

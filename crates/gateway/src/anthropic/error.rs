@@ -6,6 +6,7 @@ use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
+use serde_json::json;
 use utoipa::ToSchema;
 
 use crate::ApiError;
@@ -60,6 +61,10 @@ pub(super) fn details(error: &ApiError) -> ErrorDetails {
     // They recognise this error by Anthropic's words, and then shorten the conversation.
     if details.code == "context_length_exceeded" {
         details.message.insert_str(0, "prompt is too long: ");
+    }
+    // Their tool runner asks for a thread by itself. Told this, it sends whole conversations instead.
+    if details.param.as_deref() == Some("thread") {
+        details.details = Some(json!({"error_code": "thread_unsupported_request"}));
     }
     details
 }

@@ -106,7 +106,9 @@ impl MessageEvents {
     fn add_token(&mut self, ReplyParts { reasoning, content, calls }: &ReplyParts) {
         if !reasoning.is_empty() {
             self.switch_to(Some(OpenBlock::Thinking));
-            self.writer.extend_block(BlockDelta::Thinking { thinking: reasoning });
+            // Omitted thinking keeps its events, so that a resume counts them alike whatever it displays.
+            let thinking = self.message.shown(reasoning);
+            self.writer.extend_block(BlockDelta::Thinking { thinking });
         }
         if !content.is_empty() {
             self.switch_to(Some(OpenBlock::Text));

@@ -10,6 +10,7 @@ use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use super::request::ThinkingDisplay;
 use crate::upstream::{Finished, Reply, StreamError};
 
 /// A stream that is being read as a message.
@@ -17,6 +18,7 @@ pub(super) struct MessageReply {
     pub(super) reply: Reply,
     id: String,
     max_tokens: u32,
+    display: ThinkingDisplay,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -64,9 +66,14 @@ pub(super) struct MessageUsage {
 }
 
 impl MessageReply {
-    pub(super) fn new(reply: Reply, stream: StreamId, max_tokens: Option<u32>) -> Self {
+    pub(super) fn new(
+        reply: Reply,
+        stream: StreamId,
+        max_tokens: Option<u32>,
+        display: ThinkingDisplay,
+    ) -> Self {
         let max_tokens = max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
-        Self { reply, id: format!("msg_{stream}"), max_tokens }
+        Self { reply, id: format!("msg_{stream}"), max_tokens, display }
     }
 
     /// Waits for the end, and answers with the whole message.
@@ -77,6 +84,7 @@ impl MessageReply {
         let ReplyParts { reasoning: thinking, content: text, calls } = &parts;
         let mut content = Vec::new();
         if !thinking.is_empty() {
+            let thinking = self.shown(thinking);
             content.push(ContentBlock::Thinking { thinking, signature: self.signature() });
         }
         if !text.is_empty() {
@@ -104,6 +112,11 @@ impl MessageReply {
             stop_sequence: end.stop_sequence,
             usage: self.usage(finished.map_or(Position(0), |finished| finished.tokens)),
         }
+    }
+
+    /// What the client is sent of this `thinking`.
+    pub(super) fn shown<'a>(&self, thinking: &'a str) -> &'a str {
+        if self.display == ThinkingDisplay::Omitted { "" } else { thinking }
     }
 
     /// Clients expect a thinking block to have a signature. It is never checked, since a block that

@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 
 use super::turns::{self, Turn};
 use crate::ApiError;
+use crate::openai::arguments::ObjectArguments;
 use crate::openai::json::{self, TextOr, Whole, missing, must_be};
 use crate::openai::message::TextPart;
 use crate::openai::request::{
@@ -14,7 +15,7 @@ use crate::openai::request::{
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_COMPLETIONS, IN_MESSAGES, refuse};
+use crate::openai::unsupported::{IN_COMPLETIONS, IN_MESSAGES, WITHOUT_CHOICES, refuse};
 
 all_of!(MessagesRequest: CommonParams, MessagesParams);
 
@@ -55,6 +56,9 @@ struct CustomTool {
     input_schema: Map<String, Value>,
     /// If true, the request is refused unless the whole schema can be enforced.
     strict: Option<bool>,
+    /// The model is shown these after the description.
+    #[schema(value_type = Option<Vec<Object>>)]
+    input_examples: Option<Vec<ObjectArguments>>,
 }
 
 /// Tools that Anthropic defines or runs, such as web search, are refused.
@@ -88,6 +92,18 @@ struct Thinking {
     /// Chooses the effort that the chat template is given. Only `max_tokens` limits the thinking.
     #[schema(value_type = Option<u32>)]
     budget_tokens: Option<Whole<u32>>,
+    display: Option<ThinkingDisplay>,
+}
+
+/// Whether thinking blocks have their text, which is whole if they do. A model here writes no progress
+/// updates or titles, so `updates` and `titles` mean `omitted`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum ThinkingDisplay {
+    #[default]
+    Summarized,
+    #[serde(alias = "updates", alias = "titles")]
+    Omitted,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -106,7 +122,10 @@ struct OutputConfig {
 }
 
 /// This takes `body` so as to free it. It needs many times the memory of its text.
-pub(super) fn read(mut body: Value, purpose: Purpose) -> Result<ChatRequest, ApiError> {
+pub(super) fn read(
+    mut body: Value,
+    purpose: Purpose,
+) -> Result<(ChatRequest, ThinkingDisplay), ApiError> {
     refuse(&body, IN_MESSAGES)?;
     refuse(&body, IN_COMPLETIONS)?;
     let params: MessagesParams = json::read(&body)?;
@@ -129,6 +148,7 @@ pub(super) fn read(mut body: Value, purpose: Purpose) -> Result<ChatRequest, Api
     let first_turn_as_sent = Some(first_turn(&sent).to_vec());
     let mut request =
         ChatRequest { first_turn_as_sent, ..ChatRequest::new(&body, turns::join(sent), names)? };
+    request.start_only_if(refuse(&body, WITHOUT_CHOICES));
     let chat = &mut request.chat;
     if let Some(sequences) = params.stop_sequences {
         chat.stop = stop_strings("stop_sequences", TextOr::List(sequences))?;
@@ -136,13 +156,17 @@ pub(super) fn read(mut body: Value, purpose: Purpose) -> Result<ChatRequest, Api
     let functions = params.tools.into_iter().map(CustomTool::into_function).collect();
     chat.tools = params.tool_choice.unwrap_or_default().into_params()?.apply(functions)?;
     chat.json_schema = format.map_or(Ok(None), |it| it.json_schema(format_field))?;
+    let display = params.thinking.as_ref().and_then(|it| it.display).unwrap_or_default();
     chat.reasoning_effort = params.thinking.map(|it| it.effort(params.output_config.effort).name());
-    Ok(request)
+    Ok((request, display))
 }
 
 impl CustomTool {
     fn into_function(self) -> Function {
-        Function::new(self.name, self.description, self.input_schema, self.strict == Some(true))
+        let examples = self.input_examples.into_iter().flatten();
+        let examples = examples.map(|ObjectArguments(input)| format!("Example input: {input}"));
+        let description = Vec::from_iter(self.description.into_iter().chain(examples)).join("\n");
+        Function::new(self.name, Some(description), self.input_schema, self.strict == Some(true))
     }
 }
 

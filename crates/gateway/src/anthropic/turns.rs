@@ -38,6 +38,8 @@ struct InputBlock {
     content: Option<TextOr<TextPart>>,
     /// If true, the model is shown `Error: ` before the result.
     is_error: Option<bool>,
+    /// `completed`, or `failed`, which means the same as `is_error`.
+    status: Option<String>,
 }
 
 /// Images, documents and the blocks of server tools are refused.
@@ -139,7 +141,7 @@ impl InputBlock {
             (BlockKind::ToolResult, Role::User) => {
                 let tool_call_id = Some(required(self.tool_use_id, "tool_use_id")?);
                 let mut result = self.content.map(TextOr::into_text).unwrap_or_default();
-                if self.is_error == Some(true) {
+                if self.is_error == Some(true) || self.status.as_deref() == Some("failed") {
                     result.insert_str(0, "Error: ");
                 }
                 messages.push(Message { tool_call_id, ..Message::new(Role::Tool, result) });

@@ -44,6 +44,9 @@ pub(crate) struct ErrorDetails {
     pub(crate) r#type: &'static str,
     pub(crate) param: Option<String>,
     pub(crate) code: &'static str,
+    /// Only in Anthropic's API, for an error from which its SDKs can recover.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) details: Option<serde_json::Value>,
 }
 
 impl ApiError {
@@ -122,7 +125,9 @@ impl ApiError {
             _ => "invalid_request_error",
         };
         let (message, param) = (shortened(&self.message), self.field.as_deref().map(shortened));
-        ErrorBody { error: ErrorDetails { message, r#type: kind, param, code: self.code } }
+        ErrorBody {
+            error: ErrorDetails { message, r#type: kind, param, code: self.code, details: None },
+        }
     }
 }
 

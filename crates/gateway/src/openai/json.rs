@@ -66,6 +66,8 @@ pub(crate) fn read<T: DeserializeOwned>(body: &Value) -> Result<T, ApiError> {
         if let Some(name) = reason.strip_prefix("missing field ") {
             return missing(format!("{path}.{}", name.trim_matches('`')).trim_start_matches('.'));
         }
+        let reason =
+            reason.replace("a nonzero u32", &format!("a whole number from 1 to {}", u32::MAX));
         let code =
             if reason.starts_with("invalid type") { "invalid_type" } else { "invalid_value" };
         ApiError::new(StatusCode::BAD_REQUEST, code, format!("`{path}`: {reason}")).about(&path)
@@ -152,6 +154,16 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for TextOrVisitor<T> {
     }
 }
 
+/// For serde's `deserialize_with`. PHP and Lua write an empty map as `[]`.
+pub(super) fn map_or_empty_array<'de, D: Deserializer<'de>, T: DeserializeOwned + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    match Value::deserialize(deserializer)? {
+        Value::Array(items) if items.is_empty() => Ok(T::default()),
+        other => T::deserialize(other).map_err(Error::custom),
+    }
+}
+
 /// A field that is refused unless it is empty or false.
 pub(crate) struct Unsupported;
 
@@ -168,6 +180,15 @@ impl<'de> Deserialize<'de> for Unsupported {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_limit_that_is_out_of_range_is_told_its_range() {
+        for limit in [0, 1_u64 << 32] {
+            let error =
+                read::<secrets::KeyLimits>(&serde_json::json!({"at_once": limit})).unwrap_err();
+            assert!(error.to_string().ends_with("a whole number from 1 to 4294967295"), "{error}");
+        }
+    }
 
     #[test]
     fn a_body_may_have_a_byte_order_mark_and_another_encoding_is_named_as_the_fault() {

@@ -7,19 +7,20 @@ use utoipa::ToSchema;
 use super::arguments::Arguments;
 use super::json::{TextOr, Unsupported};
 use super::tools::FunctionKind;
+use crate::ApiError;
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct InputMessage {
     role: InputRole,
-    /// Only the roles `assistant` and `function` may have no content. Parts are joined by newlines.
+    /// Only the roles `assistant`, `tool` and `function` may have no content. Parts are joined by newlines.
     content: Option<TextOr<TextPart>>,
     tool_calls: Option<Vec<InputCall>>,
     /// For the role `tool`: the call that this answers.
     tool_call_id: Option<String>,
     /// The older form of one call. The message that answers it has the role `function`.
     function_call: Option<InputFunction>,
-    /// For the role `function`: the function that was called.
-    name: Option<String>,
+    /// Who spoke, which the model is not told. For the role `function`: the function that was called.
+    pub(super) name: Option<String>,
     /// What an assistant said in place of `content`.
     refusal: Option<String>,
     #[schema(ignore, value_type = bool)]
@@ -99,12 +100,37 @@ impl InputMessage {
         };
         let content = match (self.content, &self.role) {
             (Some(content), _) => content.into_text(),
-            (None, InputRole::Assistant | InputRole::Function) => self.refusal.unwrap_or_default(),
+            (None, InputRole::Assistant | InputRole::Tool | InputRole::Function) => {
+                self.refusal.unwrap_or_default()
+            }
             (None, _) => return Err("content"),
         };
         let tool_calls = calls.chain(older_call).collect();
         Ok(Message { role: self.role.into(), content, tool_calls, tool_call_id })
     }
+}
+
+/// A prompt has roles and no names. So this refuses a chat in which only the messages' `names` tell two
+/// speakers of one role apart.
+pub(super) fn check_speakers(
+    messages: &[Message],
+    names: &[Option<String>],
+) -> Result<(), ApiError> {
+    for role in [Role::System, Role::User, Role::Assistant] {
+        let named =
+            messages.iter().zip(names).enumerate().filter_map(|(index, (message, name))| {
+                let speaks = message.role == role && !message.content.is_empty();
+                Some((index, name.as_deref().filter(|_| speaks)?, &message.content))
+            });
+        if let Some((index, name, _)) = named.clone().find(|(_, name, text)| !text.contains(name))
+            && named.clone().any(|(_, other, _)| other != name)
+        {
+            let message = "the model is not shown `name`, so it could not tell these speakers apart; \
+                           put each name in its message's text";
+            return Err(ApiError::invalid(&format!("messages[{index}].name"), message));
+        }
+    }
+    Ok(())
 }
 
 impl From<InputRole> for Role {

@@ -107,13 +107,17 @@ pub(super) fn opening(
         earlier_privacy,
         cache_salt,
         first_turn_as_sent,
+        objection,
         ..
     } = request;
     let prompt = caller.page.as_ref().map(|page| page.system_prompt()).filter(|it| !it.is_empty());
-    let objection = match prompt.map(|prompt| add_system_prompt(&mut chat, prompt)) {
-        Some(Err(error)) if !repeatable => return Err(error),
-        // The request may repeat one that was accepted before the operator set a system prompt.
-        added => added.and_then(Result::err),
+    let prompt_error = prompt.and_then(|prompt| add_system_prompt(&mut chat, prompt).err());
+    let operator_prompt = prompt.is_some() && prompt_error.is_none();
+    let objection = match objection.or(prompt_error) {
+        Some(error) if !repeatable => return Err(error),
+        // The request may repeat one that was accepted before an upgrade, or before the operator set a
+        // system prompt.
+        objection => objection,
     };
     let account = caller.permit.account();
     let mut request = OpenStream {
@@ -121,7 +125,7 @@ pub(super) fn opening(
         at_once: caller.permit.at_once(),
         model: model.filter(|name| name != ANY_MODEL),
         cache_salt,
-        operator_prompt: prompt.is_some() && objection.is_none(),
+        operator_prompt,
         privacy: privacy.max(earlier_privacy).max(caller.privacy),
         resuming: !caller.permit.may_start() || objection.is_some(),
         ..OpenStream::new(stream.id, caller.id, chat)

@@ -25,6 +25,7 @@ pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames, u8), ApiError> {
     } else {
         return Err(json::missing("messages"));
     };
+    let request = request.check_as_new()?;
     Ok((request.chat, request.names, request.choices))
 }
 

@@ -10,7 +10,9 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::json::{self, TextOr, Whole, must_be, within};
-use super::unsupported::{IN_ANY_REQUEST, WITH_A_PENALTY, refuse};
+use super::unsupported::{
+    IN_A_NEW_REQUEST, IN_ANY_REQUEST, WITH_A_PENALTY, refuse, refuse_best_of,
+};
 use crate::ApiError;
 
 const MAX_STOP_STRINGS: usize = 16;
@@ -60,7 +62,7 @@ pub(crate) struct CommonParams {
     #[schema(minimum = 0.01, maximum = 100, default = 1)]
     repeat_penalty: Option<f32>,
     /// From token ids to what is added to their logits, from -100 to 100.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "json::map_or_empty_array")]
     logit_bias: BTreeMap<String, f32>,
     /// Fixes the text. If it is absent or -1, one is chosen.
     #[schema(value_type = Option<i64>)]
@@ -121,6 +123,8 @@ pub(crate) struct ChatRequest {
     pub(crate) streamed: bool,
     /// Its `n`.
     pub(crate) choices: u8,
+    /// Why it may not start a stream, although it may find one that it started earlier.
+    pub(crate) objection: Option<ApiError>,
 }
 
 impl ChatRequest {
@@ -131,6 +135,7 @@ impl ChatRequest {
         mut names: FieldNames,
     ) -> Result<Self, ApiError> {
         refuse(body, IN_ANY_REQUEST)?;
+        refuse_best_of(body)?;
         let params: CommonParams = json::read(body)?;
         let processors = params.processors()?;
         let LogitProcessors { repetition_penalty, frequency_penalty, presence_penalty, .. } =
@@ -166,7 +171,18 @@ impl ChatRequest {
             cache_salt: params.cache_salt,
             streamed: params.stream,
             choices: 1,
+            objection: refuse(body, IN_A_NEW_REQUEST).err(),
         })
+    }
+
+    /// Keeps the request from starting a stream if `check` has failed.
+    pub(crate) fn start_only_if(&mut self, check: Result<(), ApiError>) {
+        self.objection = self.objection.take().or(check.err());
+    }
+
+    /// For a use in which the request cannot be a repeat.
+    pub(crate) fn check_as_new(self) -> Result<Self, ApiError> {
+        self.objection.clone().map_or(Ok(self), Err)
     }
 }
 

@@ -30,7 +30,8 @@ use self::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::openai::headers::{
-    ResumeHeaders, idempotency_key, key_to_erase, secret, stream_headers,
+    LAST_EVENT_ID, ResumeHeaders, idempotency_key, key_to_erase, last_event_id, secret,
+    stream_headers,
 };
 use crate::openai::json;
 use crate::openai::memory_estimate::pay_for;
@@ -57,6 +58,11 @@ pub(crate) async fn create(
     let (streamed, background, key) =
         (request.streamed, label.background, idempotency_key(&headers)?);
     framing.check(streamed)?;
+    if last_event_id(&headers)?.0 > 0 {
+        let message =
+            "to resume a response, get it by its id with `stream=true` and `starting_after`";
+        return Err(ApiError::invalid(LAST_EVENT_ID, message));
+    }
     check_model(&gateway, &request, key.is_some()).await?;
     let name = ResponseId::new(&gateway.service, caller.id, key);
     let seal = (!label.store).then(|| match secret(&headers).zip(key) {

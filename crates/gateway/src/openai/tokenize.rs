@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use super::chat::request::read_chat;
 use super::json::{self, Whole, missing};
-use super::unsupported::{WITH_A_TEXT, refuse};
+use super::unsupported::{IN_TOKENIZING, WITH_A_TEXT, refuse};
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::state::{ANY_MODEL, Gateway};
@@ -66,13 +66,14 @@ pub(crate) async fn tokenize(
     body: Body,
 ) -> Result<Json<Tokens>, ApiError> {
     let body = json::receive(body, &caller.permit).await?;
+    refuse(&body, IN_TOKENIZING)?;
     let TokenizeRequest { model, prompt } = json::read(&body)?;
     let chat = match prompt {
         Some(text) => {
             refuse(&body, WITH_A_TEXT)?;
             Chat { form: PromptForm::Text, ..Chat::new(vec![Message::new(Role::User, text)]) }
         }
-        None if body.get("messages").is_some() => read_chat(&body)?.chat,
+        None if body.get("messages").is_some() => read_chat(&body)?.check_as_new()?.chat,
         None => return Err(missing("prompt")),
     };
     // The parsed JSON takes many times the memory of its text, and an anchor may take seconds.

@@ -40,9 +40,8 @@ pub(crate) struct Function {
     #[schema(value_type = Option<Object>)]
     parameters: Option<Map<String, Value>>,
     /// If true, the request is refused unless the whole schema can be enforced.
-    #[schema(value_type = Option<bool>, default = false)]
-    #[serde(default)]
-    strict: Value,
+    #[schema(default = false)]
+    strict: Option<bool>,
 }
 
 /// How the tools may be used.
@@ -96,7 +95,7 @@ impl ToolParams {
     /// Combines the functions with `tool_choice`. With `none`, the model is not told of the tools
     /// at all.
     pub(crate) fn apply(self, functions: Vec<Function>) -> Result<Tools, ApiError> {
-        let strict = functions.iter().filter(|function| function.strict == true);
+        let strict = functions.iter().filter(|function| function.strict == Some(true));
         let strict = strict.map(|function| function.name.clone()).collect();
         let mut offered: Vec<Tool> = functions.into_iter().map(Tool::from).collect();
         check_names(&offered)?;
@@ -104,8 +103,11 @@ impl ToolParams {
         let mut mode = &asked;
         if asked["type"] == "allowed_tools" {
             let allowed = asked.get("allowed_tools").unwrap_or(&asked);
-            let listed = allowed["tools"].as_array().into_iter().flatten();
-            let names: BTreeSet<_> = listed.filter_map(function_name).collect();
+            let listed = allowed["tools"].as_array();
+            let names: Option<BTreeSet<_>> =
+                listed.and_then(|it| it.iter().map(function_name).collect());
+            let names =
+                names.ok_or_else(|| must_be("tool_choice", "given functions as its `tools`"))?;
             offered.retain(|tool| names.contains(&*tool.name));
             mode = &allowed["mode"];
         }
@@ -113,7 +115,7 @@ impl ToolParams {
             (Some("none"), _) => return Ok(Tools::default()),
             (Some("auto"), _) if offered.is_empty() => return Ok(Tools::default()),
             (Some("auto"), _) => ToolChoice::Auto,
-            (Some("required"), _) if !offered.is_empty() => ToolChoice::Required,
+            (Some("required" | "any"), _) if !offered.is_empty() => ToolChoice::Required,
             (_, Some(name)) if offered.iter().any(|tool| tool.name == name) => {
                 ToolChoice::Named(name.into())
             }
@@ -129,7 +131,9 @@ impl ToolParams {
 }
 
 fn function_name(choice: &Value) -> Option<&str> {
-    choice.get("function").unwrap_or(choice)["name"].as_str()
+    let is_function =
+        choice["type"].is_null() || choice["type"] == "function" || choice["type"] == "tool";
+    choice.get("function").unwrap_or(choice)["name"].as_str().filter(|_| is_function)
 }
 
 fn check_names(tools: &[Tool]) -> Result<(), ApiError> {
@@ -177,7 +181,7 @@ impl Function {
         let Self { name, description, parameters, strict, .. } = self;
         json!({
             "type": "function", "name": name, "description": description,
-            "parameters": parameters, "strict": *strict == true,
+            "parameters": parameters, "strict": *strict == Some(true),
         })
     }
 }

@@ -1,11 +1,13 @@
 //! The fields of other servers' requests that would change the reply, and that draftmesh does not
-//! honour. Any other unknown field is ignored.
+//! honour. Any other unknown field is ignored. A test walks the types of OpenAI's and Anthropic's SDKs,
+//! and fails for a field that is neither read, nor refused, nor listed in docs/api.md as ignored.
 
 use serde_json::Value;
 
 use crate::ApiError;
 
-/// Fields' names, and the JSON values at which those fields change nothing and are accepted.
+/// Fields' names, and the JSON values at which those fields change nothing and are accepted. A name
+/// such as `tools.async` is a path, which goes through every item of an array.
 pub(crate) type Fields = &'static [(&'static str, &'static [&'static str])];
 
 const NEVER: &[&str] = &[];
@@ -27,7 +29,7 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
     ("bad_words_ids force_words_ids suppress_tokens", EMPTY),
     ("allowed_token_ids bad_words banned_tokens banned_strings custom_token_bans", EMPTY),
     // Sampling.
-    ("best_of num_beams length_penalty guidance_scale n_cmpl num_return_sequences", ONE),
+    ("num_beams length_penalty guidance_scale n_cmpl num_return_sequences", ONE),
     ("random_seed", NEVER),
     ("sampler_seed", &["-1"]),
     ("typical_p typical tfs_z tfs encoder_repetition_penalty", ONE),
@@ -70,6 +72,44 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
     ("function_call", &[r#""none""#, r#""auto""#]),
 ];
 
+/// These refuse only a request that would start a stream. An earlier release ignored them, so a repeat
+/// that has one may belong to a stream that exists.
+pub(super) const IN_A_NEW_REQUEST: Fields = &[
+    // Python's SDKs merge this into the body. Sent as it is, it would hide a field such as `private`.
+    ("extra_body extraBody", EMPTY),
+    // The reply.
+    ("verbosity text.verbosity", &[r#""medium""#]),
+    ("num_ctx output_config.task_budget resumption.token", NEVER),
+    ("resumption.type", &[r#""disabled""#]),
+    ("prompt_cache_options.prewarm", FALSE),
+    // Reasoning.
+    ("include_reasoning separate_reasoning", TRUE),
+    ("reasoning_format", &[r#""auto""#, r#""deepseek""#, r#""parsed""#]),
+    ("reasoning.context", &[r#""auto""#, r#""current_turn""#]),
+    ("reasoning.mode", &[r#""standard""#]),
+    ("reasoning.experimental", EMPTY),
+    ("reasoning.max_tokens", NEVER),
+    ("reasoning.enabled", TRUE),
+    ("reasoning.exclude", FALSE),
+    // The conversation.
+    ("context_management.type context_management.compact_threshold", NEVER),
+    ("messages.clear_at", &[r#""never""#]),
+    ("messages.output_config", EMPTY),
+    // Tools, and earlier calls.
+    ("tools.allowed_callers tools.function.allowed_callers", &[r#"["direct"]"#]),
+    ("tools.defer_loading tools.function.defer_loading tools.async input.async", FALSE),
+    ("tools.output_schema input.namespace messages.content.toolset_name", EMPTY),
+    ("input.caller.type messages.content.caller.type", &[r#""direct""#]),
+    ("messages.content.status", &[r#""completed""#, r#""failed""#]),
+];
+
+/// The same for what only a completion's choices can hold.
+pub(crate) const WITHOUT_CHOICES: Fields = &[("return_token_ids return_token_origins", FALSE)];
+
+/// The same for what only a chat template can do.
+pub(super) const WITHOUT_A_TEMPLATE: Fields =
+    &[("reasoning_effort", NEVER), ("tool_choice", &[r#""none""#, r#""auto""#])];
+
 /// What only the Responses API has.
 pub(crate) const IN_COMPLETIONS: Fields =
     &[("previous_response_id instructions input text reasoning", EMPTY)];
@@ -96,7 +136,7 @@ pub(crate) const IN_MESSAGES: Fields = &[
 pub(super) const IN_EMBEDDINGS: Fields = &[
     // The text that the model reads.
     ("messages prompt_name input_type task task_type max_tokens", NEVER),
-    ("instruction prompt chat_template options lora lora_path", EMPTY),
+    ("instruction prompt chat_template options lora lora_path extra_body extraBody", EMPTY),
     ("modality", &[r#""text""#]),
     ("truncate_prompt_tokens", &["-1"]),
     ("add_special_tokens truncate truncation", TRUE),
@@ -115,19 +155,44 @@ pub(super) const IN_EMBEDDINGS: Fields = &[
 pub(super) const WITH_A_TEXT: Fields =
     &[("add_special_tokens add_special add_bos_token parse_special", TRUE)];
 
+/// What asks `/tokenize` for each token's text.
+pub(super) const IN_TOKENIZING: Fields = &[("with_pieces return_token_strs", FALSE)];
+
 /// The window of a penalty. Here it is always the whole text.
 pub(super) const WITH_A_PENALTY: Fields =
     &[("repeat_last_n", &["-1"]), ("repetition_penalty_range rep_pen_range", ZERO)];
 
 /// Refuses the first of `fields` that `body` gives a value that is not harmless.
 pub(crate) fn refuse(body: &Value, fields: Fields) -> Result<(), ApiError> {
-    for (names, harmless) in fields {
-        for (name, value) in names.split(' ').filter_map(|name| Some((name, body.get(name)?))) {
-            let mut harmless = harmless.iter().filter_map(|json| json.parse::<Value>().ok());
-            if !harmless.any(|it| it == *value || it.is_number() && it.as_f64() == value.as_f64()) {
-                return Err(ApiError::unsupported(name));
-            }
+    for (paths, harmless) in fields {
+        if let Some(field) = paths.split(' ').find_map(|path| first_harmful(body, path, harmless)) {
+            return Err(ApiError::unsupported(field.trim_start_matches('.')));
         }
     }
     Ok(())
+}
+
+/// Where `path` first leads from `value` to a value that is not `harmless`, such as `.tools[2].async`.
+fn first_harmful(value: &Value, path: &str, harmless: &[&str]) -> Option<String> {
+    if path.is_empty() {
+        let mut harmless = harmless.iter().map(|it| it.parse::<Value>().expect("it is JSON"));
+        let is_same = |it: Value| it == *value || it.is_number() && it.as_f64() == value.as_f64();
+        return (!value.is_null() && !harmless.any(is_same)).then(String::new);
+    }
+    if let Value::Array(items) = value {
+        let within =
+            |(index, item)| Some(format!("[{index}]{}", first_harmful(item, path, harmless)?));
+        return items.iter().enumerate().find_map(within);
+    }
+    let (name, rest) = path.split_once('.').unwrap_or((path, ""));
+    Some(format!(".{name}{}", first_harmful(value.get(name)?, rest, harmless)?))
+}
+
+/// `best_of` changes nothing if every one of those replies is returned.
+pub(super) fn refuse_best_of(body: &Value) -> Result<(), ApiError> {
+    let choices = body.get("n").map_or(Some(1.0), Value::as_f64);
+    match body.get("best_of").map(Value::as_f64) == Some(choices) {
+        true => Ok(()),
+        false => refuse(body, &[("best_of", ONE)]),
+    }
 }

@@ -11,6 +11,7 @@ mod departures;
 mod embeddings;
 mod failover;
 mod hostile;
+mod inner_fields;
 mod keep_alive;
 mod keys;
 mod limits;

@@ -232,3 +232,31 @@ async fn a_number_in_an_earlier_call_keeps_its_digits_in_every_api() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_model_is_shown_that_a_tool_failed_and_the_examples_of_its_input() {
+    let result =
+        json!({"type": "tool_result", "tool_use_id": "1", "content": "lost", "status": "failed"});
+    let tool = json!({"name": "f", "description": "Finds.", "input_schema": {}, "input_examples": [{"a": 1}]});
+    let mut ledger = calling_ledger();
+    ask(
+        &mut ledger,
+        &[],
+        json!({"messages": [{"role": "user", "content": [result]}], "tools": [tool]}),
+    )
+    .await;
+    let chat = ledger.latest.unwrap().chat;
+    assert_eq!(chat.messages[0].content, "Error: lost");
+    assert_eq!(chat.tools.offered[0].description, "Finds.\nExample input: {\"a\":1}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn omitted_thinking_has_its_block_but_no_text() {
+    for (display, is_shown) in [("summarized", true), ("omitted", false)] {
+        let fields = |stream| json!({"stream": stream, "thinking": {"type": "adaptive", "display": display}});
+        let whole = ask(&mut calling_ledger(), &[], fields(false)).await.1.json().await;
+        assert_eq!(whole["content"][0]["thinking"], if is_shown { "Hm." } else { "" });
+        let events = ask(&mut calling_ledger(), &[], fields(true)).await.1.events().await;
+        assert_eq!(format!("{events:?}").contains("Hm"), is_shown);
+    }
+}

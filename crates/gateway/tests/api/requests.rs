@@ -62,6 +62,8 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("response_format", json!({"type": "json_schema", "json_schema": {"type": "null"}}), ""),
         ("response_format", json!({"type": "json_schema", "json_schema": {"shema": {}}}), ""),
         ("nvext", json!({"guided_choice": ["yes"]}), ""),
+        ("best_of", json!(2), ""),
+        ("logit_bias", json!([[5, 1]]), ""),
         ("random_seed", json!(7), ""),
         ("max_length", json!(7), ""),
         ("modalities", json!(["audio"]), ""),
@@ -212,6 +214,21 @@ fn a_request_means_the_same_however_a_client_spells_it() {
         (
             json!({"messages": [{"role": "user", "content": "Hi", "images": [], "prefix": false}]}),
             json!({}),
+        ),
+        (json!({"logit_bias": [], "n": 2, "best_of": 2}), json!({})),
+        (
+            json!({"input": "Hi", "tools": [{"name": "f"}], "tool_choice": "any"}),
+            json!({"input": "Hi", "tools": [{"name": "f"}], "tool_choice": "required"}),
+        ),
+        (
+            turns(
+                json!({"role": "assistant", "function_call": {"name": "f", "arguments": {}}}),
+                json!({"role": "tool", "tool_call_id": "f", "content": null}),
+            ),
+            turns(
+                json!({"role": "assistant", "function_call": function}),
+                json!({"role": "tool", "tool_call_id": "f", "content": ""}),
+            ),
         ),
         (json!({"prompt": [[5.0, 6]]}), json!({"prompt": [5, 6]})),
         (

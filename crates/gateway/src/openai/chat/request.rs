@@ -9,13 +9,13 @@ use utoipa::ToSchema;
 
 use crate::ApiError;
 use crate::openai::json::{self, Whole, missing, must_be, within};
-use crate::openai::message::InputMessage;
+use crate::openai::message::{InputMessage, check_speakers};
 use crate::openai::request::{
     ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs,
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_COMPLETIONS, WITH_A_TEXT, refuse};
+use crate::openai::unsupported::{IN_COMPLETIONS, WITH_A_TEXT, WITHOUT_A_TEMPLATE, refuse};
 
 /// The default `max_tokens` of the Completions API, as at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;
@@ -83,11 +83,13 @@ pub(super) struct StreamParams {
 pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
     refuse(body, &[("prompt", &[])])?;
     let params: ChatParams = json::read(body)?;
+    let speakers: Vec<_> = params.messages.iter().map(|it| it.name.clone()).collect();
     let messages = params.messages.into_iter().enumerate().map(|(index, message)| {
         message.read().map_err(|member| missing(&format!("messages[{index}].{member}")))
     });
     let mut request =
         read(body, "messages", messages.collect::<Result<_, _>>()?, params.response_format)?;
+    request.start_only_if(check_speakers(&request.chat.messages, &speakers));
     let chat = &mut request.chat;
     request.names.require_some(&chat.messages)?;
     let functions = params.tools.into_iter().map(|tool| tool.function).collect();
@@ -108,6 +110,7 @@ pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
     let (form, messages) = prompt(&params.prompt)
         .ok_or_else(|| must_be("prompt", "one string, or one array of token ids"))?;
     let mut request = read(body, "prompt", messages, params.response_format)?;
+    request.start_only_if(refuse(body, WITHOUT_A_TEMPLATE));
     let chat = &mut request.chat;
     chat.form = form;
     chat.max_tokens = chat.max_tokens.or(Some(DEFAULT_COMPLETION_TOKENS));

@@ -20,7 +20,7 @@ use crate::openai::request::{
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_RESPONSES, refuse};
+use crate::openai::unsupported::{IN_RESPONSES, WITHOUT_CHOICES, refuse};
 
 const NAMES: FieldNames =
     FieldNames { messages: "input", max_tokens: "max_output_tokens", format: "text.format" };
@@ -226,6 +226,7 @@ impl ResponseParams {
         let system =
             self.instructions.iter().map(|text| Message::new(Role::System, text)).collect();
         let mut request = ChatRequest::new(body, system, NAMES)?;
+        request.start_only_if(refuse(body, WITHOUT_CHOICES));
         let (echo, chat) = (self.echo(body).to_string(), &mut request.chat);
         chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
         let format = self.text.and_then(|text| text.format);

@@ -1,0 +1,115 @@
+//! Fields at any depth that would change the answer, and are not supported.
+
+use serde_json::{Value, json};
+
+use crate::rig::{FINISHED, Ledger, Rig};
+
+const CHAT: &str = "POST /v1/chat/completions";
+const RESPONSES: &str = "POST /v1/responses";
+const MESSAGES: &str = "POST /v1/messages";
+const KEY: (&str, &str) = ("idempotency-key", "key");
+
+/// A request that is served, with a tool and an earlier call to it.
+fn plain(route: &str) -> Value {
+    let mut body = match route {
+        CHAT => json!({"messages": [
+            {"role": "user", "name": "Ann", "content": "Hello"},
+            {"role": "assistant", "name": "Desk", "content": "Yes?"},
+            {"role": "user", "name": "Ann", "content": "Who am I?"},
+        ]}),
+        RESPONSES => json!({
+            "input": [{"type": "function_call", "call_id": "1", "name": "f", "arguments": "{}"}],
+            "tools": [{"type": "function", "name": "f"}],
+        }),
+        MESSAGES => json!({
+            "messages": [
+                {"role": "system", "content": "Be brief."},
+                {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1"}]},
+            ],
+            "tools": [{"name": "f", "input_schema": {}}, {"name": "g", "input_schema": {}}],
+        }),
+        _ => json!({"prompt": "Once"}),
+    };
+    body["model"] = "default".into();
+    body
+}
+
+fn with(route: &str, field: &str, value: Value) -> Value {
+    let mut body = plain(route);
+    let steps = field.split(['.', '[', ']']).filter(|step| !step.is_empty());
+    *steps.fold(&mut body, |outer, step| match step.parse::<usize>() {
+        Ok(index) => &mut outer[index],
+        Err(_) => &mut outer[step],
+    }) = value;
+    body
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_harmful_value_starts_no_stream_but_finds_one_that_was_started_without_heeding_it() {
+    for (route, field, harmless, harmful) in [
+        (CHAT, "extra_body", json!({}), json!({"private": true})),
+        (CHAT, "verbosity", json!("medium"), json!("low")),
+        (CHAT, "num_ctx", json!(null), json!(16)),
+        (CHAT, "reasoning_format", json!("parsed"), json!("raw")),
+        (CHAT, "include_reasoning", json!(true), json!(false)),
+        (CHAT, "messages[0].name", json!("Ann"), json!("Bob")),
+        ("POST /v1/completions", "tool_choice", json!("none"), json!("required")),
+        (RESPONSES, "extra_body", json!(null), json!({"privacy": "trusted"})),
+        (RESPONSES, "tools[0].allowed_callers", json!(["direct"]), json!(["programmatic"])),
+        (RESPONSES, "prompt_cache_options.prewarm", json!(false), json!(true)),
+        (RESPONSES, "input[0].namespace", json!(null), json!("loans")),
+        (RESPONSES, "return_token_ids", json!(false), json!(true)),
+        (MESSAGES, "extra_body", json!({}), json!({"private": true})),
+        (MESSAGES, "tools[1].defer_loading", json!(false), json!(true)),
+        (MESSAGES, "messages[0].clear_at", json!("never"), json!("next_user_message")),
+        (MESSAGES, "messages[1].content[0].status", json!("completed"), json!("running")),
+    ] {
+        let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+        let [harmless, harmful] = [harmless, harmful].map(|value| with(route, field, value));
+        for headers in [&[][..], &[KEY]] {
+            let refusal = ledger.call(&mut rig, route, headers, &harmful).await;
+            assert_eq!(refusal.status, 400, "{field}");
+            assert_eq!(refusal.error_param().await.1, field);
+        }
+        assert!(ledger.streams.is_empty());
+        for body in [harmless, harmful] {
+            assert_eq!(ledger.call(&mut rig, route, &[KEY], &body).await.status, 200, "{body}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn several_speakers_are_served_if_their_texts_name_them() {
+    let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+    let said = |name| json!({"role": "user", "name": name, "content": format!("{name}: Hello")});
+    let body = with(CHAT, "messages", json!([said("Ann"), said("Bob")]));
+    assert_eq!(ledger.call(&mut rig, CHAT, &[], &body).await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_cannot_be_read_is_refused_and_not_taken_for_its_default() {
+    let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+    for (route, field, value) in [
+        (RESPONSES, "tools[0].strict", json!("true")),
+        (
+            RESPONSES,
+            "tool_choice",
+            json!({"type": "allowed_tools", "mode": "auto", "tools": ["f"]}),
+        ),
+        (RESPONSES, "tool_choice", json!({"type": "mcp", "name": "f"})),
+        ("POST /tokenize", "with_pieces", json!(true)),
+    ] {
+        let refusal = ledger.call(&mut rig, route, &[], &with(route, field, value)).await;
+        assert_eq!(refusal.error_param().await, (400, field.into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_is_not_sent_again_from_its_start_to_a_client_that_asks_for_the_rest() {
+    let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+    let (body, headers) = (with(RESPONSES, "stream", true.into()), [("last-event-id", "2"), KEY]);
+    for headers in [&headers[..1], &headers] {
+        let refusal = ledger.call(&mut rig, RESPONSES, headers, &body).await;
+        assert_eq!(refusal.error_param().await, (400, "Last-Event-ID".into()));
+    }
+}
