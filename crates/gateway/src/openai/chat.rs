@@ -74,7 +74,7 @@ async fn answer(
     let replies = open_all(gateway, &caller, request, stream, reading).await?;
 
     let stream_headers = headers::stream_headers(&replies[0].opened, replies[0].cell);
-    let encoder = CompletionEncoder::new(endpoint, stream.id, &replies[0].opened, output);
+    let encoder = CompletionEncoder::new(endpoint, stream.id, &replies[0].opened, output, headers);
     if streamed {
         let events = CompletionEvents(encoder, Choices::new(replies, reading.seen));
         return Ok((stream_headers, sse::respond(events)).into_response());

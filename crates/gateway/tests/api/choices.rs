@@ -110,3 +110,16 @@ async fn hanging_up_cancels_every_choice_even_before_they_are_known_to_have_open
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_only_tokens() {
+    let (body, helper) =
+        (request(json!({"logprobs": true})), [("x-stainless-helper-method", "stream")]);
+    for (headers, expected) in [(&helper[..], json!([null, "a", "b"])), (&[], json!(["a", "b"]))] {
+        let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
+        let events = ledger.call(&mut rig, CHAT, headers, &body).await.events().await;
+        let [chunks @ .., Event::Done, Event::Closed] = &events[..] else { panic!("{events:?}") };
+        let token = |it: &Event| it.json()["choices"][0]["logprobs"]["content"][0]["token"].clone();
+        assert_eq!(Value::from_iter(chunks.iter().map(token)), expected);
+    }
+}

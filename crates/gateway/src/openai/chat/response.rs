@@ -1,5 +1,6 @@
 //! A completion on the wire: whole, or as one server-sent event for each token.
 
+use axum::http::HeaderMap;
 use model::{ReplyParts, Token, ToolCall};
 use protocol::integrity::CheckedVec;
 use protocol::serving::Opened;
@@ -18,6 +19,8 @@ use crate::openai::sse::{Batch, EventSource, data};
 use crate::upstream::{Finished, Reply, Step, StreamError};
 
 const CHUNK: &str = "chat.completion.chunk";
+/// The header by which an SDK says that one of its helpers, such as `stream()`, will read the answer.
+const SDK_HELPER: &str = "x-stainless-helper-method";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Endpoint {
@@ -32,6 +35,8 @@ pub(super) struct CompletionEncoder {
     bare: bool,
     opened: Opened,
     options: OutputParams,
+    /// Whether the request has [`SDK_HELPER`].
+    is_for_sdk_helper: bool,
 }
 
 /// A completion that is being streamed.
@@ -136,10 +141,12 @@ impl CompletionEncoder {
         stream: StreamId,
         opened: &Opened,
         options: OutputParams,
+        headers: &HeaderMap,
     ) -> Self {
         let bare = endpoint == Endpoint::Completions;
         let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
-        Self { id, bare, opened: opened.clone(), options }
+        let is_for_sdk_helper = headers.contains_key(SDK_HELPER);
+        Self { id, bare, opened: opened.clone(), options, is_for_sdk_helper }
     }
 
     /// The body of a completion that is not streamed.
@@ -181,10 +188,11 @@ impl CompletionEncoder {
     /// miss them or get them twice.
     fn token_event(&self, events: &mut Vec<u8>, id: Position, token: &ChoiceStep) {
         let ChoiceStep { index, ref step, finished } = *token;
-        if step.position == Position(1) && step.logprob.is_some() && !self.bare {
-            // Begin each choice with an empty chunk, because the stream helpers of OpenAI's SDKs count
-            // the log probabilities of a choice's first chunk twice. The chunk holds nothing, so it
-            // does no harm if a client that resumes gets it again.
+        let is_first_logprob = step.position == Position(1) && step.logprob.is_some();
+        if is_first_logprob && !self.bare && (index > 0 || self.is_for_sdk_helper) {
+            // The stream helpers of OpenAI's SDKs count the log probabilities of a choice's first chunk
+            // twice: Node's for every choice, and Python's for all but the first. So they get an empty
+            // chunk first. It holds nothing, so it does no harm if a client that resumes gets it again.
             let delta = Some(Delta::default());
             data(events, &self.envelope(CHUNK, &[Choice { index, delta, ..Choice::default() }]));
         }
@@ -331,8 +339,13 @@ mod tests {
     #[tokio::test]
     async fn a_completion_is_not_written_from_text_that_has_gone_bad_while_it_was_gathered() {
         let (mut reply, options) = (reply(&["Yes", "."]), serde_json::from_str("{}").unwrap());
-        let encoder =
-            CompletionEncoder::new(Endpoint::ChatCompletions, StreamId(1), &reply.opened, options);
+        let encoder = CompletionEncoder::new(
+            Endpoint::ChatCompletions,
+            StreamId(1),
+            &reply.opened,
+            options,
+            &HeaderMap::new(),
+        );
         let (mut steps, end) = reply.whole().await;
         steps.damage()[0].parts.content = "Yet".into();
         assert!(stops(|| encoder.body(vec![(steps, end)])));
