@@ -3,6 +3,7 @@
 
 mod equivalents;
 mod escapes;
+mod key_patterns;
 mod numbers;
 mod relaxing;
 mod strings;
@@ -58,6 +59,7 @@ impl JsonSchema {
         equivalents::rewrite(&mut root);
         // This comes first, since a keyword that is left out may be the reason to leave an object open.
         close_objects(&mut root);
+        key_patterns::replace_exhausted(&mut root);
         if !is_strict {
             relaxing::drop_known_faults(&mut root);
         }
@@ -133,6 +135,7 @@ impl<'a> Faults<'a> {
     fn first_in(&self, schema: &Map<String, Value>) -> Option<Fault> {
         numbers::fault(schema)
             .or_else(|| subschemas::fault(self.root, schema))
+            .or_else(|| subschemas::cycle_fault(self.root, schema))
             .or_else(|| count_fault(schema))
             .or_else(|| self.lacks_unicode_escapes.then(|| escapes::fault(schema))?)
     }

@@ -1,6 +1,7 @@
 //! A reply that finishes fits its schema, whatever the model prefers. The validator shares no code
 //! with the grammar.
 
+mod dictionaries;
 mod schemas;
 mod tools;
 mod white_space;
@@ -344,29 +345,4 @@ fn what_cannot_be_enforced_is_refused_by_its_keyword() {
     }
     prepare(&json!({"required": ["a"], "minProperties": 2})).unwrap();
     prepare(&json!({"properties": {"const": {"maximum": u64::MAX}}})).unwrap();
-}
-
-fn dictionary(keys: Value, values: Value) -> Value {
-    json!({"type": "object", "propertyNames": keys, "additionalProperties": values})
-}
-
-#[test]
-fn a_schema_of_any_depth_is_enforced_or_refused() {
-    let of_one_key = |key, values| dictionary(json!({"enum": [key]}), values);
-    let nested = |depth| (0..depth).fold(json!({}), |inner, _| of_one_key("a", inner));
-    let reserved = of_one_key("$serde_json::private::RawValue", json!({}));
-    // llguidance compiles no unused definition, so even the deepest of these is cheap.
-    for unused in (0..140).map(nested).chain([reserved]) {
-        let schema = json!({"type": "object", "required": ["b"], "$defs": {"unused": unused}});
-        match prepare(&schema) {
-            Ok(request) => assert!(!can_write(&request, "{}"), "{schema}"),
-            Err(error) => assert_eq!(error.field, "response_format"),
-        }
-        for is_strict in [true, false] {
-            match tools::prepare(&schema, is_strict) {
-                Ok(request) => assert!(!can_write(&request, &tools::call("{}")), "{schema}"),
-                Err(error) => assert_eq!(error.field, "tools"),
-            }
-        }
-    }
 }

@@ -144,3 +144,27 @@ fn a_discriminator_whose_values_overlap_does_not_make_a_union_enforceable() {
     case["schema"]["$defs"]["Cat"]["properties"]["kind"]["const"] = "puppy".into();
     assert!(prepare(&case["schema"], true).unwrap_err().message.contains("oneOf"));
 }
+
+#[test]
+fn a_tool_is_served_although_its_references_only_lead_to_each_other() {
+    let mut schema = record(json!({"$ref": "#/$defs/a"}));
+    schema["$defs"] = json!({"a": {"$ref": "#/$defs/b"}, "b": {"$ref": "#/$defs/a"}});
+    assert!(can_write(&prepare(&schema, false).unwrap(), &call(r#"{"v": 1}"#)));
+    assert!(prepare(&schema, true).unwrap_err().message.contains("circular"));
+}
+
+#[test]
+fn an_integer_with_a_fractional_step_has_no_dead_end() {
+    let within = |step, least, most| {
+        record(json!({"type": "integer", "multipleOf": step, "minimum": least, "maximum": most}))
+    };
+    for step in [2.5, 1.23456, 0.75, 3.3] {
+        let request = prepare(&within(step, 1, 4), false).unwrap();
+        assert!(!babbled_arguments(&request, &mut Dice(1)).is_empty());
+    }
+    let request = prepare(&within(0.000032, 1, 4), true).unwrap();
+    assert!(can_write(&request, &call(r#"{"v": 3}"#)));
+    let request = prepare(&within(2.5, 1, 9), true).unwrap();
+    let allowed = (0..11).filter(|it| can_write(&request, &call(&format!(r#"{{"v": {it}}}"#))));
+    assert_eq!(Vec::from_iter(allowed), [5]);
+}

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use serde_json::{Map, Value, json};
 
-use super::subschemas;
+use super::{numbers, subschemas};
 use crate::grammar::source::MAX_SOURCE_BYTES;
 use crate::json_text::RESERVED_PREFIX;
 
@@ -15,6 +15,8 @@ const COUNTS: [&str; 6] =
     ["minLength", "maxLength", "minItems", "maxItems", "minProperties", "maxProperties"];
 /// The most values of one branch's discriminator that are compared. It bounds the time that takes.
 const MAX_TAGS: usize = 64;
+/// References may form a cycle, so only this many are followed.
+const MAX_INDIRECTIONS: usize = 8;
 
 pub(crate) fn is_enforced_format(format: &Value) -> bool {
     format.as_str().is_some_and(|format| FORMATS.contains(&format))
@@ -31,6 +33,7 @@ pub(super) fn rewrite(root: &mut Value) {
                 *count = json!(whole as u64);
             }
         }
+        numbers::make_step_whole(schema);
         // This is how Zod writes that no value fits, for example in one branch of an optional value.
         if schema.get("not").is_some_and(allows_anything) {
             schema.shift_remove("not");
@@ -62,10 +65,30 @@ fn constraints_on_strings(schema: &Value) -> Option<Vec<(&str, &Value)>> {
     let members = schema.as_object()?.iter().map(|(keyword, value)| (&**keyword, value));
     let constrains = |&(keyword, value): &(&str, &Value)| match keyword {
         "type" => *value != "string",
-        "title" | "description" => false,
+        "title" | "description" | "default" | "examples" | "deprecated" | "$comment" => false,
         _ => true,
     };
     Some(members.filter(constrains).collect())
+}
+
+/// The same for the schema that `names` stands for, if it only refers to another or wraps one.
+fn constraints_on_keys<'a>(
+    root: &'a Value,
+    mut names: &'a Value,
+) -> Option<Vec<(&'a str, &'a Value)>> {
+    for _ in 0..MAX_INDIRECTIONS {
+        let constraints = constraints_on_strings(names)?;
+        names = match constraints[..] {
+            [("$ref", Value::String(reference))]
+                if subschemas::fault(root, names.as_object()?).is_none() =>
+            {
+                subschemas::look_up(root, reference)?
+            }
+            [("allOf" | "anyOf", Value::Array(parts))] if parts.len() == 1 => &parts[0],
+            _ => return Some(constraints),
+        };
+    }
+    None
 }
 
 /// The `properties` or `patternProperties` that mean the same as a dictionary's `propertyNames`, if there
@@ -81,14 +104,10 @@ fn list_keys(
     {
         return None;
     }
-    let mut constraints = constraints_on_strings(schema.get("propertyNames")?)?;
-    if let [("$ref", Value::String(reference))] = constraints[..]
-        && subschemas::fault(root, schema["propertyNames"].as_object()?).is_none()
-    {
-        constraints = constraints_on_strings(subschemas::look_up(root, reference)?)?;
-    }
+    let constraints = constraints_on_keys(root, schema.get("propertyNames")?)?;
     let (keyword, keys) = match constraints[..] {
         [("enum", Value::Array(keys))] => ("properties", &keys[..]),
+        [("const", key)] => ("properties", std::slice::from_ref(key)),
         // If required keys were all that matched, llguidance would allow a comma and then no key.
         [("pattern", pattern)] if !schema.contains_key("required") => {
             ("patternProperties", std::slice::from_ref(pattern))

@@ -46,6 +46,23 @@ pub(super) fn fault(schema: &Map<String, Value>) -> Option<Fault> {
     Some(Fault { keyword, reason })
 }
 
+/// Replaces an integer's fractional `multipleOf` by the least whole multiple of it, as 2.5 by 5. With a
+/// fraction, llguidance does not notice a range that holds no value, and a reply can reach a dead end.
+pub(super) fn make_step_whole(schema: &mut Map<String, Value>) {
+    let is_integer = schema.get("type").is_some_and(|it| it == "integer");
+    let step = schema.get("multipleOf").and_then(Value::as_f64).filter(|_| is_integer);
+    let Some(step) = step.map(|it| it.to_string()) else { return };
+    let Some((whole, fraction)) = step.split_once('.') else { return };
+    let Ok(mut numerator) = [whole, fraction].concat().parse::<u64>() else { return };
+    // The denominator is a power of ten, so it has a 2 and a 5 to cancel for each decimal place.
+    for factor in [2, 5].repeat(fraction.len()) {
+        if numerator % factor == 0 {
+            numerator /= factor;
+        }
+    }
+    schema["multipleOf"] = numerator.into();
+}
+
 fn holds_inexact_number(value: &Value) -> bool {
     match value {
         Value::Array(items) => items.iter().any(holds_inexact_number),

@@ -15,6 +15,8 @@ const UNNAMED: [&str; 7] =
     ["allOf", "anyOf", "oneOf", "prefixItems", "items", "additionalItems", "additionalProperties"];
 /// The keywords whose value is data, in which `$id` and `$ref` mean nothing.
 const DATA: [&str; 4] = ["const", "enum", "default", "examples"];
+/// Bounds the time that looking for cycles takes. A longer one is left to the trial.
+const LONGEST_CYCLE: usize = 8;
 
 /// `root` and every schema within it, once each.
 pub(super) fn all(root: &Value) -> Vec<&Map<String, Value>> {
@@ -79,6 +81,16 @@ pub(super) fn fault(root: &Value, schema: &Map<String, Value>) -> Option<Fault> 
     let is_meant = root.pointer(&pointer).is_some_and(|meant| std::ptr::eq(found, meant));
     let reason = "a `$ref` with an escape, such as `~1` or `%20`, is not supported";
     (!is_meant).then(|| Fault { keyword: "$ref", reason: reason.into() })
+}
+
+/// A `$ref` that leads back to its own schema through nothing but references describes no value.
+/// llguidance accepts it, and a reply that got there could not go on.
+pub(super) fn cycle_fault(root: &Value, schema: &Map<String, Value>) -> Option<Fault> {
+    let first = schema.get("$ref")?.as_str()?;
+    let chain = std::iter::successors(Some(first), |it| look_up(root, it)?["$ref"].as_str());
+    let reason = "circular references that lead only to each other have no value";
+    let is_cycle = chain.skip(1).take(LONGEST_CYCLE).any(|it| it == first);
+    is_cycle.then(|| Fault { keyword: "$ref", reason: reason.into() })
 }
 
 /// Rewrites each `$ref` that is within a nested `$id` so that it starts from the root. JSON Schema
