@@ -1,6 +1,7 @@
 //! The official openai SDKs against real processes, and the oracle that they are compared with.
 
 mod cuts;
+mod fields;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::num::NonZero;
