@@ -8,6 +8,6 @@
 
 **Fix.** The pattern's matches are listed, within a budget of 64 KiB. If the object names them all, the pattern becomes `properties`. Compiling it to an automaton would cover more, but this runs outside the sandbox.
 
-**Cost.** None. The dead end remains for a pattern with flags or a class such as `\d`, and where `required` comes from another part of an `allOf`.
+**Cost.** None. The dead end remains for a pattern with flags or with a negated or Unicode class, and where `required` comes from another part of an `allOf`.
 
 **Test.** `no_comma_follows_the_last_key_that_a_pattern_can_match`

@@ -11,7 +11,7 @@ import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, Literal, get_args, get_origin
+from typing import Any, Literal, Required, get_args, get_origin
 
 import openai
 from anthropic.types import message_count_tokens_params, message_create_params
@@ -25,7 +25,7 @@ Schema = dict[str, Any]
 # Makes a whole request from the value of one field.
 Wrap = Callable[[Any], Any]
 
-QUESTION = {"messages": [{"role": "user", "content": "Hello."}], "max_tokens": 1}
+QUESTION: dict[str, Any] = {"messages": [{"role": "user", "content": "Hello."}], "max_tokens": 1}
 APIS = [
     ("/v1/chat/completions", chat_create_params.CompletionCreateParamsBase, QUESTION),
     ("/v1/completions", completion_create_params.CompletionCreateParamsBase, {"prompt": "Once"}),
@@ -86,10 +86,18 @@ def forms(hint: Any) -> Iterator[tuple[Any, bool]]:
         yield {bool: True, int: 2, float: 0.5}.get(hint, "word"), False
 
 
-def tags(kind: Any) -> dict[str, Any]:
-    """The members that say which alternative an object is."""
-    hints = get_type_hints(kind)
-    return {name: next(forms(hints[name]))[0] for name in ("type", "role") if name in hints}
+def sample(form: Any) -> Any:
+    """A value of this form. An object has only the members that it needs."""
+    if not is_typeddict(form):
+        return form
+    value = {}
+    hints = get_type_hints(form, include_extras=True)
+    # The type comes first, so that an unsupported one is the first fault that the gateway meets.
+    for name, hint in sorted(hints.items(), key=lambda it: it[0] != "type"):
+        if get_origin(hint) is Required or name in ("type", "content", "call_id"):
+            inner, is_listed = next(forms(get_type_hints(form)[name]))
+            value[name] = [sample(inner)] if is_listed else sample(inner)
+    return value
 
 
 class Walk:
@@ -97,15 +105,16 @@ class Walk:
         self.route = route
         self.fields: set[str] = set()
 
-    def is_refused(self, body: Any, *fields: str) -> bool:
+    def refused_field(self, body: Any) -> str | None:
         try:
             client.post(self.route, body=body, cast_to=object)
-        except openai.BadRequestError as error:
-            return error.param in fields
-        return False
+        except (openai.BadRequestError, openai.NotFoundError) as error:
+            return error.param
+        return None
 
     def dropped(self, kind: Any, prefix: str, schemas: list[Schema], wrap: Wrap) -> Iterator[str]:
         """The dropped fields of an object, whose members' names begin with `prefix`."""
+        needed = sample(kind) if prefix else {}
         for name, hint in get_type_hints(kind).items():
             field = prefix + name
             self.fields.add(field)
@@ -114,7 +123,7 @@ class Walk:
                     hint,
                     field,
                     [*members(schemas, name), *members(schemas, ALIASES.get(name, name))],
-                    lambda value, name=name: wrap({**tags(kind), name: value}),
+                    lambda value, name=name: wrap({**needed, name: value}),
                 )
 
     def dropped_within(
@@ -123,18 +132,23 @@ class Walk:
         # The gateway takes these whole, so the document does not list their members.
         if field.endswith(("tool_choice", "input_schema")) and not list(members(schemas, "type")):
             return
-        bodies = []
-        has_plain_values = False
+        # A conversation may not end with the assistant's message.
+        rest = QUESTION["messages"] if field == "messages" else []
+        dropped: set[str] = set()
+        refused: set[str | None] = set()
         for form, is_listed in forms(hint):
+            if schemas and not is_typeddict(form):
+                continue
             place = field + "[0]" * is_listed
-            put: Wrap = (lambda value: wrap([value])) if is_listed else wrap
-            bodies.append(put({"a": "b", **tags(form)} if is_typeddict(form) else form))
+            put: Wrap = (lambda value: wrap([value, *rest])) if is_listed else wrap
+            refusal = self.refused_field(put(sample(form) or {"a": "b"}))
+            refused.add(refusal)
             if not is_typeddict(form):
-                has_plain_values = True
-            elif not self.is_refused(bodies[-1], field, f"{place}.type"):
-                yield from self.dropped(form, f"{place}.", schemas, put)
-        if has_plain_values and not (schemas or any(self.is_refused(it, field) for it in bodies)):
-            yield field
+                dropped.add(field)
+            elif refusal not in (field, f"{place}.type"):
+                dropped.update(self.dropped(form, f"{place}.", schemas, put))
+        # A field that is refused in one form may be harmless in another.
+        yield from dropped - refused
 
 
 def main() -> None:
