@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::applier::Raft;
 use crate::membership::{description, policy, rejoin};
 use crate::node::Node;
-use crate::raft::{LEASE, MAX_LAG, TICK, Types, contact, instant, is_following};
+use crate::raft::{LEASE, MAX_LAG, TICK, Types};
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
 use crate::{Error, Status, lock};
@@ -33,9 +33,11 @@ const MAX_STALENESS: Duration = Duration::from_secs(1);
 const MAX_STANDSTILL: Duration = Duration::from_millis(2_500);
 /// A leader that commits none of its entries for this long has stalled.
 const MAX_STALL: Duration = Duration::from_millis(1_500);
-/// If a voter answers heartbeats but has made no call to the leader for this long, the leader
-/// concludes that the voter cannot dial it.
+/// If a voter's next ping has not come for this long, the leader concludes that the voter cannot dial it,
+/// or that its proposals, behind which a ping waits, only trickle in.
 const UNREACHED_AFTER: Duration = LEASE.saturating_mul(2);
+/// How long that conclusion stands, so that one ping does not call off a handover over a congested link.
+const UNREACHED_FOR: Duration = Duration::from_secs(3);
 /// How long a leader that steps down stays silent. It is long enough for several elections among
 /// the others.
 const STEP_ASIDE_FOR: Duration = Duration::from_secs(2);
@@ -58,7 +60,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         if let Err(fatal) = &metrics.running_state {
             return Error::Stopped(fatal.to_string());
         }
-        heard = heard.max(contact(&metrics));
+        heard = heard.max(node.contact(&metrics));
         if replace(&mut committed, metrics.cluster_committed.next_index()) < committed {
             last_commit = last_look;
         }
@@ -69,7 +71,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             || confirmed.is_some_and(|at| at.elapsed() < MAX_STALENESS);
         let current =
             !lagging && advances && within(LEASE, heard) && within(MAX_STALENESS, confirmed);
-        let leader = metrics.current_leader.filter(|_| within(LEASE, contact(&metrics)));
+        let leader = metrics.current_leader.filter(|_| within(LEASE, node.contact(&metrics)));
         minority.review(node, &metrics);
         let stalled = leadership.review(node, &metrics, leader == Some(metrics.id));
         node.stalled.store(stalled, Ordering::Relaxed);
@@ -91,6 +93,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             leader,
             term,
             serving: old.serving && current && !node.applier.checkpoints.is_in_doubt(),
+            ..old
         });
         let serving = node.status.borrow().serving;
         let veto = node.is_vetoed.load(Ordering::Relaxed).then_some(Awaited::Keys);
@@ -110,9 +113,9 @@ struct Minority {
 impl Minority {
     fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>) {
         let is_recent = |at| node.delays().is_within(LEASE, at);
-        let others = metrics.heartbeat.iter().flatten().filter(|(id, _)| **id != metrics.id);
-        let answered = others.filter_map(|(_, at)| at.as_deref().map(instant)).max();
-        let quorum = contact(metrics);
+        let others = metrics.membership_config.nodes().filter(|(id, _)| **id != metrics.id);
+        let answered = others.filter_map(|(id, _)| node.last_answer(metrics, *id)).max();
+        let quorum = node.contact(metrics);
         if !answered.is_some_and(is_recent) || node.connections.is_muted() {
             self.since = Instant::now();
         } else if let since = quorum.map_or(self.since, |at| at.max(self.since))
@@ -130,17 +133,20 @@ struct Leadership {
     committed: u64,
     /// When it last committed something, or had nothing to commit.
     progressed: Instant,
+    /// When most voters' pings were last overdue.
+    unreached: Option<Instant>,
 }
 
 impl Leadership {
     fn new() -> Self {
-        Self { since: Instant::now(), committed: 0, progressed: Instant::now() }
+        Self { since: Instant::now(), committed: 0, progressed: Instant::now(), unreached: None }
     }
 
     /// Steps down if the others would do better without this leader. Returns whether it has
     /// stalled.
     fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>, leads: bool) -> bool {
         if !leads {
+            node.is_unreached.store(false, Ordering::Relaxed);
             *self = Self::new();
             return false;
         }
@@ -159,11 +165,17 @@ impl Leadership {
             |are: &dyn Fn(&AnchorId) -> bool| 2 * voters().filter(are).count() > voters().count();
         let is_recent = |at| node.delays().is_within(UNREACHED_AFTER, at);
         let calls =
-            |id: &AnchorId| *id == metrics.id || node.callers.last_call(*id).is_some_and(is_recent);
-        let unreached = !is_recent(self.since) && !most(&calls);
-        if (stuck || unreached) && most(&|id| *id != metrics.id && is_following(metrics, *id)) {
-            let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
-            tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
+            |id: &AnchorId| *id == metrics.id || node.callers.last_ping(*id).is_some_and(is_recent);
+        if !is_recent(self.since) && !most(&calls) {
+            self.unreached = Some(Instant::now());
+        }
+        // A leader that few can call still serves by itself, so it gives way only to one that could win.
+        let is_unreached = self.unreached.is_some_and(|at| at.elapsed() < UNREACHED_FOR);
+        node.is_unreached.store(is_unreached, Ordering::Relaxed);
+        if stuck && most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id)) {
+            tracing::warn!(
+                "this anchor leaves the leadership to the other voters: nothing commits"
+            );
             node.connections.mute_for(STEP_ASIDE_FOR);
             *self = Self::new();
         }

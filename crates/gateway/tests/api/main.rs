@@ -15,6 +15,7 @@ mod inner_fields;
 mod keep_alive;
 mod keys;
 mod limits;
+mod losses;
 mod membership;
 mod memory;
 mod messages;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use model::Fingerprint;
 use protocol::{Address, AnchorId};
 use tokio::time::Instant;
 
@@ -13,6 +14,7 @@ use crate::lock;
 #[derive(Default)]
 pub(crate) struct Callers {
     all: Mutex<BTreeMap<AnchorId, Caller>>,
+    pings: Mutex<BTreeMap<AnchorId, Instant>>,
     /// The last calls from other ledgers. They go by address, since two ledgers may use one id.
     apart: Mutex<BTreeMap<Address, Instant>>,
 }
@@ -21,6 +23,8 @@ pub(crate) struct Callers {
 struct Caller {
     address: Address,
     called: Instant,
+    /// `None` for a witness.
+    model: Option<Fingerprint>,
 }
 
 impl Callers {
@@ -28,12 +32,21 @@ impl Callers {
         lock(&self.all).iter().map(|(id, caller)| (*id, caller.address.clone())).collect()
     }
 
-    pub(crate) fn last_call(&self, id: AnchorId) -> Option<Instant> {
-        lock(&self.all).get(&id).map(|caller| caller.called)
+    pub(crate) fn last_ping(&self, id: AnchorId) -> Option<Instant> {
+        lock(&self.pings).get(&id).copied()
+    }
+
+    pub(super) fn record_ping(&self, id: AnchorId) {
+        lock(&self.pings).insert(id, Instant::now());
     }
 
     pub(crate) fn called_within(&self, id: AnchorId, time: Duration) -> bool {
-        self.last_call(id).is_some_and(|at| at.elapsed() < time)
+        lock(&self.all).get(&id).is_some_and(|caller| caller.called.elapsed() < time)
+    }
+
+    /// Whether a replica's last call showed that it would vote for an anchor with this model.
+    pub(crate) fn accepts_model(&self, id: AnchorId, model: Fingerprint) -> bool {
+        lock(&self.all).get(&id).is_some_and(|caller| caller.model.is_none_or(|its| its == model))
     }
 
     /// Where those listen that have called from another ledger within `time`.
@@ -43,9 +56,15 @@ impl Callers {
         apart.keys().cloned().collect()
     }
 
-    pub(super) fn record(&self, id: AnchorId, address: &Address, is_apart: bool) {
+    pub(super) fn record(
+        &self,
+        id: AnchorId,
+        address: &Address,
+        is_apart: bool,
+        model: Option<Fingerprint>,
+    ) {
         let called = Instant::now();
-        lock(&self.all).insert(id, Caller { address: address.clone(), called });
+        lock(&self.all).insert(id, Caller { address: address.clone(), called, model });
         if is_apart {
             lock(&self.apart).insert(address.clone(), called);
         }

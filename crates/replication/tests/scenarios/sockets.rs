@@ -4,16 +4,18 @@
 //! drops a crashed host's tasks in the order of their ids, which it shares with every other test in
 //! the process. Each close draws a latency, so without this a seed would not replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use link::{Io, Listener, Network, Simulated};
 use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
 
 #[derive(Clone, Default)]
 pub(crate) struct Sockets(Arc<Mutex<Table>>);
@@ -24,6 +26,8 @@ struct Table {
     opened: u64,
     crashing: bool,
     firewall: Firewall,
+    /// The addresses to which connections carry nothing.
+    blocked: BTreeSet<Address>,
 }
 
 /// Which packets are dropped. TCP delivers nothing behind a packet that never arrives.
@@ -39,6 +43,8 @@ pub(crate) enum Firewall {
     AllData,
     SentOver(usize),
     ReceivedOver(usize),
+    /// None, but each connection that others dial delivers only this many bytes in a second.
+    InboundRate(u32),
     /// None, but a bit of this text is flipped whenever it is received, as in a faulty buffer.
     Garbling(&'static str),
 }
@@ -53,12 +59,33 @@ impl Sockets {
         self.0.lock().unwrap().firewall = firewall;
     }
 
-    fn adopt(&self, io: Box<dyn Io>, inbound: bool) -> Box<dyn Io> {
+    pub(crate) fn block(&self, address: Address) {
+        self.0.lock().unwrap().blocked.insert(address);
+    }
+
+    pub(crate) fn unblock(&self) {
+        self.0.lock().unwrap().blocked.clear();
+    }
+
+    /// The sockets of the host's next process, for which the same addresses are blocked.
+    pub(crate) fn after_restart(&self) -> Self {
+        let blocked = self.0.lock().unwrap().blocked.clone();
+        Self(Arc::new(Mutex::new(Table { blocked, ..Table::default() })))
+    }
+
+    fn adopt(&self, io: Box<dyn Io>, dialled: Option<Address>) -> Box<dyn Io> {
         let table = &mut *self.0.lock().unwrap();
         table.opened += 1;
         table.open.insert(table.opened, io);
         let (sockets, number) = (self.clone(), table.opened);
-        Box::new(Socket { sockets, number, inbound, reads_stuck: false, writes_stuck: false })
+        Box::new(Socket {
+            sockets,
+            number,
+            dialled,
+            reads_stuck: false,
+            writes_stuck: false,
+            next_read: None,
+        })
     }
 }
 
@@ -69,7 +96,7 @@ impl Network for Sockets {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
-        Ok(self.adopt(Simulated.connect(address).await?, false))
+        Ok(self.adopt(Simulated.connect(address).await?, Some(address.clone())))
     }
 }
 
@@ -79,7 +106,7 @@ struct TrackedListener(Sockets, Box<dyn Listener>);
 impl Listener for TrackedListener {
     async fn accept(&mut self) -> io::Result<Box<dyn Io>> {
         let io = self.1.accept().await?;
-        Ok(self.0.adopt(io, true))
+        Ok(self.0.adopt(io, None))
     }
 
     fn address(&self) -> io::Result<Address> {
@@ -90,9 +117,11 @@ impl Listener for TrackedListener {
 struct Socket {
     sockets: Sockets,
     number: u64,
-    inbound: bool,
+    /// `None` if the other end dialled.
+    dialled: Option<Address>,
     reads_stuck: bool,
     writes_stuck: bool,
+    next_read: Option<Pin<Box<Sleep>>>,
 }
 
 type Polled<T> = Poll<io::Result<T>>;
@@ -104,14 +133,30 @@ impl Socket {
     }
 
     fn drops(&self, sent: usize, received: usize) -> bool {
-        match self.sockets.0.lock().unwrap().firewall {
-            Firewall::Open | Firewall::Garbling(_) => false,
-            Firewall::InboundPort => self.inbound,
-            Firewall::OutboundPort => !self.inbound,
+        let table = self.sockets.0.lock().unwrap();
+        match table.firewall {
+            _ if self.dialled.as_ref().is_some_and(|it| table.blocked.contains(it)) => true,
+            Firewall::Open | Firewall::InboundRate(_) | Firewall::Garbling(_) => false,
+            Firewall::InboundPort => self.dialled.is_none(),
+            Firewall::OutboundPort => self.dialled.is_some(),
             Firewall::AllData => true,
             Firewall::SentOver(bytes) => sent > bytes,
             Firewall::ReceivedOver(bytes) => received > bytes,
         }
+    }
+
+    /// Reads a little, once the bytes before it have had their time.
+    fn trickle(&mut self, context: &mut Context, into: &mut ReadBuf, rate: u32) -> Polled<()> {
+        if let Some(wait) = &mut self.next_read {
+            ready!(wait.as_mut().poll(context));
+        }
+        let mut packet = [0; 1_000];
+        let mut packet = ReadBuf::new(&mut packet[..into.remaining().min(1_000)]);
+        ready!(self.with(|io| io.poll_read(context, &mut packet)))?;
+        into.put_slice(packet.filled());
+        let time = Duration::from_secs(packet.filled().len() as u64) / rate;
+        self.next_read = Some(Box::pin(sleep(time)));
+        Poll::Ready(Ok(()))
     }
 
     fn garble(&self, received: &mut [u8]) {
@@ -136,6 +181,10 @@ impl AsyncRead for Socket {
         context: &mut Context,
         into: &mut ReadBuf,
     ) -> Polled<()> {
+        let firewall = self.sockets.0.lock().unwrap().firewall;
+        if let (Firewall::InboundRate(rate), None) = (firewall, &self.dialled) {
+            return self.trickle(context, into, rate);
+        }
         let before = into.filled().len();
         if !self.reads_stuck {
             ready!(self.with(|io| io.poll_read(context, into)))?;
