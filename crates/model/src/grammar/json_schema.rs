@@ -3,6 +3,7 @@
 
 mod equivalents;
 mod escapes;
+mod key_patterns;
 mod numbers;
 mod relaxing;
 mod strings;
@@ -51,20 +52,25 @@ struct Faults<'a> {
 }
 
 impl JsonSchema {
-    pub(super) fn new(schema: Map<String, Value>, is_strict: bool) -> Self {
+    /// Fails if the adjusted schema cannot be read again, as when rewriting has nested it too deeply.
+    pub(super) fn new(schema: Map<String, Value>, is_strict: bool) -> serde_json::Result<Self> {
         let mut root = Value::Object(schema);
         subschemas::rebase_references(&mut root);
         equivalents::rewrite(&mut root);
         // This comes first, since a keyword that is left out may be the reason to leave an object open.
         close_objects(&mut root);
+        key_patterns::replace_exhausted(&mut root);
         if !is_strict {
             relaxing::drop_known_faults(&mut root);
         }
-        Self { text: root.to_string(), is_strict }
+        let text = root.to_string();
+        serde_json::from_str::<Value>(&text)?;
+        Ok(Self { text, is_strict })
     }
 
     fn root(&self) -> Value {
-        serde_json::from_str(&self.text).unwrap_or_default()
+        serde_json::from_str(&self.text)
+            .expect("`new` read it, and it has only lost keywords since")
     }
 
     /// Why llguidance would accept this schema and yet not enforce it, if it would.
@@ -129,6 +135,7 @@ impl<'a> Faults<'a> {
     fn first_in(&self, schema: &Map<String, Value>) -> Option<Fault> {
         numbers::fault(schema)
             .or_else(|| subschemas::fault(self.root, schema))
+            .or_else(|| subschemas::cycle_fault(self.root, schema))
             .or_else(|| count_fault(schema))
             .or_else(|| self.lacks_unicode_escapes.then(|| escapes::fault(schema))?)
     }
