@@ -5,11 +5,12 @@ use std::time::Duration;
 use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
 use secrets::Folder;
-use secrets::remote::Reading;
+use secrets::remote::{Reading, accept_loss};
 use serde_json::json;
 use tokio::time::sleep;
 
 use crate::client::*;
+use crate::peers::Fleet;
 use crate::service::*;
 
 const FORGET: CellsRequest = CellsRequest::Change(CellId(1), CellChange::Forget);
@@ -92,6 +93,25 @@ fn a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short(
 }
 
 #[test]
+fn a_terminal_that_only_a_forgotten_cell_had_seen_stays_on_the_list() {
+    let setup = Setup { adjust: Some(with_operator), ..Setup::TWO_MODELS };
+    let mut service = with_gateways(Service::with(setup));
+    Fleet::start(&mut service, 1, "token", 1);
+    service.run(async { sleep(Duration::from_secs(30)).await });
+    service.sim.crash("fleet-1");
+    service.cut_power(nodes(1));
+    service.run(async {
+        let list = async |gateway| {
+            Request::by("op", "GET /operator/terminals").send(gateway).await.json().await
+        };
+        assert_eq!(list(0).await["terminals"], json!([]));
+        operate(FORGET).await.unwrap();
+        // The first gateway reuses its list for a while.
+        assert_eq!(list(2).await["terminals"][0]["name"], "desk");
+    });
+}
+
+#[test]
 fn a_directory_that_has_yet_to_read_a_cell_does_not_offer_its_keys_as_the_latest() {
     let mut service = Service::joined();
     let old = service.disks[nodes(DIRECTORY).start as usize].copy();
@@ -100,6 +120,9 @@ fn a_directory_that_has_yet_to_read_a_cell_does_not_offer_its_keys_as_the_latest
     service.run(async {
         until(|service| service.awaited == [CellId(1)]).await;
         assert!(Reading::of_first(&links(), &addresses(DIRECTORY), None).await.is_err());
+        accept_loss(&links(), &addresses(DIRECTORY)[0])
+            .await
+            .expect("the recovery can be finished");
     });
 }
 

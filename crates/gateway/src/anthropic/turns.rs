@@ -2,10 +2,10 @@
 
 use model::{Message, Role, ToolCall};
 use serde::Deserialize;
-use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use crate::ApiError;
+use crate::openai::arguments::ObjectArguments;
 use crate::openai::json::{TextOr, missing, must_be};
 use crate::openai::message::TextPart;
 
@@ -33,11 +33,13 @@ struct InputBlock {
     id: Option<String>,
     name: Option<String>,
     #[schema(value_type = Option<Object>)]
-    input: Option<Map<String, Value>>,
+    input: Option<ObjectArguments>,
     tool_use_id: Option<String>,
     content: Option<TextOr<TextPart>>,
     /// If true, the model is shown `Error: ` before the result.
     is_error: Option<bool>,
+    /// `completed`, or `failed`, which means the same as `is_error`.
+    status: Option<String>,
 }
 
 /// Images, documents and the blocks of server tools are refused.
@@ -129,7 +131,7 @@ impl InputBlock {
                 current(messages, role);
             }
             (BlockKind::ToolUse, Role::Assistant) => {
-                let arguments = self.input.map(|input| Value::Object(input).to_string());
+                let arguments = self.input.map(|input| input.0);
                 current(messages, role).tool_calls.push(ToolCall {
                     id: required(self.id, "id")?,
                     name: required(self.name, "name")?,
@@ -139,7 +141,7 @@ impl InputBlock {
             (BlockKind::ToolResult, Role::User) => {
                 let tool_call_id = Some(required(self.tool_use_id, "tool_use_id")?);
                 let mut result = self.content.map(TextOr::into_text).unwrap_or_default();
-                if self.is_error == Some(true) {
+                if self.is_error == Some(true) || self.status.as_deref() == Some("failed") {
                     result.insert_str(0, "Error: ");
                 }
                 messages.push(Message { tool_call_id, ..Message::new(Role::Tool, result) });

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
 use crate::ApiError;
+use crate::openai::arguments::Arguments;
 use crate::openai::json::{self, TextOr, Whole, missing, must_be};
 use crate::openai::memory_estimate::ReplySize;
 use crate::openai::message::{InputRole, TextPart};
@@ -19,7 +20,7 @@ use crate::openai::request::{
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_RESPONSES, refuse};
+use crate::openai::unsupported::{IN_RESPONSES, WITHOUT_CHOICES, refuse};
 
 const NAMES: FieldNames =
     FieldNames { messages: "input", max_tokens: "max_output_tokens", format: "text.format" };
@@ -82,7 +83,9 @@ struct InputItem {
     content: Option<TextOr<TextPart>>,
     call_id: Option<String>,
     name: Option<String>,
-    arguments: Option<String>,
+    /// A JSON object, or its text.
+    #[schema(value_type = Option<Value>)]
+    arguments: Option<Arguments>,
     output: Option<TextOr<TextPart>>,
 }
 
@@ -223,6 +226,7 @@ impl ResponseParams {
         let system =
             self.instructions.iter().map(|text| Message::new(Role::System, text)).collect();
         let mut request = ChatRequest::new(body, system, NAMES)?;
+        request.start_only_if(refuse(body, WITHOUT_CHOICES));
         let (echo, chat) = (self.echo(body).to_string(), &mut request.chat);
         chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
         let format = self.text.and_then(|text| text.format);
@@ -276,7 +280,7 @@ impl InputItem {
             ItemKind::FunctionCall => call_message(ToolCall {
                 id: self.call_id.ok_or("call_id")?,
                 name: self.name.ok_or("name")?,
-                arguments: self.arguments.ok_or("arguments")?,
+                arguments: self.arguments.ok_or("arguments")?.0,
             }),
             ItemKind::FunctionCallOutput => Message {
                 tool_call_id: Some(self.call_id.or(self.name).ok_or("call_id")?),
