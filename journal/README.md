@@ -98,6 +98,7 @@ since changed; [a table below](#old-words) translates them.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.
 - [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
 - [witness.md](witness.md): a fourth voter with no model, with which any three machines serve.
+- [voters-and-handovers.md](voters-and-handovers.md): who votes while a site is down, who leads after a witness, and the check of liveness.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
 - [precedence.md](precedence.md): which of two ledgers goes on when they meet, and how a gateway notices a rollback.

@@ -80,8 +80,8 @@ pub enum Rule {
     /// a reply of 300 tokens, and when it returns after 25 s the whole reply must come at once.
     RunsOn,
     /// After the last fault, the anchor with the fewest streams gets at least half of an even share
-    /// of new ones. The simulation switches its few peers off first, which hides a known issue: in
-    /// a quiet cluster with fewer good peers than anchors, one that returns gets no streams.
+    /// of new ones. The simulation switches its few peers off first, since an anchor with no peers is
+    /// assured of that share only if it has just returned.
     Shares,
     /// At 130 requests a second, nine tenths of them from one caller, 600 streams run at some
     /// moment, and half of the other callers' full-size requests are admitted.
