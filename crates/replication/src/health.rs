@@ -159,7 +159,7 @@ impl Leadership {
             node.is_unreached.store(false, Ordering::Relaxed);
             // Behind a congested link, a leader often loses touch with its quorum for a moment.
             let reach =
-                metrics.state.is_leader().then(|| take(&mut self.reach)).unwrap_or_default();
+                if metrics.state.is_leader() { take(&mut self.reach) } else { Reach::default() };
             *self = Self { reach, ..Self::new() };
             return false;
         }
