@@ -36,6 +36,8 @@ use crate::{Disk, Error, Settings, Status, divergence, elections, health, operat
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 /// An order that finds the queue full is dropped, and its sender repeats it.
 const QUEUED_ORDERS: usize = 4;
+/// The time that files have spent in quarantine is counted in this many steps.
+const QUARANTINE_STEPS: u32 = 100;
 
 /// What only the replica's own task is given.
 struct Startup {
@@ -211,10 +213,23 @@ async fn rejoin_and_restore(
     Ok(())
 }
 
-/// Deletes the files in quarantine once this replica has caught up from the others.
+/// Deletes the files in quarantine once this replica has caught up from the others. No erasure reaches them,
+/// so they also go once the ledger has run for an interval of compaction. An outage does not count, since
+/// nothing is erased or expires in one.
 async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
     let has_others = || node.members.borrow().voter_ids().count() > 1;
-    _ = node.status.subscribe().wait_for(|status| status.serving && has_others()).await;
+    let (mut serving, mut led) = (node.status.subscribe(), node.status.subscribe());
+    let overdue = async {
+        for _ in 0..QUARANTINE_STEPS {
+            _ = led.wait_for(|status| status.leader.is_some()).await;
+            sleep(node.settings.compact_every / QUARANTINE_STEPS).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = serving.wait_for(|status| status.serving && has_others()).map(drop) => {}
+        () = overdue => {}
+    }
     on_disk(&node.disk, quarantine::delete).await?;
     std::future::pending().await
 }

@@ -2,7 +2,8 @@
 //!
 //! The replica goes on as if it had lost its disk. But the others may fail before it has caught up,
 //! and these files may then hold the only copy of some commits. So they are only renamed, for an
-//! operator to salvage, and are deleted once the replica serves beside another voter again.
+//! operator to salvage, and are deleted once the replica serves beside another voter again, or their
+//! text is due to leave the disk.
 
 use std::io;
 

@@ -2,7 +2,7 @@
 
 use draftmesh_replication::{Disk, Error, MemoryDisk};
 
-use crate::branches::keep;
+use crate::branches::{force_recovery, keep};
 use crate::cluster::{COMPACT_EVERY, Cluster, ms};
 
 const TEXT: &str = "saved just now";
@@ -63,4 +63,23 @@ fn a_lone_replica_with_a_corrupt_disk_says_so_and_keeps_it() {
     assert_eq!(cluster.disk(0).list().unwrap(), names);
     cluster.restart_after(0, |disk| disk.roll_back(&sound));
     cluster.recovers();
+}
+
+#[test]
+fn a_replica_that_serves_as_the_only_voter_deletes_its_damaged_files_within_the_retention() {
+    let mut cluster = Cluster::serving(3, 0);
+    keep(&mut cluster, 1, TEXT);
+    cluster.run(COMPACT_EVERY);
+    cluster.restart_after(1, spoil_snapshot);
+    cluster.until(|cluster| has_quarantine(cluster, 1));
+    // The others are lost when it has copied the ledger, and has yet to serve.
+    cluster.disk(1).set_delay(ms(100));
+    cluster.until(|cluster| cluster.stored(1).kept == [TEXT]);
+    cluster.others(1).for_each(|other| cluster.kill(other));
+    cluster.disk(1).set_delay(ms(2));
+    cluster.allow_splits();
+    force_recovery(&mut cluster);
+    assert!(has_quarantine(&cluster, 1));
+    assert!(cluster.until(|cluster| !has_quarantine(cluster, 1)) < 2 * COMPACT_EVERY);
+    cluster.take_restarts();
 }
