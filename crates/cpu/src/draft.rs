@@ -138,11 +138,8 @@ impl CpuDraft {
     /// Whether the model can run a sequence and `paths`, which may have come over the network.
     fn can_run(&self, id: SequenceId, paths: &[Vec<Token>]) -> bool {
         let Sequence { text, cached, .. } = &self.sequences[&id];
-        let longest = self.transformer.runtime.weights.architecture.context_tokens;
         let mut tokens = text[*cached..].iter().chain(paths.iter().flatten());
-        let cache_bytes = text.len().div_ceil(BLOCK_TOKENS) * self.transformer.cache.block_bytes();
-        (1..=longest.min(MAX_CONTEXT_TOKENS)).contains(&text.len())
-            && cache_bytes as u64 <= self.limits.cache_bytes()
+        (1..=DraftModel::context_tokens(self)).contains(&text.len())
             && paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES
             && tokens.all(|token| (token.0 as usize) < self.vocabulary.size())
     }
@@ -323,6 +320,13 @@ impl DraftModel for CpuDraft {
         self.extend(self.lane, &[]);
         self.run(&[(self.lane, paths)]);
         self.candidates(0, sampler)
+    }
+
+    fn context_tokens(&self) -> usize {
+        let longest = self.transformer.runtime.weights.architecture.context_tokens;
+        let blocks = self.limits.cache_bytes() / self.transformer.cache.block_bytes() as u64;
+        let fitting = usize::try_from(blocks).unwrap_or(usize::MAX).saturating_mul(BLOCK_TOKENS);
+        fitting.min(longest).min(MAX_CONTEXT_TOKENS)
     }
 
     fn lanes(&self) -> u8 {

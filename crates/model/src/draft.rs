@@ -112,6 +112,11 @@ pub trait DraftModel: Send {
     /// have been given the context.
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>>;
 
+    /// The most tokens that one lane can hold now, not counting any that were skipped.
+    fn context_tokens(&self) -> usize {
+        usize::MAX
+    }
+
     /// How many lanes it has.
     fn lanes(&self) -> u8 {
         1

@@ -95,6 +95,7 @@ impl Slots {
         let Drafter { model, calibration, lanes, .. } = &mut self.drafters[meant];
         if let Some(lane) = lanes.get_mut(usize::from(slot.lane)) {
             lane.handle(job, model.vocabulary(), calibration, now);
+            lane.fit_in(model.context_tokens());
         }
     }
 

@@ -74,6 +74,19 @@ impl Lane {
         };
     }
 
+    /// If the job's text has outgrown the model's `capacity`, starts again from a window. That takes half
+    /// of the room, so the text can grow for a while before this is needed again.
+    pub(super) fn fit_in(&mut self, capacity: usize) {
+        let window = capacity.saturating_sub(WINDOW_HEAD) / 2;
+        if let Some(task) = &mut self.task
+            && self.text.len() - self.gap.len() > capacity
+            && window > 0
+        {
+            (self.gap, self.window) = (WINDOW_HEAD..self.text.len() - window, window);
+            (self.given, self.known, task.has_window) = (0, 0, true);
+        }
+    }
+
     pub(super) fn forget(&mut self, model: &mut dyn DraftModel) {
         model.select(self.number);
         model.prefill(0, &[]);

@@ -33,7 +33,7 @@ pub(super) struct Task {
     id: JobId,
     /// A copy of the anchor's sampler, which has been given the text so far.
     pub(super) sampler: Sampler,
-    has_window: bool,
+    pub(super) has_window: bool,
     orders: Orders,
     /// It has made a step since its orders came.
     has_stepped: bool,

@@ -222,3 +222,52 @@ fn once_its_held_draft_has_gone_a_peer_keeps_deep_steps_for_the_next_one() {
     assert_eq!(steps_in_each_draft(20), [1; 8]);
     assert_eq!(steps_in_each_draft(4), [13]);
 }
+
+/// A model that has room for 100 tokens, and drafts nothing if it is given more.
+struct Cramped(StandInDraft, usize);
+
+impl DraftModel for Cramped {
+    fn vocabulary(&self) -> &dyn model::Vocabulary {
+        self.0.vocabulary()
+    }
+
+    fn context_tokens(&self) -> usize {
+        100
+    }
+
+    fn prefill(&mut self, keep: usize, tokens: &[Token]) {
+        self.1 = keep + tokens.len();
+        self.0.prefill(keep, tokens);
+    }
+
+    fn skip(&mut self, tokens: &[Token], window: usize) {
+        self.0.skip(tokens, window);
+    }
+
+    fn draft(
+        &mut self,
+        paths: &[Vec<Token>],
+        sampler: &mut model::Sampler,
+    ) -> Vec<Vec<model::DraftToken>> {
+        match self.1 <= DraftModel::context_tokens(self) {
+            true => self.0.draft(paths, sampler),
+            false => vec![Vec::new(); paths.len()],
+        }
+    }
+}
+
+#[test]
+fn a_text_that_is_too_long_for_a_peers_memory_is_drafted_from_a_window() {
+    let text = true_text(5, 400);
+    for first_length in [20, 100, 101, 300] {
+        let mut peer = Peer::new();
+        peer.slots.insert(SMALL, Box::new(Cramped(stand_in(1.0), 0)));
+        peer.start(SMALL, 0, &text[..first_length], None);
+        for length in (first_length..390).step_by(7) {
+            peer.finish();
+            let draft = peer.slots.poll_draft(peer.now).unwrap();
+            assert!(draft.steps.iter().all(|step| !step.choices.is_empty()), "at {length} tokens");
+            peer.renew(SMALL, &text[..length + 7], 7, 4);
+        }
+    }
+}
