@@ -6,8 +6,10 @@ use std::time::Duration;
 use directory::Directory;
 use ledger::Ledger;
 use link::Link;
+use protocol::cells::operating::CellsError;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request};
+use protocol::keys::KeyAction;
 use secrets::{Folder, Keyring};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -92,7 +94,12 @@ async fn answer(
     match request {
         Request::ReadFolder => read(Folder::export_with_all_revocations).await,
         Request::CloseFolder => read(Folder::close).await,
+        Request::ReadHoldings(first) => Ok(Reply::Holdings(ledger.holdings(first).await?)),
+        Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
+        _ if directory.is_some() && !ledger.is_directory_whole() => {
+            Err(CellsError::Importing.into())
+        }
         Request::ReadLedger { known } => {
             let changes = ledger.catch_up().await.map_err(|_| unavailable())?;
             let own = ledger.membership().ok_or_else(unavailable)?;
@@ -108,6 +115,21 @@ async fn answer(
         }
         Request::Usage(request) => {
             Ok(Reply::Usage(ledger.usage(request).await.map_err(|_| unavailable())?))
+        }
+        Request::Repeat(withdrawals) => {
+            let revoked = withdrawals.revoked.iter().next().map(|it| it.name.clone());
+            ledger.repeat(withdrawals).await.map_err(|_| unavailable())?;
+            Ok(Reply::Changed(match directory.zip(revoked) {
+                // Confirming one revocation sends them all to every cell.
+                Some((directory, name)) => {
+                    directory.confirm(&KeyAction::Revoke(name), Ok(())).await
+                }
+                None => Ok(()),
+            }))
+        }
+        Request::AcceptLoss => {
+            ledger.accept_loss().await.map_err(|_| unavailable())?;
+            Ok(Reply::Changed(Ok(())))
         }
         Request::Change(change) => {
             let outcome = ledger.change_keys_as_server(change.clone()).await;

@@ -19,7 +19,7 @@ use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::terminals::Retirement;
-use protocol::usage::{BatchId, Lines, Sheet, Supply, Today};
+use protocol::usage::{BatchId, Day, Lines, Sheet, Supply, Today};
 use protocol::{
     AccountId, Address, AnchorId, Append, CallerId, CellId, JoinTokenId, LoadReport, PeerSupply,
     Site, StreamId,
@@ -40,7 +40,8 @@ pub(crate) enum Command {
     /// Cancels, erases or fences a stream, unless the account that asks has had its key revoked.
     Act(StreamId, StreamAction, AccountId, Option<Routing>),
     ChangeAnchor(AnchorId, AnchorChange),
-    /// Takes the keys and the page's settings from secrets folders. Only a founding logs this.
+    /// Takes the keys and the page's settings from secrets folders, at a founding. An operator's choice
+    /// between ledgers also logs this, with revocations only.
     Import(Export),
     /// Adds and revokes keys for an operator, if the operator's own key is still in force.
     ChangeKeys(KeyChange),
@@ -77,6 +78,13 @@ pub(crate) enum Command {
     KeepUsage(Vec<Sheet>),
     /// Takes terminals off the list, if the operator's key is still in force.
     ForgetTerminals(CallerId, Vec<Retirement>),
+    /// A `Submit` in a cell, for a caller who asked for the model `default`. From version 21.
+    SubmitForDefault(StreamRequest),
+    /// Begins a timeline of the [history](protocol::history).
+    BeginTimeline {
+        boot_id: u64,
+        accepts_loss: bool,
+    },
 }
 
 /// A change to a directory's ledger.
@@ -128,6 +136,8 @@ pub enum DirectoryCommand {
         /// The streams.
         streams: Vec<StreamId>,
     },
+    /// Notes that the directory has copied a cell's totals for every day before this one. From version 21.
+    NoteCopiedUsage(CellId, Day),
 }
 
 /// A change to one lease.
@@ -166,7 +176,7 @@ pub(crate) enum Outcome {
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
     /// The operator's change is so old that the ledger cannot tell whether it has applied a copy, or
-    /// it has reached a cell that now leaves such changes to its directory.
+    /// it has reached a cell, or a directory that has yet to read its cells.
     TooLate,
     AnchorChanged(Result<(), AdminError>),
     /// The new anchor's number.

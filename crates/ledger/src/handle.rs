@@ -3,6 +3,7 @@
 mod admin;
 mod directory;
 mod enrolment;
+mod holdings;
 mod keys;
 mod leases;
 mod roster;
@@ -33,7 +34,9 @@ use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;
 use crate::placement::{self, Usage};
-use crate::{Member, ModelRefusal, OwnershipChanges, Role, Settings, controller, first_tokens};
+use crate::{
+    Member, ModelRefusal, OwnershipChanges, Role, Settings, controller, first_tokens, timelines,
+};
 
 /// How long a gateway's or an operator's request waits for the ledger. This matters only if the
 /// quorum has stalled: a lost quorum is noticed far sooner.
@@ -82,6 +85,10 @@ impl Ledger {
         tasks.spawn(first_tokens::run(local.clone(), replica.clone()));
         if settings.role != Role::Witness {
             tasks.spawn(controller::run(local.clone(), replica.clone(), settings.today));
+            let (local, replica, boot_id) = (local.clone(), replica.clone(), settings.seed);
+            tasks.spawn(
+                async move { timelines::begin_with_each_term(&local, &replica, boot_id).await },
+            );
         }
         tasks.spawn(track_serving(
             local.clone(),
@@ -251,7 +258,9 @@ impl Ledger {
 
     /// Stops serving, and hands over this anchor's streams and any leadership. Takes a bounded time.
     pub async fn leave(&self) {
-        self.depart(Departure::HandingOver);
+        // Only an anchor has a session to end.
+        let is_anchor = self.role() == Role::Anchor;
+        self.depart(if is_anchor { Departure::HandingOver } else { Departure::Left });
         let handed_over = timeout(HANDOVER_TIME, self.until_handed_over());
         _ = tokio::join!(handed_over, self.replica.prepare_to_stop());
         self.depart(Departure::Leaving);

@@ -9,8 +9,8 @@ use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};
 use super::{Event, Parts, State};
-use crate::StreamRequest;
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
+use crate::{StreamRequest, timelines};
 
 impl State {
     pub(crate) fn apply(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
@@ -18,12 +18,35 @@ impl State {
     }
 }
 
+/// Whether a client or an operator may be told of this command's effect. The anchors' own upkeep does not
+/// count, so an idle ledger can be rolled back with no loss.
+fn is_write(command: &Command) -> bool {
+    match command {
+        Command::Heartbeat(it) => !it.appends.is_empty() || !it.cancelled.is_empty(),
+        Command::Submit(_)
+        | Command::Act(..)
+        | Command::ChangeKeys(_)
+        | Command::ChangeKeysAsServer(_)
+        | Command::ChangePage(_)
+        | Command::Route(_) => true,
+        _ => false,
+    }
+}
+
 impl Parts {
     fn carry_out(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
+        if self.version() >= timelines::FIRST_VERSION && is_write(&command) {
+            self.history.writes += 1;
+        }
         match command {
+            Command::BeginTimeline { boot_id, accepts_loss } => {
+                self.history.begin_timeline(boot_id, accepts_loss);
+                Outcome::Recorded
+            }
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
-            Command::Submit(request) => self.submit(request),
+            Command::Submit(request) => self.submit(request, false),
+            Command::SubmitForDefault(request) => self.submit(request, true),
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, account, routing) => {
                 Outcome::Answer(self.act(stream, action, account, routing))
@@ -36,6 +59,11 @@ impl Parts {
                 Outcome::KeysChanged(Err(KeyRefusal::AskDirectory))
             }
             Command::ChangePage(_) if self.enrolment.is_some() => Outcome::TooLate,
+            Command::ChangeKeys(_) | Command::ChangeKeysAsServer(_) | Command::ChangePage(_)
+                if self.version() >= 21 && self.is_partial_directory() =>
+            {
+                Outcome::TooLate
+            }
             Command::ChangeKeys(change) => self.settings.change_keys(change),
             Command::ChangeKeysAsServer(change) => self.settings.change_keys_as_server(change),
             Command::ChangePage(change) => self.settings.change_page(change),
@@ -143,9 +171,13 @@ impl Parts {
         Outcome::Alive(self.anchors.join(join, self.clocks.now()))
     }
 
-    fn submit(&mut self, request: StreamRequest) -> Outcome {
+    fn submit(&mut self, request: StreamRequest, is_for_default: bool) -> Outcome {
         if let Some(answer) = self.answer_at_once(&request) {
             return Outcome::Found(answer);
+        }
+        // The layout changed while the request was on its way to the log. The gateway's retry is fenced.
+        if self.version() >= 21 && self.declines(is_for_default) {
+            return Outcome::Found(Err(Refusal::Unavailable));
         }
         self.streams.submit(request);
         Outcome::Pending
