@@ -2,6 +2,7 @@
 //!
 //! Each terminal's count of tokens is usually saved up for minutes. But a quorum is needed to save it,
 //! so all counts are saved as soon as any anchor is drained, stops or fails: this one may be next.
+//! They are also saved whenever this anchor has no streams, since no reply then waits behind them.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -94,15 +95,19 @@ impl SupplyReporter {
             let members = self.ledger.members();
             let states =
                 Vec::from_iter(members.iter().map(|it| (it.id, it.alive, it.is_available())));
-            let is_drained = |it: &Member| it.id == self.anchor && it.draining && it.streams == 0;
-            if states != earlier || members.iter().any(is_drained) {
+            let is_idle = |it: &Member| it.id == self.anchor && it.streams == 0;
+            let is_due = reported_at.elapsed() >= REPORT_EVERY;
+            if is_due {
+                reported_at = Instant::now();
+            }
+            if states != earlier || members.iter().any(|it| is_idle(it) && (it.draining || is_due))
+            {
                 earlier = states;
                 self.save_all(false).await;
-            } else if reported_at.elapsed() >= REPORT_EVERY {
+            } else if is_due {
                 let reported = &mut *self.reported.lock().await;
                 let branches = self.growth_of_branches(reported).await;
                 self.commit(reported, branches, false).await;
-                reported_at = Instant::now();
             }
         }
     }

@@ -96,7 +96,7 @@ fn text(list: List, zone: &TimeZone) -> String {
             _ => "now".into(),
         };
         let Terminal { name, branch, state, reason, version, drafter, .. } = terminal;
-        let tokens = terminal.tokens_supplied.to_string();
+        let tokens = or_dash(list.is_complete.then(|| terminal.tokens_supplied.to_string()));
         vec![name, branch, state.word(), last_seen, tokens, version, or_dash(drafter), reason]
     };
     let columns = "terminal|branch|state|last seen|>tokens|version|drafter|why";
@@ -106,6 +106,19 @@ fn text(list: List, zone: &TimeZone) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_count_of_tokens_is_shown_while_a_ledger_is_unread() {
+        let desk = serde_json::json!({
+            "name": "desk", "branch": "east", "state": "idle", "reason": "", "last_seen": 0,
+            "version": "", "tokens_supplied": 417
+        });
+        for is_complete in [false, true] {
+            let terminals = vec![serde_json::from_value(desk.clone()).unwrap()];
+            let list = List { is_complete, matching: 1, terminals, ..List::default() };
+            assert_eq!(text(list, &TimeZone::UTC).contains("417"), is_complete);
+        }
+    }
 
     #[test]
     fn a_cutoff_is_the_end_of_a_local_day_or_a_local_time_or_so_long_ago() {

@@ -359,3 +359,20 @@ async fn stopping_every_anchor_in_turn_loses_none_of_the_tokens_that_terminals_s
     library.cluster.until_serving().await;
     assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_anchor_that_crashes_has_saved_the_tokens_that_its_terminals_supplied() {
+    let library = Library::relying_on_peers(3, Topology::default()).await;
+    let (_desk, tokens, anchor) = terminal_with_unsaved_tokens(&library).await;
+    library.until("no streams", |seen| seen.sum("vllm:num_requests_running") == 0.0).await;
+    let node = library.cluster.manifest().nodes.into_iter().find(|it| it.name == anchor).unwrap();
+    for name in ["first", "second"] {
+        let mut marker = library.paused(name);
+        let _marker =
+            marker.env("DRAFTMESH_PEER_JOIN", node.flag("--peer-listen").unwrap()).spawn().unwrap();
+        library.until_shown(name, State::Paused, "").await;
+        library.until_saved_rows(3 * library.list(&[]).await.matching).await;
+    }
+    library.cluster.kill(&anchor).await.unwrap();
+    assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
+}

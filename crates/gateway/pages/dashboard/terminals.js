@@ -51,8 +51,8 @@ function drawWarnings(warnings) {
   patch(byId("terminal-warnings"), lines);
 }
 
-/** @param {{counts: Record<string, number>, branches: string[], matching: number, terminals: any[]}} list */
-function draw({ counts, branches, matching, terminals }) {
+/** @param {{counts: Record<string, number>, branches: string[], matching: number, terminals: any[], is_complete: boolean}} list */
+function draw({ counts, branches, matching, terminals, is_complete }) {
   const all = Object.values(counts).reduce((sum, each) => sum + each, 0);
   for (const choice of choices)
     setText(choice.nextElementSibling, count(choice.value ? (counts[choice.value] ?? 0) : all));
@@ -63,7 +63,8 @@ function draw({ counts, branches, matching, terminals }) {
     options.map((branch) => new Option(branch || "All branches", branch)),
   );
   if (field("branch").value !== chosen) field("branch").value = chosen;
-  patch(byId("terminals"), terminals.map(drawTerminal));
+  const rows = terminals.map((terminal) => drawTerminal(terminal, is_complete));
+  patch(byId("terminals"), rows);
   const hint = terminals.length < matching ? " Search for the others, or download the CSV." : "";
   const listed = `${count(terminals.length)} of ${count(matching)} listed.${hint}`;
   const none =
@@ -71,8 +72,12 @@ function draw({ counts, branches, matching, terminals }) {
   setText(byId("listed"), matching ? listed : none);
 }
 
-/** @param {any} terminal */
-function drawTerminal({ name, branch, state, reason, cell, anchor, measured, ...terminal }) {
+/**
+ * @param {any} terminal
+ * @param {boolean} hasTotal Whether every ledger that keeps its count of tokens was read.
+ */
+function drawTerminal(terminal, hasTotal) {
+  const { name, branch, state, reason, cell, anchor, measured } = terminal;
   const [shownName, isMissing] = [name || "(no name)", state === "missing"];
   const forget = button("action", "Forget", { name, branch });
   forget.ariaLabel = `Forget ${shownName}`;
@@ -90,7 +95,7 @@ function drawTerminal({ name, branch, state, reason, cell, anchor, measured, ...
       element("span", "wrapped", terminal.drafter ?? "–"),
     ],
     [
-      count(terminal.tokens_supplied),
+      hasTotal ? count(terminal.tokens_supplied) : "–",
       percent(measured?.accuracy),
       count(measured?.steps_per_second),
       ms(measured?.round_trip_ms),

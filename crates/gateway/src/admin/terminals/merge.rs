@@ -63,7 +63,8 @@ impl Merger {
         let of_cell = cell.map(|cell| format!(" of {cell}")).unwrap_or_default();
         self.has_unread_ledger |= unread.ledger;
         if unread.ledger {
-            let risk = "some terminals may be left out, or have been seen later than is shown";
+            let risk = "some terminals may be left out, or have been seen later and supplied more \
+                        tokens than is shown";
             return self.warnings.push(format!("The ledger{of_cell} does not answer, so {risk}."));
         }
         self.read_cells.extend(cell);
