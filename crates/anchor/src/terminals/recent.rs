@@ -18,6 +18,8 @@ use super::entry::Entry;
 
 /// Peers leave an anchor that has been silent for this long.
 const STALL_MS: u64 = 3_000;
+/// A peer's last draft tokens may be accepted this long after it has left, if passes are slow.
+const LAST_TOKENS_MS: u64 = 30_000;
 /// A terminal that has not been seen for this long is taken to have been retired.
 pub(super) const RETIRE_AFTER: Duration = Duration::from_secs(90 * 24 * 3_600);
 /// How many of the ledger's rows are looked at for each batch.
@@ -52,6 +54,8 @@ pub(super) struct Recent {
     names: BTreeMap<JoinTokenId, u32>,
     /// Each connection's terminal. It is kept until the pool has reported the connection's last tokens.
     terminal_of: BTreeMap<PeerId, TerminalId>,
+    /// When each of those connections was last in the pool.
+    pooled_ms: BTreeMap<PeerId, u64>,
     sampled_ms: Option<u64>,
     /// When a sample last came after a gap, which shows that this anchor had stalled.
     stall_ended_ms: Option<u64>,
@@ -111,12 +115,14 @@ impl Recent {
         }
         let has_stalled = self.has_just_stalled(now_ms);
         let pool = BTreeMap::from_iter(sample.peers);
+        self.pooled_ms.extend(pool.keys().map(|&connection| (connection, now_ms)));
+        self.pooled_ms.retain(|_, ms| now_ms.abs_diff(*ms) < LAST_TOKENS_MS);
         self.terminal_of.retain(|connection, id| {
             let Some(entry) = self.entries.get_mut(id) else { return false };
             entry.terminal.tokens += sample.accepted_tokens.get(connection).unwrap_or(&0);
             let stats = pool.get(connection).copied();
             let Some(open) = entry.connections.iter_mut().find(|it| it.0 == *connection) else {
-                return stats.is_some();
+                return self.pooled_ms.contains_key(connection);
             };
             open.1 = stats;
             if let Some(drafter) = stats.and_then(|it| it.drafter) {

@@ -239,3 +239,24 @@ fn a_terminal_is_forgotten_even_by_an_anchor_that_refused_it_shortly_before_its_
         }
     }
 }
+
+#[test]
+fn tokens_that_a_slow_pass_accepts_after_their_terminal_has_left_are_counted() {
+    let mut recent = Recent::default();
+    recent.join(PeerId(0), peer(1, "desk"), 0);
+    let in_pool = PoolSample { peers: vec![(PeerId(0), READY)], ..PoolSample::default() };
+    recent.take_sample(in_pool, |_| String::new(), 1_000);
+    recent.leave(PeerId(0), Absence::HungUp, 1_500);
+    recent.take_sample(PoolSample::default(), |_| String::new(), 2_000);
+    let late = PoolSample { accepted_tokens: [(PeerId(0), 7)].into(), ..PoolSample::default() };
+    recent.take_sample(late, |_| String::new(), 3_000);
+    assert_eq!(recent.page(None, 3_000)[0].terminal.tokens, 7);
+}
+
+#[test]
+#[should_panic(expected = "two terminals share a row")]
+fn terminals_with_one_join_token_and_name_are_listed_apart() {
+    let mut recent = Recent::default();
+    (0..2).for_each(|connection| recent.join(PeerId(connection), peer(1, "desk"), 0));
+    assert_eq!(recent.page(None, 0).len(), 2, "two terminals share a row");
+}

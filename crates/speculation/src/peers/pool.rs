@@ -3,7 +3,7 @@
 mod quarantine;
 mod worth;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use protocol::drafting::{Job, Ready, Slot};
@@ -14,12 +14,15 @@ pub use self::quarantine::Strike;
 use super::constants::probes::FIRST_RECHECK;
 use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
-use super::newcomers::Newcomers;
+use super::newcomers::{Newcomers, OpenTo};
 use super::outbox::Outbox;
 use super::peer::{BusySlot, Peer, Stage};
 use super::prefixes::Prefixes;
 use super::window_costs::WindowCosts;
 use crate::seconds::Seconds;
+
+/// How many of the peers that have left are remembered.
+const MAX_DEPARTED: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -34,6 +37,8 @@ pub(super) struct Pool {
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
     /// How many of each peer's draft tokens have been accepted, until that is collected.
     pub(super) new_accepted_tokens: BTreeMap<PeerId, u64>,
+    /// The latest peers to have left. Their last draft tokens may still be accepted.
+    departed: VecDeque<(PeerId, JoinTokenId)>,
     /// Each peer's latest strike, until it is collected.
     pub(super) new_strikes: BTreeMap<PeerId, Strike>,
     /// The jobs that were stopped here, and that their streams have yet to drop.
@@ -149,6 +154,8 @@ impl Pool {
         self.new_strikes.remove(&id);
         let peer = self.peers.remove(&id).expect("it was just looked up");
         self.index.remove(id, &peer);
+        self.departed.truncate(MAX_DEPARTED - 1);
+        self.departed.push_front((id, peer.credentials.join_token));
     }
 
     pub(super) fn move_to(&mut self, id: PeerId, stage: Stage) {
@@ -163,17 +170,18 @@ impl Pool {
         self.index.insert(id, peer);
     }
 
-    /// A stream has arrived. Says whether newcomers may be tried on it.
-    pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> bool {
+    /// A stream has arrived. Says which newcomers may be tried on it.
+    pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> OpenTo {
         // Leave out peers in reserve: they get no trials, so they must not enlarge the share of
         // chats that other newcomers read. If there are no other peers yet, any that come will be
         // newcomers.
         let PeerCounts { idle, drafting, .. } = self.index.counts;
-        let share = match idle + drafting - self.index.in_reserve.len() {
-            0 => 1.0,
-            pool => self.index.newcomers() as f32 / pool as f32,
-        };
-        self.newcomers.opens_to_trials(share, privacy != Privacy::Private)
+        let active = idle + drafting - self.index.in_reserve.len();
+        let share =
+            |peers: usize, pool: usize| if active == 0 { 1.0 } else { peers as f32 / pool as f32 };
+        let all = share(self.index.newcomers(), active);
+        let is_open = self.newcomers.opens_to_trials(all, privacy != Privacy::Private);
+        self.newcomers.audience(share(self.index.first_timers(), idle + drafting), is_open)
     }
 
     /// Puts a newcomer at the end of the reserve, or of the queue for trials.
@@ -210,7 +218,9 @@ impl Pool {
         if let Some(replaced) = replaced.filter(|replaced| replaced.slot != slot) {
             self.outbox.send(id, replaced.slot, Job::Stop);
         }
-        self.change(id, |peer| (peer.stage, peer.cached) = (stage, Default::default()));
+        self.change(id, |peer| {
+            (peer.stage, peer.cached, peer.has_had_a_job) = (stage, Default::default(), true);
+        });
         self.outbox.new_job_id()
     }
 
@@ -244,8 +254,9 @@ impl Pool {
 
     /// A pass has accepted one of a peer's draft tokens.
     pub(super) fn count_accepted(&mut self, id: PeerId) {
-        if self.peers.contains_key(&id) {
-            self.join_token(id).accepted_tokens += 1;
+        let departed = || self.departed.iter().find(|it| it.0 == id).map(|&(_, token)| token);
+        if let Some(token) = self.get(id).map(|it| it.credentials.join_token).or_else(departed) {
+            self.join_tokens.entry(token).or_default().accepted_tokens += 1;
             *self.new_accepted_tokens.entry(id).or_default() += 1;
         }
     }

@@ -183,3 +183,13 @@ fn the_operator_sees_each_peers_state_and_speed() {
     // An anchor that has run no pass cannot tell who is too slow.
     assert!(scene.peers.stats(Conditions::default()).all(|(_, it)| it.status != TooSlow));
 }
+
+#[test]
+fn a_token_that_is_accepted_after_its_peer_has_left_is_still_counted() {
+    let mut scene = Scene::new(1);
+    let peer = scene.add_proven(FAST);
+    scene.peers.leave(peer);
+    scene.peers.count_accepted([peer, peer]);
+    assert_eq!(scene.peers.take_accepted_tokens(), [(peer, 2)].into());
+    assert_eq!(scene.peers.join_tokens().values().map(|it| it.accepted_tokens).sum::<u64>(), 2);
+}
