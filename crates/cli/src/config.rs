@@ -34,6 +34,12 @@ const OPERATORS_COMMANDS: [(&str, &str); 10] = [
     ("usage", "status"),
 ];
 
+/// The flags that default to a setting of another name, each with that setting's table and name.
+const BORROWED: [(&str, &str, &str); 2] = [
+    ("anchor-metrics", "anchor", "metrics-listen"),
+    ("gateway-metrics", "gateway", "metrics-listen"),
+];
+
 /// The settings that an earlier release had, each with its table and the reason why it has gone.
 const REMOVED: [(&str, &str, &str); 1] = [("anchor", "grace", "every reply now runs to its end")];
 
@@ -83,7 +89,13 @@ impl Config {
             .transpose()?;
 
         let (mut given, mut open) = (Vec::new(), Vec::new());
+        let is_typed = |flag: &&Arg| {
+            typed.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine)
+        };
         for flag in command.get_arguments().chain(inherited) {
+            if command.get_arguments().filter(is_typed).any(|other| are_one_setting(flag, other)) {
+                continue;
+            }
             let Some(name) = flag.get_long() else { continue };
             let variable = format!("DRAFTMESH_{role}_{name}").to_uppercase().replace('-', "_");
             match (typed.value_source(flag.get_id().as_str()), env::var(&variable)) {
@@ -105,8 +117,10 @@ impl Config {
             // may give --join although the shared file has --anchors.
             if !given.iter().any(|other| conflict(command, flag, other))
                 && let Some(file) = &file
-                && let Some((value, origin)) =
-                    file.get(role, name).or_else(|| file.get(shared?, name))
+                && let Some((value, origin)) = file
+                    .get(role, name)
+                    .or_else(|| file.get(shared?, name))
+                    .or_else(|| file.borrowed_by(name))
             {
                 config.add(flag, name, value, origin)?;
             }
@@ -193,6 +207,11 @@ impl File {
         Some((value.get_ref(), self.origin(role, name, value)))
     }
 
+    fn borrowed_by(&self, flag: &str) -> Option<(&Value, String)> {
+        let (_, table, name) = BORROWED.iter().find(|it| it.0 == flag)?;
+        self.get(table, name)
+    }
+
     fn origin(&self, role: &str, name: &str, value: &Spanned<Value>) -> String {
         let line = self.text[..value.span().start].matches('\n').count() + 1;
         format!("`{name}` under [{role}] at {}:{line}", self.path.display())
@@ -206,7 +225,14 @@ fn own_table(program: &Command) -> Option<&str> {
 
 fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {
     let excludes = |one, other| command.get_arg_conflicts_with(one).contains(&other);
-    excludes(one, other) || excludes(other, one)
+    excludes(one, other) || excludes(other, one) || are_one_setting(one, other)
+}
+
+/// A secret can be given as `--NAME` or as `--NAME-file`, and either overrides the other.
+fn are_one_setting(one: &Arg, other: &Arg) -> bool {
+    let is_file_of = |file: &str, secret| file.strip_suffix("-file") == Some(secret);
+    let names = one.get_long().zip(other.get_long());
+    names.is_some_and(|(one, other)| is_file_of(one, other) || is_file_of(other, one))
 }
 
 fn flag_names(command: &Command) -> Vec<&str> {
