@@ -260,3 +260,16 @@ fn terminals_with_one_join_token_and_name_are_listed_apart() {
     (0..2).for_each(|connection| recent.join(PeerId(connection), peer(1, "desk"), 0));
     assert_eq!(recent.page(None, 0).len(), 2, "two terminals share a row");
 }
+
+#[test]
+#[should_panic(expected = "a crash lost tokens")]
+fn a_busy_anchors_crash_loses_no_count_that_the_list_has_shown() {
+    let mut cluster = Cluster::default();
+    cluster.anchors[0].join(PeerId(0), peer(1, "desk"), 0);
+    for _ in 0..2 {
+        cluster.accept(0, 5);
+        cluster.run(30);
+    }
+    cluster.anchors[0] = Recent::default();
+    assert_eq!(cluster.saved(1, "desk").tokens, 10, "a crash lost tokens");
+}

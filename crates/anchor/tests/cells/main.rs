@@ -4,6 +4,7 @@ mod client;
 mod cut_off;
 mod leases;
 mod orders;
+mod peer_access;
 mod peers;
 mod replacement;
 mod routing;

@@ -64,7 +64,7 @@ impl Fleet {
     }
 }
 
-fn dialer(token: &str, vocabulary: Fingerprint, seed: u64) -> Dialer {
+pub(crate) fn dialer(token: &str, vocabulary: Fingerprint, seed: u64) -> Dialer {
     let (join_token, name, ready) = (token.into(), "desk".into(), Default::default());
     let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket: None, ready };
     Dialer::new(Arc::new(Simulated), vec![peer_address(0)], hello, seed)

@@ -12,7 +12,6 @@ use super::constants::jobs::{PREFILL_MARGIN, SLOW_PREFILL_MARGIN};
 use super::draft_tree::{DraftTree, Node, Sender, StepCounts};
 use super::id::{Author, PeerId};
 use super::job::{DraftJob, Prefill};
-use super::newcomers::OpenTo;
 use super::pool::Pool;
 use super::prefixes::Prefixes;
 use super::team;
@@ -30,8 +29,8 @@ pub(crate) struct Drafters {
     team: DraftTree,
     /// Digests of the text that the stream arrived with, for finding peers that hold some of it.
     pub(super) prefixes: Prefixes,
-    /// Which peers may be given this stream for a trial.
-    pub(super) open_to_trials: OpenTo,
+    /// Whether peers that are on trial may be given this stream.
+    pub(super) open_to_trials: bool,
     /// Its grammar forced some tokens of the last pass.
     was_forced: bool,
     /// How many more peers may be shown its text, if the operator has set a limit.
@@ -100,7 +99,7 @@ impl Drafters {
 
 /// Beginning and ending jobs.
 impl Drafters {
-    pub(super) fn new(stream: &Stream, open_to_trials: OpenTo, max_readers: Option<u16>) -> Self {
+    pub(super) fn new(stream: &Stream, open_to_trials: bool, max_readers: Option<u16>) -> Self {
         // If the stream has moved here, an earlier owner may have used up the limit on readers. So
         // only the peers that follow it here may read it.
         let readers_left =

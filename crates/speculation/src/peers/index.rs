@@ -7,7 +7,6 @@ use std::time::Instant;
 use protocol::Privacy;
 
 use super::id::PeerId;
-use super::newcomers::OpenTo;
 use super::peer::{Peer, Stage};
 use super::prefixes::{PrefixIndex, Prefixes};
 
@@ -35,9 +34,8 @@ pub(super) struct PeerIndex {
     pub(super) awaiting_probe: BTreeSet<(Instant, PeerId)>,
     /// The peers in reserve, in the order of their queue.
     pub(super) in_reserve: BTreeSet<(u64, PeerId)>,
-    /// For each clearance, the peers that await a trial, in the order of their queue: those that have
-    /// had an earlier one, and those that have not.
-    awaiting_trial: [[BTreeSet<(u64, PeerId)>; 2]; 2],
+    /// For each clearance, the peers that await a trial, in the order of their queue.
+    awaiting_trial: [BTreeSet<(u64, PeerId)>; 2],
     /// For each clearance, the idle peers, ordered by rank.
     idle: [BTreeSet<(u32, PeerId)>; 2],
     /// The proven peers, by the texts that their idle slots hold.
@@ -68,16 +66,11 @@ impl PeerIndex {
         let clearance = usize::from(peer.credentials.clearance > Privacy::Open);
         let change = if is_insert { 1 } else { -1 };
         self.trusted = self.trusted.strict_add_signed(change * clearance as isize);
-        let is_first = !peer.has_had_a_job;
         match peer.stage {
             Stage::AwaitingProbe(from) => set(&mut self.awaiting_probe, (from, id), is_insert),
             Stage::InReserve(number) => set(&mut self.in_reserve, (number, id), is_insert),
             Stage::AwaitingTrial(number) => {
-                set(
-                    &mut self.awaiting_trial[clearance][usize::from(is_first)],
-                    (number, id),
-                    is_insert,
-                );
+                set(&mut self.awaiting_trial[clearance], (number, id), is_insert);
             }
             Stage::Idle(rank) => set(&mut self.idle[clearance], (rank, id), is_insert),
             Stage::OnTrial => self.on_trial = self.on_trial.strict_add_signed(change),
@@ -99,29 +92,19 @@ impl PeerIndex {
 
     /// How many peers are on trial or waiting for one.
     pub(super) fn newcomers(&self) -> usize {
-        self.awaiting_trial.iter().flatten().map(BTreeSet::len).sum::<usize>() + self.on_trial
-    }
-
-    /// How many peers are waiting for their first trial.
-    pub(super) fn first_timers(&self) -> usize {
-        self.awaiting_trial.iter().map(|[_, first]| first.len()).sum()
+        self.awaiting_trial.iter().map(BTreeSet::len).sum::<usize>() + self.on_trial
     }
 
     /// The latest to join, of the peers at the back of the queues for a trial and of the reserve.
     pub(super) fn last_untried(&self) -> Option<PeerId> {
-        let queues = self.awaiting_trial.iter().flatten().chain([&self.in_reserve]);
+        let queues = self.awaiting_trial.iter().chain([&self.in_reserve]);
         queues.filter_map(|queue| queue.last().map(|&(_, id)| id)).max()
     }
 
     /// The newcomer that has waited longest for a trial, of those that may see such a stream.
-    pub(super) fn next_newcomer(&self, privacy: Privacy, open_to: OpenTo) -> Option<PeerId> {
-        let kinds = match open_to {
-            OpenTo::Nobody => 0,
-            OpenTo::Returning => 1,
-            OpenTo::All => 2,
-        };
-        let queues = cleared_for(privacy).flat_map(|index| &self.awaiting_trial[index][..kinds]);
-        queues.filter_map(BTreeSet::first).min().map(|&(_, id)| id)
+    pub(super) fn next_newcomer(&self, privacy: Privacy) -> Option<PeerId> {
+        let firsts = cleared_for(privacy).filter_map(|index| self.awaiting_trial[index].first());
+        firsts.min().map(|&(_, id)| id)
     }
 
     /// For each clearance that may see such a stream, its best idle peer and that peer's rank.

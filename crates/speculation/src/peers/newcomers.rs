@@ -10,21 +10,10 @@ use crate::peers::constants::trials::{
     HALF_PROVEN_TOKENS, LEARNING_RATE, LEAST_SERVED, MAX_BALANCE, VETERAN_TOKENS,
 };
 
-/// Which newcomers may be tried on a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum OpenTo {
-    Nobody,
-    /// Only those that have stayed connected since an earlier trial.
-    Returning,
-    All,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Newcomers {
     /// How many more chats may be opened to trials.
     balance: f32,
-    /// How many more of those may be opened to first trials.
-    first_balance: f32,
     /// The share of peers that lately failed soon after their trials.
     failure_rate: f32,
 }
@@ -41,21 +30,6 @@ impl Newcomers {
         let opens = could_be && share > 0.0 && self.balance > 0.0;
         self.balance -= f32::from(opens);
         opens
-    }
-
-    /// Decides which newcomers may be tried on a new stream that `is_open` to any, given that
-    /// `first_share` of the pool is waiting for its first trial. Slow peers can stay newcomers for ever, and
-    /// the chats that are opened for them must not be shown to peers that keep reconnecting.
-    pub(super) fn audience(&mut self, first_share: f32, is_open: bool) -> OpenTo {
-        self.first_balance = (self.first_balance + first_share).min(MAX_BALANCE);
-        match is_open {
-            false => OpenTo::Nobody,
-            true if self.first_balance > 0.0 => {
-                self.first_balance -= 1.0;
-                OpenTo::All
-            }
-            true => OpenTo::Returning,
-        }
     }
 
     /// The chance that a peer will not fail soon, given that it has drafted `served` right tokens.

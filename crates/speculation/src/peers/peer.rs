@@ -67,8 +67,6 @@ pub(super) struct Peer {
     pub(super) cached: (Slot, Prefixes),
     /// The chats that it has been shown since its trial.
     pub(super) chats_read: u32,
-    /// It has been shown some stream on this connection. A quarantine does not undo that.
-    pub(super) has_had_a_job: bool,
     /// How many times it has been quarantined, less those that have been forgiven.
     pub(super) strikes: u32,
     /// Why it was last quarantined, and its accuracy then.
@@ -90,7 +88,6 @@ impl Peer {
             busy: Vec::new(),
             cached: Default::default(),
             chats_read: 0,
-            has_had_a_job: false,
             strikes: 0,
             failure: None,
         }

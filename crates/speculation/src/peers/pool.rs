@@ -14,7 +14,7 @@ pub use self::quarantine::Strike;
 use super::constants::probes::FIRST_RECHECK;
 use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
-use super::newcomers::{Newcomers, OpenTo};
+use super::newcomers::Newcomers;
 use super::outbox::Outbox;
 use super::peer::{BusySlot, Peer, Stage};
 use super::prefixes::Prefixes;
@@ -170,18 +170,17 @@ impl Pool {
         self.index.insert(id, peer);
     }
 
-    /// A stream has arrived. Says which newcomers may be tried on it.
-    pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> OpenTo {
+    /// A stream has arrived. Says whether newcomers may be tried on it.
+    pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> bool {
         // Leave out peers in reserve: they get no trials, so they must not enlarge the share of
         // chats that other newcomers read. If there are no other peers yet, any that come will be
         // newcomers.
         let PeerCounts { idle, drafting, .. } = self.index.counts;
-        let active = idle + drafting - self.index.in_reserve.len();
-        let share =
-            |peers: usize, pool: usize| if active == 0 { 1.0 } else { peers as f32 / pool as f32 };
-        let all = share(self.index.newcomers(), active);
-        let is_open = self.newcomers.opens_to_trials(all, privacy != Privacy::Private);
-        self.newcomers.audience(share(self.index.first_timers(), idle + drafting), is_open)
+        let share = match idle + drafting - self.index.in_reserve.len() {
+            0 => 1.0,
+            pool => self.index.newcomers() as f32 / pool as f32,
+        };
+        self.newcomers.opens_to_trials(share, privacy != Privacy::Private)
     }
 
     /// Puts a newcomer at the end of the reserve, or of the queue for trials.
@@ -218,9 +217,7 @@ impl Pool {
         if let Some(replaced) = replaced.filter(|replaced| replaced.slot != slot) {
             self.outbox.send(id, replaced.slot, Job::Stop);
         }
-        self.change(id, |peer| {
-            (peer.stage, peer.cached, peer.has_had_a_job) = (stage, Default::default(), true);
-        });
+        self.change(id, |peer| (peer.stage, peer.cached) = (stage, Default::default()));
         self.outbox.new_job_id()
     }
 

@@ -8,7 +8,6 @@ use protocol::drafting::Slot;
 
 use super::drafters::Drafters;
 use super::id::{Author, PeerId};
-use super::newcomers::OpenTo;
 use super::peer::Stage;
 use super::pool::Pool;
 use super::yields::Conditions;
@@ -24,13 +23,12 @@ pub(super) fn begin<'a>(
     conditions: Conditions,
     now: Instant,
 ) {
-    let mut hosts: Vec<_> =
-        streams.filter(|(_, drafters)| drafters.open_to_trials != OpenTo::Nobody).collect();
+    let mut hosts: Vec<_> = streams.filter(|(_, drafters)| drafters.open_to_trials).collect();
     for _ in pool.index().on_trial..MAX_AT_ONCE {
         let offers = hosts.iter_mut().filter_map(|(stream, drafters)| {
             let on_trial =
                 drafters.jobs.iter().filter(|job| pool.peer(job.author.peer).is_on_trial());
-            let peer = pool.index().next_newcomer(stream.privacy, drafters.open_to_trials)?;
+            let peer = pool.index().next_newcomer(stream.privacy)?;
             (on_trial.count() < MAX_ON_A_STREAM && drafters.may_show(peer))
                 .then_some((peer, *stream, drafters))
         });
@@ -160,22 +158,8 @@ mod tests {
         (0..50).for_each(|_| _ = scene.add_newcomer(TOO_SLOW));
         scene.assign(&[]);
         let pool = &mut scene.peers.pool;
-        assert_eq!(
-            (0..100).filter(|_| pool.opens_to_trials(Privacy::Open) != OpenTo::Nobody).count(),
-            25
-        );
-        assert!((0..100).all(|_| pool.opens_to_trials(Privacy::Private) == OpenTo::Nobody));
-    }
-
-    #[test]
-    fn newcomers_that_have_had_a_trial_open_no_chats_to_those_that_have_not() {
-        let mut scene = Scene::new(1);
-        (0..5).for_each(|_| _ = scene.add_newcomer(FAST));
-        scene.add_proven(FAST);
-        scene.assign(&[1.0]);
-        let pool = &mut scene.peers.pool;
-        let audiences = Vec::from_iter((0..100).map(|_| pool.opens_to_trials(Privacy::Open)));
-        assert!(audiences.contains(&OpenTo::Returning) && !audiences.contains(&OpenTo::All));
+        assert_eq!((0..100).filter(|_| pool.opens_to_trials(Privacy::Open)).count(), 25);
+        assert!((0..100).all(|_| !pool.opens_to_trials(Privacy::Private)));
     }
 
     #[test]

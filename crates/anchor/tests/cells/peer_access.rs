@@ -1,0 +1,114 @@
+//! The strictest anchor's privacy level binds every anchor of the service.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::drafting::Job;
+use protocol::{AnchorId, Privacy};
+use serde_json::json;
+use speculation::Slots;
+use stand_in::{StandInDraft, Weights};
+use tokio::time::{Instant, sleep};
+
+use crate::client::{Request, start_gateways, until_linked};
+use crate::peers::dialer;
+use crate::service::*;
+
+/// Tells these tests' chats from probes.
+const TEMPERATURE: f32 = 0.25;
+
+thread_local! {
+    /// The anchor that has a privacy level in its settings, and that level.
+    static STRICT: Cell<Option<(AnchorId, Privacy)>> = const { Cell::new(None) };
+    static CHATS_READ: Cell<usize> = const { Cell::new(0) };
+}
+
+/// A perfect drafter with an ordinary join token, which counts the chats that it is shown.
+async fn read_chats(seed: u64) {
+    let (weights, now) = (Weights::built_in(), || Instant::now().into_std());
+    let mut dialer = dialer("token", weights.tokenizer().fingerprint(), seed);
+    loop {
+        let mut connection = dialer.join().await.unwrap();
+        let mut slots = Slots::new(Box::new(StandInDraft::new(weights.clone(), 1.0)));
+        let cause = loop {
+            let (slot, job) = match connection.next_job().await {
+                Ok(message) => message,
+                Err(cause) => break cause,
+            };
+            if matches!(&job, Job::Start { sampling, .. } if sampling.temperature == TEMPERATURE) {
+                CHATS_READ.set(CHATS_READ.get() + 1);
+            }
+            slots.handle(slot, job, now());
+            while slots.begin_step(now()).is_some() {
+                slots.end_step(now());
+            }
+            while let Some(draft) = slots.poll_draft(now() + Duration::from_secs(1)) {
+                connection.send(draft).await.ok();
+            }
+        };
+        dialer.close(connection, &cause);
+    }
+}
+
+/// Holds a dozen chats, and returns how often peers were shown one.
+async fn hold_chats() -> usize {
+    CHATS_READ.set(0);
+    let fields = json!({"temperature": TEMPERATURE, "max_tokens": 20, "ignore_eos": true});
+    let chat = async |number| Request::chat(number).with(fields.clone()).send(0).await.status;
+    assert_eq!(join_all((0..12).map(chat)).await, [200; 12]);
+    CHATS_READ.get()
+}
+
+async fn until_peers_read() {
+    while hold_chats().await == 0 {}
+}
+
+/// The peers all join the first cell, by its first anchor.
+fn assert_binds_all(strict: u32, level: Privacy, has_cells: bool) {
+    let service = Service::apart_with(|_, settings| {
+        let own = STRICT.get().filter(|&(id, _)| id == settings.ledger.id);
+        settings.policy.privacy = own.map_or(Privacy::Open, |(_, level)| level);
+    });
+    let (mut service, anchors) = if has_cells { (service.adding_both(), 6) } else { (service, 3) };
+    start_gateways(&mut service);
+    service.sim.host("readers", || async {
+        join_all((0..3).map(read_chats)).await;
+        Ok(())
+    });
+    service.run(until_linked(0, anchors));
+    service.run(until_peers_read());
+
+    let stop = |service: &mut Service| {
+        service.cut_power(strict..strict + 1);
+        service.run(async { sleep(Duration::from_secs(3)).await });
+        service.run(until_linked(0, anchors - 1));
+    };
+    stop(&mut service);
+    STRICT.set(Some((AnchorId(strict), level)));
+    service.restart(strict..strict + 1);
+    service.run(async move {
+        until_linked(0, anchors).await;
+        // The directory must dial this anchor's cell, and then tell the other.
+        sleep(Duration::from_secs(if has_cells { 2 } else { 0 })).await;
+    });
+    assert_eq!(service.run(hold_chats()), 0, "peers read chats that an anchor forbids");
+    stop(&mut service);
+    assert_eq!(service.run(hold_chats()), 0, "the level went down with its anchor");
+
+    STRICT.set(None);
+    service.restart(strict..strict + 1);
+    service.run(until_peers_read());
+}
+
+#[test]
+#[should_panic(expected = "peers read chats that an anchor forbids")]
+fn one_anchors_privacy_level_binds_its_cluster_until_it_returns_without_it() {
+    assert_binds_all(2, Privacy::Private, false);
+}
+
+#[test]
+#[should_panic(expected = "peers read chats that an anchor forbids")]
+fn one_anchors_privacy_level_binds_the_other_cells_too() {
+    assert_binds_all(4, Privacy::Trusted, true);
+}
