@@ -10,4 +10,4 @@
 
 **Cost.** None. The dead end remains for a pattern with flags or with a negated or Unicode class, and where `required` comes from another part of an `allOf`.
 
-**Test.** `no_comma_follows_the_last_key_that_a_pattern_can_match`
+**Test.** `no_comma_follows_the_last_key_that_a_pattern_can_match`. `no_comma_follows_the_last_key_although_another_part_requires_it` is expected to fail.

@@ -69,3 +69,15 @@ fn a_key_that_two_patterns_match_fits_both() {
     });
     assert_allows_only_the_first(schema, &[r#"{"a": 2}"#, r#"{"a": 1}"#, r#"{"a": 3}"#]);
 }
+
+#[test]
+#[should_panic(expected = "a dead end")]
+fn no_comma_follows_the_last_key_although_another_part_requires_it() {
+    let closed = json!({"patternProperties": {"^a$": {"const": 1}}, "additionalProperties": false});
+    let schema = json!({"type": "object", "allOf": [closed, {"required": ["a"]}]});
+    let request = prepare(&schema).unwrap_or_else(|error| {
+        assert!(!error.message.contains("NoExtensionBias"), "the trial met a dead end");
+        panic!("{error}")
+    });
+    (0..20).for_each(|seed| _ = babble(&request, &mut Dice(seed)));
+}
