@@ -41,6 +41,10 @@ fn full(limit: Limit) -> Refusal {
     Refusal::Full { limit, retry_after: Duration::from_secs(1) }
 }
 
+fn too_many_choices(message: String) -> Refusal {
+    Refusal::Invalid { field: "n".into(), message }
+}
+
 impl Plan<'_> {
     /// Chooses a destination for every choice of a request, or refuses them all. `room_to_come` is KV cache
     /// that is taken to be free although it is not. This leaves the loads as it found them.
@@ -74,7 +78,27 @@ impl Plan<'_> {
         if let Some(loads) = unchanged {
             self.loads = loads;
         }
-        outcome.map(|()| chosen)
+        match outcome {
+            Err(Refusal::Full { limit: Limit::KvCache | Limit::KvShare, .. }) if self.can_never_fit(request) => {
+                Err(too_many_choices("These choices together need more KV cache than one key may have. Ask for fewer, or set a lower max_tokens.".into()))
+            }
+            outcome => outcome.map(|()| chosen),
+        }
+    }
+
+    /// Whether choices that have found no room would find none in an idle cluster either. That is not known
+    /// while an anchor is away.
+    fn can_never_fit(&self, request: &StreamRequest) -> bool {
+        let (loads, others) = (&self.loads, u64::from(request.choices) - 1);
+        let each = request.reservation(loads.block_tokens);
+        let least = each
+            + others * (each - discount(request.prompt_tokens()))
+            + loads.fragmentation_alone(each)
+            + self.room_to_leave_beside(others * each);
+        let is_idle = loads.reserved() == 0 && loads.queued.is_empty();
+        others > 0
+            && loads.available().count() == loads.anchors.len()
+            && (is_idle || least > loads.capacity)
     }
 
     /// How much of a prompt `anchor` has cached, and how much of that its running streams use. It has the
@@ -170,6 +194,11 @@ impl Plan<'_> {
     /// cannot check this, because it counts only open requests, and a stream runs on with none.
     fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
         let wanted = u64::from(request.choices);
+        if let Some(most) = request.at_once.filter(|most| wanted > most.get().into()) {
+            return Err(too_many_choices(format!(
+                "This key may run only {most} streams at once, so n may be at most {most}."
+            )));
+        }
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
         let reached = request.at_once.filter(|most| running + wanted > most.get().into());
         reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))?;
@@ -198,11 +227,14 @@ impl Plan<'_> {
     /// addresses, so all patrons together must also leave as much as one API key would.
     fn room_to_leave(&self, account: AccountId) -> u64 {
         let own = self.loads.accounts.get(&account).map_or(0, |holding| holding.reserved);
-        let held = self.loads.reserved_by_group(account);
-        let excess = held.saturating_sub(self.loads.capacity / 3);
-        let room =
-            held.div_ceil(SHARE_OF_FREE_ROOM).max(excess.div_ceil(EXCESS_SHARE_OF_FREE_ROOM));
+        let room = self.room_to_leave_beside(self.loads.reserved_by_group(account));
         room.max(if account.is_address() { own } else { 0 })
+    }
+
+    /// The same for a key that has `held` reserved.
+    fn room_to_leave_beside(&self, held: u64) -> u64 {
+        let excess = held.saturating_sub(self.loads.capacity / 3);
+        held.div_ceil(SHARE_OF_FREE_ROOM).max(excess.div_ceil(EXCESS_SHARE_OF_FREE_ROOM))
     }
 
     /// Checks that the patrons at one address are within their share of the KV cache and of prefill

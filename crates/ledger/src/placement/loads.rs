@@ -185,10 +185,15 @@ impl Loads {
     /// The room that may be lost to fragmentation in a failover, with a new stream of `reservation`.
     /// A stream cannot be split, so every survivor but one may be left with just too little for it.
     pub(super) fn fragmentation(&self, reservation: u64) -> u64 {
+        self.fragmentation_alone(self.largest.max(reservation))
+    }
+
+    /// The same, if no stream were larger than `reservation`.
+    pub(super) fn fragmentation_alone(&self, reservation: u64) -> u64 {
         let anchors = self.available().count();
         let spare = unrelated_failures(self.anchors.len());
         let survivors = anchors.min(self.anchors.len() - spare) as u64;
-        survivors.saturating_sub(1) * (self.largest.max(reservation) - self.block_tokens.max(1))
+        survivors.saturating_sub(1) * (reservation - self.block_tokens.max(1))
     }
 
     /// Counts a newly admitted stream. `shared` is the KV cache that its owner's streams now save

@@ -48,7 +48,7 @@ fn nothing_runs_for_a_request_whose_last_choice_was_refused() {
         assert_eq!(cluster.submit_all([request(&fitting)].into_iter()), 6);
         assert!(matches!(
             cluster.open(&refused),
-            Err(Refusal::Full { .. } | Refusal::OverQuota { .. })
+            Err(Refusal::Invalid { field, .. }) if field == "n"
         ));
         assert!(cluster.planner.check(&cluster.state, &request(&refused)).is_err());
         assert_eq!(held(&cluster), 0);
@@ -115,4 +115,20 @@ fn the_choices_of_a_completion_expire_together_after_the_last_has_ended() {
     assert_eq!(held(&cluster), 3);
     cluster.run(TICK, &[0, 1, 2]);
     assert_eq!(held(&cluster), 0);
+}
+
+#[test]
+fn an_idle_cluster_admits_any_choices_or_says_that_it_never_will_and_a_busy_one_agrees() {
+    for (choices, max_tokens) in (2..=16).flat_map(|n| [100, 30_000, 60_000].map(|it| (n, it))) {
+        for at_once in [None, 4.try_into().ok()] {
+            let mut asked = OpenStream { at_once, ..completion(choices) };
+            asked.chat.max_tokens = Some(max_tokens);
+            let is_invalid = |it: &Result<_, _>| matches!(it, Err(Refusal::Invalid { .. }));
+            let when_idle = Cluster::new().submit_choices(request(&asked));
+            assert!(when_idle.is_ok() || is_invalid(&when_idle), "{when_idle:?}");
+            let mut busy = Cluster::new();
+            busy.open(&OpenStream { stream: StreamId(2), ..opening(1) }).unwrap();
+            assert_eq!(is_invalid(&busy.submit_choices(request(&asked))), is_invalid(&when_idle));
+        }
+    }
 }
