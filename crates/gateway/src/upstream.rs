@@ -186,8 +186,8 @@ impl Upstream {
             Err(_) if repeatable => false,
             // The ledger may have opened the streams although no answer came.
             Err(Refusal::Unavailable) => true,
-            // One anchor of a cell has refused, but another may yet admit the request. A tombstone bars that.
-            Err(_) if opening.routing.is_some() && attempts.into_inner() > 1 => {
+            // One anchor has refused, but another may yet admit the request. A tombstone bars that.
+            Err(_) if attempts.into_inner() > 1 => {
                 self.erase(opening.stream, opening.caller, opening.routing).await.is_err()
             }
             Err(_) => false,

@@ -196,8 +196,14 @@ impl Heartbeater {
         let outcome = self.replica.propose(Command::Heartbeat(heartbeat.clone())).await;
         if outcome.is_err() {
             self.local.outbox.put_back(heartbeat);
-        } else if !heartbeat.appends.is_empty() {
+            return outcome;
+        }
+        if !heartbeat.appends.is_empty() {
             self.local.metrics.committed(self.last_heartbeat.elapsed());
+        }
+        // The ledger ignores the cancellations of a session that has ended, so the next one repeats them.
+        if matches!(outcome, Ok(Outcome::SessionEnded)) {
+            heartbeat.cancelled.into_iter().for_each(|stream| self.local.outbox.cancel(stream));
         }
         outcome
     }

@@ -62,6 +62,8 @@ impl Cancellations {
 impl Cancellation {
     /// Sends it if it is waiting and a link is fit. Returns whether it is still worth remembering.
     fn advance(&mut self, connections: &mut [AnchorConnection]) -> bool {
+        // An anchor keeps a cancellation until the ledger has it, but one that does not serve may never get there.
+        self.sent.take_if(|(via, _)| connections[via.0].serving().is_none());
         if let Some((_, sweeps)) = &mut self.sent {
             *sweeps += 1;
             return *sweeps < SWEEPS_IN_DOUBT;

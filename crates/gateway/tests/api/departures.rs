@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use protocol::StreamId;
-use protocol::serving::FromGateway;
+use protocol::serving::{FromGateway, Refusal, StreamAction, ToGateway};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -151,4 +151,33 @@ async fn a_client_that_stays_gets_its_whole_reply_however_long_its_gateway_is_cu
     assert_eq!(cancelled_within(10 * SECOND, &mut rig).await, []);
     rig.deliver(OWNER, asked.opening.stream, 0, &["a", "b"], FINISHED);
     assert_eq!(tokens(&events.await.unwrap()), [(1, "a"), (2, "b")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_goes_to_another_anchor_if_its_own_stops_serving() {
+    let mut rig = Rig::start().await;
+    let (stream, client) = rig.stream(&[]).await;
+    drop(client);
+    let [(first, _)] = cancelled_within(SECOND, &mut rig).await[..] else { panic!() };
+    rig.set_serving(first, false);
+    let again = cancelled_within(SECOND, &mut rig).await;
+    assert!(matches!(again[..], [(anchor, it)] if anchor != first && it == stream), "{again:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_is_refused_only_once_its_unanswered_attempt_can_no_longer_run() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[], serde_json::json!({}));
+    let (_unanswered, second) = (rig.hear_open().await, rig.hear_open().await);
+    rig.answer(&second, Err(Refusal::OverQuota { at_once: std::num::NonZero::<u32>::MIN }));
+    let heard = rig.all_heard().await;
+    let [(anchor, FromGateway::Act { request_id, stream, action, .. })] = heard[..] else {
+        panic!("{heard:?}")
+    };
+    assert_eq!(
+        (stream, action, response.is_finished()),
+        (second.opening.stream, StreamAction::Erase, false)
+    );
+    rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Erased) });
+    assert_eq!(response.await.unwrap().status, 429);
 }
