@@ -161,19 +161,22 @@ pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     convert_afresh([&mut flags.file].into_iter().chain(&mut flags.draft_model))?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
-    for turn in flags.cluster.turns().await? {
-        let mut sessions = flags.cluster.open(&turn).await?;
+    let turns = flags.cluster.turns().await?;
+    for turn in &turns {
+        let mut sessions = flags.cluster.open(turn).await?;
         let (change, same_vocabulary) =
             flags.prepare(&mut sessions).await.context("the model was not changed")?;
         let Some(cell) = turn.cell.filter(|_| turn.can_be_spared) else {
-            return flags.carry_out(sessions, change, same_vocabulary, &turn).await;
+            return flags.carry_out(sessions, change, same_vocabulary, turn).await;
         };
+        let name = model::name(Some(&flags.file));
+        cell_by_cell::check_name(&turns, &name, change.to, &flags.cluster.secrets).await?;
         let directory = Directory::find(&[], &flags.cluster.secrets)?;
         let changes = Changes { directory, wait: Duration::MAX };
         if change.to != change.from {
             cell_by_cell::take_out(&changes, cell).await.context("the model was not changed")?;
         }
-        let outcome = flags.carry_out(sessions, change, same_vocabulary, &turn).await;
+        let outcome = flags.carry_out(sessions, change, same_vocabulary, turn).await;
         outcome.with_context(|| {
             format!("{cell} stays drained until this succeeds, or you resume it")
         })?;

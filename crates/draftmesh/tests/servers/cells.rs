@@ -148,6 +148,15 @@ async fn doctor_asks_each_model_of_a_service_for_a_reply() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_cell_is_not_given_a_model_that_has_the_name_of_anothers() {
+    let service = Service::start().await;
+    let namesake = service.first[0].root.path().join("stand-in.gguf");
+    fs::copy(small_model(), &namesake).unwrap();
+    let refusal = service.first[0].refusal(&format!("model {} --cell 1", namesake.display())).await;
+    assert!(refusal.contains("cell-0 serves another model"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_choice_of_default_cells_fails_until_every_cell_has_heard_of_it() {
     let Service { first, mut second, directory: _directory, .. } = Service::start().await;
     futures::future::join_all(second.iter_mut().map(Server::stop)).await;

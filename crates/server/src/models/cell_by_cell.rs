@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use model::Fingerprint;
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Layout, Stage};
 use protocol::{Address, CellId};
@@ -77,6 +78,28 @@ fn in_order(layout: &Layout, chosen: &[CellId]) -> Result<Vec<Turn>> {
     let is_only_default = matches!(defaults[..], [(only, _)] if turns[0].cell == Some(only));
     ensure!(!(is_only_default && turns[0].can_be_spared), CellsError::LastDefault);
     Ok(turns)
+}
+
+/// Fails if a cell that is not among `turns` would be left with another model under the new one's `name`.
+pub(super) async fn check_name(
+    turns: &[Turn],
+    name: &str,
+    model: Fingerprint,
+    secrets: &Path,
+) -> Result<()> {
+    for (id, cell) in service::layout(secrets).await?.unwrap_or_default().cells {
+        let stays = cell.stage != Stage::Leaving && turns.iter().all(|it| it.cell != Some(id));
+        if stays && cell.description.model == name {
+            let found = Session::find_serving(&links(secrets)?, &cell.description.anchors).await;
+            let found =
+                found.with_context(|| format!("cannot compare the model with that of {id}"))?;
+            ensure!(
+                found.intended_model == Some(model),
+                "{id} serves another model that is called {name}; change that cell too, or rename the file"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Returns once `cell` is sent no requests and runs no reply.
