@@ -140,7 +140,7 @@ impl Chat {
         &self,
         tokenizer: &dyn Tokenizer,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
-        grammar::source::check_length(self.json_schema.as_deref(), &self.tools)?;
+        grammar::source::check_readable(self.json_schema.as_deref(), &self.tools)?;
         let prompt = match &self.form {
             PromptForm::Templated if self.messages.is_empty() => {
                 return Err(Unservable::new("messages", "A chat needs at least one message."));
@@ -154,7 +154,9 @@ impl Chat {
                     date: self.date,
                     must_be_quick: self.must_be_quick,
                 };
-                return tokenizer.encode_prompt(&self.messages, &options);
+                let (prompt, mut format) = tokenizer.encode_prompt(&self.messages, &options)?;
+                format.json |= options.must_call && format.calls.is_some();
+                return Ok((prompt, format));
             }
             PromptForm::Text => tokenizer
                 .encode_text(&String::from_iter(self.messages.iter().map(|it| &*it.content))),
