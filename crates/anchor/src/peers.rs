@@ -68,6 +68,10 @@ enum TokenError {
     Wrong,
     #[error("this anchor cannot check a join token until it has caught up with a quorum")]
     Stale,
+    #[error(
+        "this cell does not know the join token, and cannot reach the directory to ask if it is new"
+    )]
+    CutOff,
 }
 
 /// Who may join.
@@ -100,6 +104,9 @@ impl JoinRules {
         let find = || self.keyring.find(Kind::JoinToken, secret);
         let is_known = match find() {
             Some(_) => self.ledger.becomes_current().await,
+            None if !self.keyring.knows(secret) && self.other_cells.is_cut_off().await => {
+                return Err(TokenError::CutOff);
+            }
             None => self.ledger.catches_up().await,
         };
         if is_known { find().ok_or(TokenError::Wrong) } else { Err(TokenError::Stale) }

@@ -73,7 +73,7 @@ pub(super) async fn admit(
     };
     let check_token = async |socket: &mut Socket, secret: &str| {
         let verdict = rules.check_token(secret).await;
-        if wants_addresses && verdict != Err(TokenError::Wrong) {
+        if wants_addresses && !matches!(verdict, Err(TokenError::Wrong | TokenError::CutOff)) {
             let addresses = [rules.ledger.addresses(), rules.other_cells.fallbacks()].concat();
             socket.feed(Message::text(addresses.join("\n"))).await?;
         }

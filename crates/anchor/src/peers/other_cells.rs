@@ -23,7 +23,8 @@ use protocol::download::{Holding, Source};
 use protocol::{Address, AnchorId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::balancing::{Allowance, Giving};
 use self::map::ServiceMap;
@@ -31,10 +32,15 @@ pub(crate) use self::map::Standing;
 
 /// An older census is not used. This is long enough for the directory to elect a new leader.
 const CENSUS_LIFE: Duration = Duration::from_secs(5);
+/// The directory sends two censuses in this time.
+const CENSUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What one anchor knows of the others' peers. The pass loop keeps it up to date.
 #[derive(Default)]
-pub struct OtherCells(Mutex<Knowledge>);
+pub struct OtherCells {
+    known: Mutex<Knowledge>,
+    censuses: Notify,
+}
 
 #[derive(Default)]
 struct Knowledge {
@@ -50,12 +56,19 @@ impl OtherCells {
     /// Takes the directory's census, and returns this anchor's figures for the next.
     pub(crate) fn exchange(&self, census: Census) -> Option<(AnchorId, PeerFigures)> {
         let mut known = self.known();
+        self.censuses.notify_waiters();
         // A new leader's first census is empty, since it has heard from no one.
         if !census.is_empty() {
             known.census = Some((Instant::now(), census));
         }
         let Knowledge { own, is_full, downloads, .. } = *known;
         own.map(|(anchor, figures)| (anchor, PeerFigures { is_full, downloads, ..figures }))
+    }
+
+    /// Whether this is a cell that does not hear from its directory, and so may lack new join tokens.
+    pub(super) async fn is_cut_off(&self) -> bool {
+        let is_cell = self.known().map.is_some();
+        is_cell && timeout(CENSUS_TIMEOUT, self.censuses.notified()).await.is_err()
     }
 
     /// Takes in the latest layout, and this anchor's figures if it takes peers.
@@ -111,6 +124,6 @@ impl OtherCells {
     }
 
     fn known(&self) -> MutexGuard<'_, Knowledge> {
-        self.0.lock().expect("no holder panics")
+        self.known.lock().expect("no holder panics")
     }
 }

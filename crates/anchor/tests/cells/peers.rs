@@ -199,3 +199,15 @@ fn an_anchor_that_is_cut_off_hangs_up_on_its_peers_within_two_seconds() {
         timeout(Duration::from_millis(2_010), until_hung_up).await.unwrap();
     });
 }
+
+#[test]
+fn a_cell_calls_an_unknown_join_token_wrong_only_while_it_hears_from_the_directory() {
+    let mut service = joined(Setup::default());
+    let is_refused = || async {
+        let mut dialer = dialer("new", Weights::built_in().tokenizer().fingerprint(), 0);
+        timeout(Duration::from_secs(5), dialer.join()).await.is_ok_and(|joined| joined.is_err())
+    };
+    assert!(service.run(is_refused()));
+    service.cut_power(nodes(DIRECTORY));
+    assert!(!service.run(is_refused()));
+}
