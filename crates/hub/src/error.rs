@@ -47,7 +47,8 @@ pub enum Error {
     DamagedInCache(PathBuf),
     /// The cache does not show whether the model has this file, which would change how it runs.
     #[error(
-        "the cache may have only part of it, since it lacks {0}, and HF_HUB_OFFLINE forbids asking"
+        "the cache may have only part of it, since it lacks {0}, and HF_HUB_OFFLINE forbids asking; if \
+         the model has no such file, give its folder in the cache instead"
     )]
     PartlyCached(&'static str),
     /// One set is likely to be left over from another model, and nothing shows which.
