@@ -13,6 +13,7 @@ use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
 use protocol::cluster::LedgerId;
 use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grant, Grants};
+use protocol::terminals::Sighting;
 use protocol::usage::Day;
 use protocol::versioned::Since;
 use protocol::{AccountId, Address, CellId, StreamId};
@@ -27,6 +28,8 @@ use crate::command::LeaseChange;
 /// How many earlier generations are remembered. A cell that has missed more cannot be enrolled again.
 const MOST_ANCESTORS: usize = 128;
 
+type TerminalRows = Arc<Checked<Vec<Sighting>>>;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Directory {
     generation: u64,
@@ -39,8 +42,12 @@ pub(crate) struct Directory {
     leases: LeaseTable,
     /// The revision of the latest layout of an earlier generation whose orders this layout has.
     inherited_revision: Since<21, u64>,
+    /// Every cell that this generation knew of was forgotten unread, so the service may have others.
+    may_have_missed_cells: Since<21, bool>,
     /// For each cell, the first day for which the directory's copy of its totals may be short.
     usage_copied_until: Since<21, BTreeMap<CellId, Day>>,
+    /// Each cell's list of terminals, in numbered parts.
+    terminals: Since<21, BTreeMap<(CellId, u32), TerminalRows>>,
 }
 
 impl Directory {
@@ -71,6 +78,20 @@ impl Directory {
     pub(super) fn note_copied_usage(&mut self, cell: CellId, day: Day) {
         self.usage_copied_until.insert(cell, day);
         self.usage_copied_until.retain(|id, _| self.layout.cells.contains_key(id));
+    }
+
+    pub(crate) fn terminals(&self) -> impl Iterator<Item = (CellId, &[Sighting])> {
+        self.terminals.iter().map(|(&(cell, _), rows)| (cell, &rows.verified()[..]))
+    }
+
+    pub(super) fn copy_terminals(&mut self, cell: CellId, part: u32, rows: Vec<Sighting>) {
+        let is_past_end = |id, number| id == cell && number >= part && rows.is_empty();
+        let listed = &self.layout.cells;
+        self.terminals
+            .retain(|&(id, number), _| listed.contains_key(&id) && !is_past_end(id, number));
+        if !rows.is_empty() {
+            self.terminals.insert((cell, part), Arc::new(Checked::new(rows)));
+        }
     }
 
     /// Whether every stream and private chat of the service is on record here. A cell that is joining has
@@ -176,6 +197,7 @@ impl Directory {
         &mut self,
         description: CellDescription,
         enrolled: Option<CopyStatus>,
+        version: u32,
     ) -> Result<(), CellsError> {
         let is_ours = |it| it == self.generation || self.ancestors.contains(&it);
         let foreign = enrolled.filter(|copy| !is_ours(copy.generation));
@@ -190,6 +212,14 @@ impl Directory {
                 || defaults.any(|(_, it)| it.description.model == description.model)
         };
         let cell = |stage| Cell { description, stage, is_default };
+        // The cell was added in a part of the log that a recovery has lost, and its layout lists the others.
+        let is_missed = |copy: &CopyStatus| copy.cell >= self.layout.next_cell && !self.is_whole();
+        let missed = enrolled.filter(|copy| version >= 21 && is_missed(copy));
+        if let Some(copy) = missed.filter(|_| foreign.is_none() || *self.may_have_missed_cells) {
+            foreign.inspect(|copy| self.replace_directory_of(copy));
+            self.edit(|layout| layout.cells.insert(copy.cell, cell(Stage::Serving)));
+            return Ok(());
+        }
         match foreign {
             // The service has lost its directory. The other cells are found in this one's layout.
             Some(copy) if self.layout.is_new() => {
@@ -197,6 +227,7 @@ impl Directory {
                 self.edit(|layout| layout.cells.insert(copy.cell, cell(Stage::Serving)));
             }
             Some(_) => return Err(CellsError::OtherService),
+            None if *self.may_have_missed_cells => return Err(CellsError::NotFirst),
             None if !self.is_whole() && !self.layout.cells.is_empty() => {
                 return Err(CellsError::Importing);
             }
@@ -240,6 +271,7 @@ impl Directory {
 
     /// Repeats the operator's orders that a cell has heard of, and that a recovery may have lost.
     fn inherit_orders(&mut self, former: &Layout) {
+        *self.may_have_missed_cells = false;
         let is_later = former.revision > *self.inherited_revision;
         *self.inherited_revision = former.revision.max(*self.inherited_revision);
         self.edit(|layout| {
@@ -259,7 +291,12 @@ impl Directory {
         }
     }
 
-    pub(super) fn change(&mut self, id: CellId, change: CellChange) -> Result<(), CellsError> {
+    pub(super) fn change(
+        &mut self,
+        id: CellId,
+        change: CellChange,
+        version: u32,
+    ) -> Result<(), CellsError> {
         let mut layout = self.layout.verified().clone();
         let is_removal = matches!(change, CellChange::Remove | CellChange::Forget);
         if is_removal && layout.has_forgotten(id) {
@@ -280,6 +317,9 @@ impl Directory {
         let has_default = |layout: &Layout| layout.serving().any(|(_, cell)| cell.is_default);
         if change != CellChange::Forget && has_default(&self.layout) && !has_default(&layout) {
             return Err(CellsError::LastDefault);
+        }
+        if version >= 21 && layout.cells.is_empty() && self.unread().any(|it| it == id) {
+            *self.may_have_missed_cells = true;
         }
         self.imported.retain(|id| layout.cells.contains_key(id));
         self.edit(|present| *present = layout);
@@ -308,10 +348,12 @@ impl Checksummed for Directory {
             claims,
             leases,
             layout: _,
+            terminals: _,
             inherited_revision,
+            may_have_missed_cells,
             usage_copied_until,
         } = self;
-        let progress = (imported, inherited_revision, usage_copied_until);
+        let progress = (imported, inherited_revision, may_have_missed_cells, usage_copied_until);
         checksum(&(generation, ancestors, progress, claims.next_number(), leases.checksum()))
     }
 }

@@ -1,12 +1,13 @@
 //! What the directory and a cell say to each other. Each request can be repeated without harm.
 
+use model::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
-use crate::terminals::Sighting;
+use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
 use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
 
@@ -44,6 +45,11 @@ pub enum CellRequest {
     Leases(LeaseRequest),
     /// Asks for the daily totals from this sheet on, from link version 15. Answered by [`CellReply::Usage`].
     Usage(SheetId),
+    /// Asks for the next rows of the list of terminals, from link version 15. Answered by
+    /// [`CellReply::Records`], which is empty at the end.
+    Terminals(Option<TerminalId>),
+    /// From link version 15. Answered by [`CellReply::Model`].
+    Model,
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -89,6 +95,8 @@ pub enum CellReply {
     Failed(String),
     /// The first of those sheets, and the day for which the cell is now counting.
     Usage(Sheets, Day),
+    /// The name and the fingerprint of the anchor's model.
+    Model(String, Fingerprint),
 }
 
 /// Some of a cell's records, each with any account that is charged for it.
