@@ -1,6 +1,7 @@
 //! A reply that finishes fits its schema, whatever the model prefers. The validator shares no code
 //! with the grammar.
 
+mod dictionaries;
 mod schemas;
 mod tools;
 mod white_space;
