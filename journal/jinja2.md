@@ -33,7 +33,7 @@ The 18 that remain are in the language itself, where minijinja has no hook:
   string that is marked safe, `loop.revindex` over a string, the truth of an empty `select`, and a dictionary's method
   that is named but not called.
 
-Rewriting the source from its syntax tree could cure `~` and `%`. It needs minijinja's unstable interface, and was not tried.
+Rewriting the source from its syntax tree could cure `~` and `%`. It needs minijinja's unstable interface, and [was done later](bugs/bug-663-jinja2-differences.md).
 
 ## Marks that the chat does not hold
 Control tokens in a template's source are put between two marks, so that a caller's text cannot spell one. Replacing those two

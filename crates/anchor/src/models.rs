@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{BatchDraftModel, Clock, Fingerprint, Model};
+use model::{BatchDraftModel, Clock, Fingerprint, Model, Unservable};
 use speculation::ProbeText;
 use tokio::sync::mpsc;
 
@@ -23,6 +23,12 @@ pub struct Models {
 }
 
 impl Models {
+    /// Fails if `target` cannot run the short chats that [`new`](Self::new) needs.
+    pub fn check(target: &dyn Model) -> Result<(), Unservable> {
+        model::check_fixed_chats(target)?;
+        ProbeText::request(target).map(drop)
+    }
+
     /// Runs `target` to compute its fingerprint, and the text on which new peers are probed. `seed`
     /// fixes the probes.
     pub fn new(mut target: Box<dyn Model>, seed: u64) -> Self {

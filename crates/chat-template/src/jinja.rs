@@ -18,6 +18,8 @@ use crate::long_numbers::LongNumbers;
 use crate::{Error, python};
 
 const NAME: &str = "chat";
+/// The template without the corrections of [`python::rewrite`], for a fingerprint's samples.
+const AS_WRITTEN: &str = "chat, as written";
 /// The most that parsing a template, or rendering one chat, may cost. An ordinary chat takes under a
 /// millisecond.
 const LIMITS: Limits = Limits::new(Duration::from_millis(500), 32 << 20);
@@ -46,6 +48,8 @@ pub struct Rendering {
     pub(crate) spare_marks: Option<SpareMarks>,
     /// What `strftime_now` gives.
     pub(crate) date: Date,
+    /// See [`model::PromptOptions::is_sample`].
+    pub(crate) is_sample: bool,
 }
 
 /// Why a template gave no prompt.
@@ -125,7 +129,7 @@ impl Service for Renderer {
     }
 
     fn handle(&mut self, rendering: Rendering) -> Self::Response {
-        let Rendering { variables, numbers, spare_marks, date } = rendering;
+        let Rendering { variables, numbers, spare_marks, date, is_sample } = rendering;
         let mut with_spare_marks = spare_marks.map(|it| environment(&self.program.marked_by(it)));
         let environment = with_spare_marks.as_mut().unwrap_or(&mut self.environment);
         let environment = environment.as_mut().map_err(|failure| failure.clone())?;
@@ -133,7 +137,10 @@ impl Service for Renderer {
             jiff::fmt::strtime::format(format, date.at(0, 0, 0, 0)).map_err(invalid)
         });
         let variables: Value = serde_json::from_str(&variables).map_err(invalid)?;
-        let prompt = numbers.restore(environment.get_template(NAME)?.render(variables)?);
+        let render = |name| environment.get_template(name)?.render(variables.clone());
+        // A template that fails as it is written has no fingerprint from an earlier release to keep.
+        let as_written = is_sample.then(|| render(AS_WRITTEN).ok()).flatten();
+        let prompt = numbers.restore(as_written.map_or_else(|| render(NAME), Ok)?);
         if prompt.len() > MAX_PROMPT_BYTES {
             let reason = format!("the prompt would be longer than {MAX_PROMPT_BYTES} bytes");
             return Err(Failure::Broken(reason));
@@ -152,7 +159,8 @@ impl Program {
 /// Templates are written for the Python library `transformers`, and this imitates its environment.
 fn environment(program: &Program) -> Result<Environment<'static>, Failure> {
     let mut environment = Environment::new();
-    environment.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
+    let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
+    environment.set_syntax(syntax.clone());
     python::imitate(&mut environment);
     environment.add_function("raise_exception", |reason: &Value| {
         Err::<(), _>(invalid("it raised an exception").with_source(Raised(reason.to_string())))
@@ -162,7 +170,9 @@ fn environment(program: &Program) -> Result<Environment<'static>, Failure> {
     }
     // Jinja2 reads every kind of line end as a line feed.
     let source = program.source.replace("\r\n", "\n").replace('\r', "\n");
-    environment.add_template_owned(NAME, without_generation_tags(&source))?;
+    let source = without_generation_tags(&source);
+    environment.add_template_owned(NAME, python::rewrite(&source, NAME, &syntax)?)?;
+    environment.add_template_owned(AS_WRITTEN, source)?;
     Ok(environment)
 }
 

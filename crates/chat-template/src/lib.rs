@@ -175,7 +175,7 @@ impl ChatTemplate {
     }
 
     /// Writes tools, calls and results into ordinary turns. A template that refuses even those, for
-    /// having a system message or two turns by one speaker, is given the whole chat as one question.
+    /// having a system message or two turns by one speaker, is given them with fewer turns.
     fn render_as_text(
         &self,
         messages: &[Message],
@@ -186,8 +186,16 @@ impl ChatTemplate {
         if let Some(prompt) = self.try_render(&messages, &options, true)? {
             return Ok(prompt);
         }
-        let turns: Vec<&str> = messages.iter().map(|message| &*message.content).collect();
-        self.render_pieces(&[Message::new(Role::User, turns.join("\n\n"))], &options, true)
+        // The assistant's words must stay its own. Only a sample becomes a single question.
+        let speaker = |message: &Message| match message.role {
+            Role::Assistant if !options.is_sample => Role::Assistant,
+            _ => Role::User,
+        };
+        let turns = messages.chunk_by(|a, b| speaker(a) == speaker(b)).map(|run| {
+            let texts = Vec::from_iter(run.iter().map(|message| &*message.content));
+            Message::new(speaker(&run[0]), texts.join("\n\n"))
+        });
+        self.render_pieces(&Vec::from_iter(turns), &options, true)
     }
 
     /// `None` if the template refuses the chat. Any other failure is an error.

@@ -5,10 +5,14 @@ mod arguments;
 mod filters;
 mod json;
 mod printing;
+mod rewriting;
 mod strings;
+mod syntax_tree;
 
 use minijinja::value::{ValueKind, from_args};
 use minijinja::{Environment, Error, ErrorKind, State, Value};
+
+pub(crate) use self::rewriting::rewrite;
 
 /// Gives `environment` Python's methods and its way of printing, and the filters and tests that
 /// `transformers` has.
@@ -19,6 +23,7 @@ pub(crate) fn imitate(environment: &mut Environment) {
     environment.add_filter("tojson", json::tojson);
     environment.add_filter("string", printing::str);
     filters::add_to(environment);
+    rewriting::add_to(environment);
     // minijinja's own tests take `none` to be iterable, and a string or a dictionary not to be a
     // sequence.
     let has_items = |value: &Value| {
@@ -37,6 +42,7 @@ fn method(state: &mut State, value: &Value, name: &str, given: &[Value]) -> Resu
         return Ok(result);
     }
     match (value.kind(), name) {
+        (_, "_attribute") => rewriting::attribute(value, from_args::<(&str,)>(given)?.0),
         (ValueKind::Seq | ValueKind::Map, "copy") => Ok(value.clone()),
         (ValueKind::Seq, "index") => {
             let (wanted,): (&Value,) = from_args(given)?;

@@ -47,6 +47,7 @@ impl ChatTemplate {
             numbers,
             spare_marks,
             date: options.date.0,
+            is_sample: options.is_sample,
         })
     }
 

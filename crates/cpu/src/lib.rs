@@ -13,6 +13,7 @@
 #[cfg(test)]
 extern crate self as draftmesh_cpu;
 
+mod alphabet;
 mod architecture;
 #[cfg(test)]
 mod damage_tests;

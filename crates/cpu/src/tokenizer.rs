@@ -11,6 +11,7 @@ use model::{
 };
 
 use crate::Error;
+use crate::alphabet::Alphabet;
 use crate::gguf::{Gguf, count};
 use crate::merges::Merges;
 use crate::vocabulary::{Kind, SPACE_MARK, Scheme, Vocabulary};
@@ -21,6 +22,7 @@ const PIECE_BYTES: usize = 256 << 10;
 pub(crate) struct ChatTokenizer {
     vocabulary: Arc<Vocabulary>,
     merges: Merges,
+    alphabet: Alphabet,
     /// The tokens that are matched whole in a text before any merging.
     user_defined: Verbatim,
     /// The same and the control tokens, for a text whose caller may write those.
@@ -55,6 +57,7 @@ impl ChatTokenizer {
         Ok(Self {
             template: read_template(file, &vocabulary, template)?,
             merges: Merges::read(file, &vocabulary, pre)?,
+            alphabet: Alphabet::of(&vocabulary),
             user_defined: Verbatim::new(&vocabulary, &[Kind::UserDefined]),
             special: Verbatim::new(&vocabulary, &[Kind::UserDefined, Kind::Control]),
             bos: bos(file, &vocabulary),
@@ -138,11 +141,23 @@ impl Tokenizer for ChatTokenizer {
         options: &PromptOptions,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         let (pieces, format) = self.template.render(messages, options)?;
+        for piece in &pieces {
+            if let (Piece::Text(text), false) = (piece, options.is_sample) {
+                self.check_characters(text)?;
+            }
+        }
         Ok((self.encode(&pieces, &self.user_defined, self.adds_bos_to_chats), format))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
         self.encode(&[Piece::Text(text.into())], &self.special, self.adds_bos)
+    }
+
+    fn check_characters(&self, text: &str) -> Result<(), Unservable> {
+        let Some(unknown) = text.chars().find(|&it| !self.alphabet.has(it)) else { return Ok(()) };
+        let code = u32::from(unknown);
+        let message = format!("This model has no token for the character U+{code:04X}. Remove it.");
+        Err(Unservable::new("messages", message))
     }
 
     fn fingerprint(&self) -> Fingerprint {

@@ -6,10 +6,14 @@ use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
 
+fn small_model() -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
+    String::from_utf8(Command::new(script).output().unwrap().stdout).unwrap()
+}
+
 /// Runs `draftmesh generate` with a chat template, on one chat of one question for each of `questions`.
 fn generate(template: &str, flags: &[&str], questions: &[&str]) -> Output {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
-    let model = String::from_utf8(Command::new(script).output().unwrap().stdout).unwrap();
+    let model = small_model();
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, template).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_draftmesh"));
@@ -62,4 +66,22 @@ fn a_template_that_notepad_has_saved_gives_the_same_prompt() {
     let plain = reply(template);
     assert!(plain.is_object());
     assert_eq!(reply(&format!("\u{feff}{}", template.replace('\n', "\r\n"))), plain);
+}
+
+#[test]
+fn an_anchor_says_why_if_its_template_leaves_no_room_for_a_short_chat() {
+    let folder = tempfile::tempdir().unwrap();
+    // The shorter preamble leaves room for the fingerprint's chats, but not for the peers' probe.
+    for words in [190, 300] {
+        let template = " word".repeat(words) + "{{ messages[-1].content }}";
+        std::fs::write(folder.path().join("template"), template).unwrap();
+        let flags = "anchor --id 0 --anchors 0=127.0.0.1:0 --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 \
+                     --metrics-listen 127.0.0.1:0 --data data --secrets secrets --threads 1 \
+                     --context-tokens 256 --chat-template template --model";
+        let mut command = Command::new(env!("CARGO_BIN_EXE_draftmesh"));
+        command.current_dir(&folder).args(flags.split(' ')).arg(small_model().trim());
+        let complaint = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(complaint.contains("raise --context-tokens"), "{complaint}");
+        assert!(!complaint.contains("panicked"), "{complaint}");
+    }
 }

@@ -51,6 +51,9 @@ pub struct Chat {
     /// See [`PromptOptions::must_be_quick`]. This too is set by whoever tokenizes the chat.
     #[serde(skip)]
     pub must_be_quick: bool,
+    /// See [`PromptOptions::is_sample`].
+    #[serde(skip)]
+    pub is_sample: bool,
 }
 
 /// How a [`Chat`]'s prompt is made.
@@ -85,6 +88,7 @@ impl Chat {
             reasoning_effort: None,
             date: PromptDate::default(),
             must_be_quick: false,
+            is_sample: false,
         }
     }
 
@@ -153,13 +157,17 @@ impl Chat {
                     reasoning_effort: self.reasoning_effort.as_deref(),
                     date: self.date,
                     must_be_quick: self.must_be_quick,
+                    is_sample: self.is_sample,
                 };
                 let (prompt, mut format) = tokenizer.encode_prompt(&self.messages, &options)?;
                 format.json |= options.must_call && format.calls.is_some();
                 return Ok((prompt, format));
             }
-            PromptForm::Text => tokenizer
-                .encode_text(&String::from_iter(self.messages.iter().map(|it| &*it.content))),
+            PromptForm::Text => {
+                let text = String::from_iter(self.messages.iter().map(|it| &*it.content));
+                tokenizer.check_characters(&text)?;
+                tokenizer.encode_text(&text)
+            }
             PromptForm::Tokens(tokens) => tokens.clone(),
         };
         let size = tokenizer.vocabulary_size();
@@ -220,7 +228,8 @@ pub struct Unservable {
 }
 
 impl Unservable {
-    pub(crate) fn new(field: &'static str, message: impl Into<String>) -> Self {
+    /// A fault of the request itself, which any anchor would find.
+    pub fn new(field: &'static str, message: impl Into<String>) -> Self {
         let message = message.into();
         Self { field, message, exceeds_context: false, is_temporary: false, is_slow: false }
     }

@@ -41,7 +41,7 @@ pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};
-pub use oracle::{Reply, fingerprint, generate};
+pub use oracle::{Reply, check_fixed_chats, fingerprint, generate};
 pub use pass::{
     BlockId, DraftNode, Logits, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
 };

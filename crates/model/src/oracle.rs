@@ -3,8 +3,8 @@
 
 use crate::{
     Chat, Ending, Fingerprint, Finish, LogitProcessors, Logits, Logprobs, Message, Model,
-    ReplyParts, ReplyReader, Request, Role, Segment, Token, Tokenizer, ToolCall, block_table,
-    grammar,
+    ReplyParts, ReplyReader, Request, Role, Segment, Token, Tokenizer, ToolCall, Unservable,
+    block_table, grammar,
 };
 
 /// The rule for the answer in a fingerprint's constrained reply. It is spelt out so that a change in how
@@ -50,7 +50,7 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let context_tokens = model.context_tokens();
     let prepare = |chat: &Chat| chat.prepare(&*tokenizer, context_tokens, 1);
     let chats = fixed_chats();
-    let plain = chats.iter().map(|chat| prepare(chat).expect("any model has room for them"));
+    let plain = chats.iter().map(|chat| prepare(chat).expect("`check_fixed_chats` has passed"));
     // This also starts the first grammar workers, before any stream has to wait for them.
     // A busy machine can fail a grammar's trial, which must not change the fingerprint.
     let constrained = (0..5).find_map(|_| constrained(&chats[1], &*tokenizer, context_tokens));
@@ -61,6 +61,12 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
         }
     }
     digest.finalize().into()
+}
+
+/// Fails if the model's template and context leave no room for the chats that [`fingerprint`] runs.
+pub fn check_fixed_chats(model: &dyn Model) -> Result<(), Unservable> {
+    let prepare = |chat: &Chat| chat.prepare(&*model.tokenizer(), model.context_tokens(), 1);
+    fixed_chats().iter().try_for_each(|chat| prepare(chat).map(drop))
 }
 
 /// Adds every bit of `logits` to a digest, in whatever order they were listed.
@@ -88,6 +94,7 @@ fn fixed_chats() -> [Chat; 3] {
         top_p,
         max_tokens: Some(32),
         ignore_eos: true,
+        is_sample: true,
         ..Chat::new(messages.to_vec())
     })
 }

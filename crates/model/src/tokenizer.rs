@@ -60,6 +60,10 @@ pub struct PromptOptions<'a> {
     pub date: PromptDate,
     /// Give up, with [`Unservable::is_slow`], as soon as the template costs more than an ordinary one.
     pub must_be_quick: bool,
+    /// The chat is one of the fixed ones from which a fingerprint is made, and no caller's. Anchors of
+    /// different releases must get the same tokens for it, so later corrections of how prompts are made,
+    /// and later reasons to refuse a chat, do not apply to it.
+    pub is_sample: bool,
 }
 
 /// The day on which a prompt is rendered.
@@ -116,6 +120,11 @@ pub trait Tokenizer: Vocabulary {
     /// with whatever the model expects at the start of a text. A control token's spelling becomes that
     /// token, so this is only for a caller who writes the whole prompt.
     fn encode_text(&self, text: &str) -> Vec<Token>;
+
+    /// Fails if `text` has a character that no tokens can spell, which encoding would leave out.
+    fn check_characters(&self, _text: &str) -> Result<(), Unservable> {
+        Ok(())
+    }
 
     /// Equal for two tokenizers only if their tokens mean the same.
     fn fingerprint(&self) -> Fingerprint;

@@ -185,8 +185,10 @@ fn check_models(
             Err(anyhow::anyhow!("{} is gone", path.display()))
         }
         (Some(running), _) => Ok(running),
-        (None, _) => (flags.choice.load(None).map(|loaded| loaded.model))
-            .map(|mut model| (model::fingerprint(&mut *model), model.tokenizer().fingerprint())),
+        (None, _) => flags.choice.load(None).and_then(|mut loaded| {
+            crate::models::check_room_for_chats(&*loaded.model)?;
+            Ok((model::fingerprint(&mut *loaded.model), loaded.model.tokenizer().fingerprint()))
+        }),
     };
     let (model, vocabulary) = match loaded {
         Ok(fingerprints) => fingerprints,

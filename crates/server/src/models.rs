@@ -143,6 +143,14 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
     Ok(vocabulary)
 }
 
+/// Checks that a model's settings leave room for the chats that an anchor runs as it starts.
+pub(crate) fn check_room_for_chats(target: &dyn model::Model) -> Result<()> {
+    anchor::Models::check(target).context(
+        "the model cannot answer even a short chat; raise --context-tokens, or give a --chat-template \
+         with a shorter default system prompt",
+    )
+}
+
 /// Checks that `target` loads, and that each of `drafts` can draft for it.
 pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
     let load = |file| anyhow::Ok(cli::models::drafter(file, None)?.1);

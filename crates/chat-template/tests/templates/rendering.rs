@@ -76,7 +76,7 @@ fn the_date_is_the_requests_and_never_the_clocks() {
 }
 
 #[test]
-fn a_chat_that_the_template_refuses_becomes_one_question() {
+fn a_system_message_that_the_template_refuses_joins_the_question() {
     let template = template(
         "{% for it in messages %}{% if it.role == 'system' %}{{ raise_exception('no') }}\
          {% endif %}{{ bos_token + it.content.strip() }}{% endfor %}",
@@ -87,6 +87,33 @@ fn a_chat_that_the_template_refuses_becomes_one_question() {
     };
     assert_eq!(render(Role::User, " a "), "<s>a<s>b");
     assert_eq!(render(Role::System, "a"), "<s>a\n\nb");
+}
+
+#[test]
+fn the_assistants_turns_are_never_joined_to_the_users_except_in_a_sample() {
+    let template = template(&format!(
+        "{{% for it in messages %}}{{% if it.role != loop.cycle('user', 'assistant') %}}\
+         {{{{ raise_exception('roles must alternate') }}}}{{% endif %}}{{% endfor %}}{PLAIN}"
+    ));
+    let chat = [(Role::System, "a"), (Role::User, "b"), (Role::Assistant, "c"), (Role::User, "d")]
+        .map(|(role, text)| Message::new(role, text));
+    assert_eq!(
+        prompt(&template, &chat, &Default::default()),
+        "<s>user:a\n\nb</s><s>assistant:c</s><s>user:d</s><s>assistant:"
+    );
+    let error = template.render(&chat[2..], &Default::default()).unwrap_err();
+    assert_eq!(error.to_string(), "roles must alternate");
+    let sample = PromptOptions { is_sample: true, ..Default::default() };
+    assert_eq!(prompt(&template, &chat, &sample), "<s>user:a\n\nb\n\nc\n\nd</s><s>assistant:");
+}
+
+/// Otherwise the model's fingerprint would differ from the previous release's.
+#[test]
+fn a_sample_is_rendered_without_the_corrections_of_the_source() {
+    let template = template("{{ messages[0].content ~ 1e-5 }}");
+    let sample = PromptOptions { is_sample: true, ..Default::default() };
+    assert_eq!(prompt(&template, &question("a"), &sample), "a0.00001");
+    assert_eq!(prompt(&template, &question("a"), &Default::default()), "a1e-05");
 }
 
 #[test]
@@ -165,4 +192,15 @@ fn a_number_in_an_earlier_call_is_shown_with_all_its_digits() {
     }
     assert!(shown(r#"{"n":1.50e-5}"#).contains(r#"<f find>{"n": 1.5e-05}"#));
     assert!(shown(&format!("[0{long}]")).contains(&format!("[0{long}]")));
+}
+
+#[test]
+#[should_panic(expected = "Jinja2 escapes it")]
+fn what_is_added_to_a_safe_variable_is_escaped() {
+    let template = template("{% set start = 'a' | safe %}{{ start + messages[0].content }}");
+    assert_eq!(
+        prompt(&template, &question("<"), &Default::default()),
+        "a&lt;",
+        "Jinja2 escapes it"
+    );
 }

@@ -120,7 +120,11 @@ fn a_reply_that_may_be_longer_than_the_context_ends_when_that_is_full() {
 fn the_longest_and_oddest_messages_can_be_tokenized() {
     let tokenizer = load(&FILE).tokenizer();
     for unit in ["a", " ", "7", "\u{4}", "\u{10ffff}", "<|im_end|>"] {
-        let tokens = tokenizer.encode_chat(&question(&unit.repeat((1100 << 10) / unit.len())));
+        let text = unit.repeat((1100 << 10) / unit.len());
+        let prompt = tokenizer.encode_prompt(&question(&text), &Default::default());
+        // This model has no token for that control character.
+        assert_eq!(prompt.is_err(), unit == "\u{4}");
+        let tokens = prompt.map_or_else(|_| tokenizer.encode_text(&text), |(tokens, _)| tokens);
         assert!(tokens.iter().all(|token| token.0 < tokenizer.vocabulary_size()));
     }
 }

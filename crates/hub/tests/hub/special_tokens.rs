@@ -1,7 +1,7 @@
 //! A conversion's tokens mean what its checkpoint says, and nothing is inferred from their spelling.
 
 use cpu::CpuTarget;
-use model::{Message, Model, Role, Token};
+use model::{Chat, Message, Model, PromptForm, Role, Token};
 use serde_json::{Value, json};
 
 use crate::checkpoints::{Files, llama, save, with};
@@ -75,4 +75,23 @@ fn only_the_listed_pairs_are_merged_and_in_their_order() {
             model(&with(llama(), "tokenizer.json", "model", bpe)).tokenizer().encode_text("xyz");
         assert_eq!(tokens[1..], Vec::from_iter(expected.into_iter().map(Token)), "{merges}");
     }
+}
+
+#[test]
+fn a_character_with_no_token_is_refused_in_a_callers_text_but_not_in_the_fingerprints_chats() {
+    let mut bpe = tokenizer_file()["model"].take();
+    // The first byte of every emoji, one of which is in those chats.
+    bpe["vocab"].as_object_mut().unwrap().retain(|_, id| *id != 0xf0);
+    bpe["merges"] = json!([]);
+    let model = model(&with(llama(), "tokenizer.json", "model", bpe));
+    for form in [PromptForm::Templated, PromptForm::Text] {
+        let prompt = |text| {
+            let chat =
+                Chat { form: form.clone(), ..Chat::new(vec![Message::new(Role::User, text)]) };
+            chat.prompt(&*model.tokenizer())
+        };
+        assert!(prompt("a \u{1f642}").unwrap_err().message.contains("U+1F642"));
+        prompt("a caf\u{e9}").unwrap();
+    }
+    model::check_fixed_chats(&model).unwrap();
 }

@@ -19,6 +19,7 @@ impl Flags {
     pub(super) fn load(&self) -> Result<(Settings, Box<dyn Model>, Cost)> {
         let cost = self.cost()?;
         let loaded = self.choice.load(Some(self.cache))?;
+        crate::models::check_room_for_chats(&*loaded.model)?;
         if let Some(warning) = self.choice.fallback_warning()? {
             tracing::warn!("{warning}");
         }

@@ -13,7 +13,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Chat, Logits, Message, Model, Role, Sampling, Segment, Token};
+use model::{Chat, Logits, Message, Model, Request, Role, Sampling, Segment, Token, Unservable};
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
@@ -49,13 +49,17 @@ struct Text {
 }
 
 impl ProbeText {
+    /// The probe's question. Fails if the model's template and context leave no room for it.
+    pub fn request(model: &dyn Model) -> Result<Request, Unservable> {
+        let question = Chat::new(vec![Message::new(Role::User, QUESTION)]);
+        let chat = Chat { temperature: 0.7, top_k: TOP_K as u32, is_sample: true, ..question };
+        chat.prepare(&*model.tokenizer(), model.context_tokens(), 0)
+    }
+
     /// Computes the model's logits along the text, once, before the anchor serves. It uses the
     /// first blocks of the model's KV cache, and frees them afterwards.
     pub fn new(model: &mut dyn Model, seed: u64) -> Self {
-        let question = Message::new(Role::User, QUESTION);
-        let chat = Chat { temperature: 0.7, top_k: TOP_K as u32, ..Chat::new(vec![question]) };
-        let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0);
-        let request = request.expect("every model has room for a probe");
+        let request = Self::request(model).expect("the caller has checked that it fits");
         let tokens = [request.prompt.clone(), model.tokenizer().encode_text(REPLY)].concat();
         let table = model::block_table(model, 0, tokens.len());
         let mut cached = 0;
