@@ -81,7 +81,7 @@ Each gateway downloads its own model. If two had different models with vectors o
 
 | rule | why, or why not |
 |---|---|
-| The ledger records the model | It has no gaps, but needs a command, a way to change it, and copying to every cell. Not built |
+| The ledger records the model | It has no gaps, but needs a command, a way to change it, and copying to every cell. [Built later](bugs/bug-654-embedding-files-in-turn.md) |
 | The model's name contains a digest of its files | It has no gaps and no messages, but the hub's name, which users expect to work, would get 404. Not built |
 | A request names its model, and gateways compare digests of their files | Chosen. The digest goes in the reports that gateways already exchange, and `default` is refused |
 

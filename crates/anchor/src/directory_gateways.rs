@@ -69,6 +69,10 @@ async fn answer(
         FromGateway::CatchUp { request_id } => {
             ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
         }
+        FromGateway::RecordEmbeddingModel { request_id, name, digest } => {
+            let outcome = ledger.record_embedding_model(name, digest).await;
+            ToGateway::EmbeddingModel { request_id, outcome }
+        }
         FromGateway::GetReport { request_id, .. } => {
             let serving = *ledger.serving().borrow();
             let unread_cells = ledger.directory().unread;

@@ -184,6 +184,7 @@ impl Connection {
             | FromGateway::Search { request_id, .. }
             | FromGateway::Terminals { request_id, .. }
             | FromGateway::Usage { request_id, .. }
+            | FromGateway::RecordEmbeddingModel { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -264,6 +265,13 @@ impl Connection {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
                     ToGateway::Usage { request_id, outcome: ledger.usage(request).await }
+                });
+            }
+            FromGateway::RecordEmbeddingModel { request_id, name, digest } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    let outcome = ledger.record_embedding_model(name, digest).await;
+                    ToGateway::EmbeddingModel { request_id, outcome }
                 });
             }
             FromGateway::Terminals { request_id, source, request } => {

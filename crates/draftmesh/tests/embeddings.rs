@@ -101,15 +101,19 @@ async fn gateways_whose_models_are_missing_or_differ_serve_chats_but_no_vectors(
         until_embedding_has(VECTOR, &cluster, gateway).await;
     }
 
-    fs::write(model.join("1_Pooling/config.json"), r#"{"pooling_mode": "cls"}"#).unwrap();
+    let pooling = model.join("1_Pooling/config.json");
+    let original = fs::read(&pooling).unwrap();
+    fs::write(&pooling, r#"{"pooling_mode": "cls"}"#).unwrap();
     restart("gateway-1").await;
     let meanwhile = until_embedding_has("has other files", &cluster, 1).await;
     assert!(!meanwhile.contains(VECTOR));
-    until_embedding_has("has other files", &cluster, 0).await;
+    assert_eq!(until_embedding_has(VECTOR, &cluster, 0).await, "");
     assert!(chats().await);
 
+    // Now no gateway has the first files, but applications still have their vectors.
     restart("gateway-0").await;
-    for gateway in [0, 1] {
-        until_embedding_has(VECTOR, &cluster, gateway).await;
-    }
+    assert!(!until_embedding_has("has other files", &cluster, 0).await.contains(VECTOR));
+    fs::write(&pooling, original).unwrap();
+    restart("gateway-1").await;
+    until_embedding_has(VECTOR, &cluster, 1).await;
 }

@@ -1,23 +1,29 @@
 //! Whether the embedding model may be used.
 //!
 //! Applications store vectors and compare them later, and nothing in a vector shows which model made it.
-//! So a request must name its model, and gateways that have different files under one name refuse it.
+//! So a request must name its model, and the ledger records which files each name means. While the ledger's
+//! version is too old for that, gateways compare their files with one another.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::report::{GatewayReport, Report};
+use protocol::serving::FromGateway;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::ApiError;
+use crate::state::Gateway;
 
 /// A request waits this long for a gateway that has just started to load and compare its model.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// A gateway that is running reports several times within this period.
 const REPORTS_WITHIN: Duration = Duration::from_secs(15);
+/// The ledger is asked again and again, since it may be upgraded, or replaced by one that has no record.
+const ASK_LEDGER_EVERY: Duration = Duration::from_secs(2);
 
 /// What a gateway knows of its embedding model. Chats are served whatever state that is in.
 pub struct EmbeddingModel {
@@ -39,6 +45,7 @@ pub struct EncoderSummary {
 #[derive(Default)]
 struct State {
     stage: Stage,
+    record: Record,
     /// The gateways that last reported other files under this name. One that falls silent stays here,
     /// since its clients may still reach it.
     differing: BTreeSet<String>,
@@ -51,6 +58,53 @@ enum Stage {
     Failed,
     Loaded(EncoderSummary),
     Compared(EncoderSummary),
+}
+
+/// What the ledger has said of the model's name.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Record {
+    #[default]
+    Unknown,
+    /// Its version keeps no record.
+    NotKept,
+    Digest([u8; 32]),
+}
+
+/// Keeps the gateway's embedding model, if it has one, informed of the ledger's record. In a service, that
+/// is the directory's ledger.
+pub(crate) async fn follow_ledger(gateway: Arc<Gateway>) {
+    let Some(model) = gateway.embeddings.as_ref().map(|queue| &queue.model) else { return };
+    model.state.subscribe().wait_for(|state| state.stage.summary().is_some()).await.ok();
+    let Some((name, mut digest)) = model.identity() else { return };
+    loop {
+        let cells = gateway.service.cells();
+        let ledger = cells.as_ref().map_or(gateway.service.home(), |cells| &cells.directory);
+        let request = |request_id| FromGateway::RecordEmbeddingModel {
+            request_id,
+            name: name.clone(),
+            digest,
+        };
+        let answer = ledger.ask::<Option<[u8; 32]>>(request).await;
+        // A gateway that has just started learns only from its anchors that they are a cell.
+        if cells.is_none() && gateway.service.cells().is_some() {
+            continue;
+        }
+        if let Ok(recorded) = answer {
+            model.set_recorded(recorded);
+            // A new ledger is told what the old one had, even if this gateway has other files.
+            digest = recorded.unwrap_or(digest);
+        }
+        sleep(ASK_LEDGER_EVERY).await;
+    }
+}
+
+impl Stage {
+    fn summary(self) -> Option<EncoderSummary> {
+        match self {
+            Self::Loaded(summary) | Self::Compared(summary) => Some(summary),
+            Self::Loading | Self::Failed => None,
+        }
+    }
 }
 
 impl EmbeddingModel {
@@ -73,10 +127,23 @@ impl EmbeddingModel {
 
     /// What this gateway's report says of the model.
     pub fn identity(&self) -> Option<(String, [u8; 32])> {
-        match self.state.borrow().stage {
-            Stage::Loaded(it) | Stage::Compared(it) => Some((self.name.clone(), it.digest)),
-            Stage::Loading | Stage::Failed => None,
-        }
+        Some((self.name.clone(), self.state.borrow().stage.summary()?.digest))
+    }
+
+    /// Notes the digest that the ledger has for this name, or `None` if its version keeps no record.
+    pub fn set_recorded(&self, digest: Option<[u8; 32]>) {
+        let record = digest.map_or(Record::NotKept, Record::Digest);
+        self.state.send_modify(|state| {
+            let differs =
+                digest.zip(state.stage.summary()).is_some_and(|(it, own)| it != own.digest);
+            if differs && state.record != record {
+                tracing::error!("no embeddings are served: {}", self.difference_from_record());
+            }
+            // Only an anchor that is out of date can say that there is no record, once there is one.
+            if digest.is_some() || state.record == Record::Unknown {
+                state.record = record;
+            }
+        });
     }
 
     /// Compares the model in this gateway's `own` report with those in the anchors' `reports`.
@@ -125,20 +192,40 @@ impl EmbeddingModel {
 
     /// Fails with the reason unless the model may be used.
     pub(crate) async fn ready(&self) -> Result<EncoderSummary, ApiError> {
-        let is_decided = |state: &State| matches!(state.stage, Stage::Failed | Stage::Compared(_));
+        let is_decided = |state: &State| {
+            matches!(
+                (state.stage, state.record),
+                (Stage::Failed, _) | (_, Record::Digest(_)) | (Stage::Compared(_), Record::NotKept)
+            )
+        };
         timeout(START_TIMEOUT, self.state.subscribe().wait_for(is_decided)).await.ok();
         let state = self.state.borrow();
-        Err(ApiError::unreachable(match (state.differing.first(), state.stage) {
-            (Some(other), _) => self.difference_from(other),
-            (None, Stage::Compared(summary)) => return Ok(summary),
-            (None, Stage::Loading) => {
+        Err(ApiError::unreachable(match (state.stage, state.record, state.differing.first()) {
+            (Stage::Loading, ..) => {
                 "the embedding model is still being downloaded or loaded".into()
             }
-            (None, Stage::Loaded(_)) => "no anchor is answering".into(),
-            (None, Stage::Failed) => {
+            (Stage::Failed, ..) => {
                 "the embedding model cannot be loaded; the gateway's log says why".into()
             }
+            (Stage::Loaded(own) | Stage::Compared(own), Record::Digest(digest), _)
+                if own.digest == digest =>
+            {
+                return Ok(own);
+            }
+            (_, Record::Digest(_), _) => self.difference_from_record(),
+            (_, Record::NotKept, Some(other)) => self.difference_from(other),
+            (Stage::Compared(own), Record::NotKept, None) => return Ok(own),
+            _ => "no anchor, or in a service no node of the directory, is answering".into(),
         }))
+    }
+
+    fn difference_from_record(&self) -> String {
+        format!(
+            "this gateway has other files for `{}` than those that first served under that name, so its \
+             vectors could not be compared with stored ones; give it those files, or serve these from a \
+             folder with another name",
+            self.name
+        )
     }
 
     fn difference_from(&self, other: &str) -> String {

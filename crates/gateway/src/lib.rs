@@ -11,7 +11,7 @@
 //! | `openai` | OpenAI's wire formats, and what all the APIs share; knows nothing of anchors |
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
-//! | `embedding_model` | whether that model has loaded, and is the same as the other gateways' |
+//! | `embedding_model` | whether that model has loaded, and has the files that the ledger records |
 //! | `embedding_queue` | shares the embedding model's workers between keys |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
@@ -182,6 +182,7 @@ pub fn run<Stop: Future<Output = ()>>(
         let (gateway, mut monitor) = (Gateway::new(service, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(gateway.service.clone().keep_reporting_usage());
+            monitor.spawn(embedding_model::follow_ledger(gateway.clone()));
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
         let router = routes::router(gateway.clone(), metrics, &settings.allowed_origins);

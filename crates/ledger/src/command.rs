@@ -85,6 +85,8 @@ pub(crate) enum Command {
         boot_id: u64,
         accepts_loss: bool,
     },
+    /// Records the digest of an embedding model's files, unless its name has one. From version 21.
+    RecordEmbeddingModel(String, [u8; 32]),
 }
 
 /// A change to a directory's ledger.

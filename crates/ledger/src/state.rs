@@ -21,6 +21,7 @@ mod daily_totals;
 mod damage;
 mod decisions;
 mod directory;
+mod embedding_models;
 mod enrolment;
 mod expiring;
 pub mod inherited;
@@ -51,6 +52,7 @@ use self::daily_totals::DailyTotals;
 pub(crate) use self::directory::BYTES_PER_CLAIM;
 use self::directory::Directory;
 pub use self::directory::{Lease, LeaseTable};
+use self::embedding_models::EmbeddingModels;
 use self::enrolment::Enrolment;
 pub(crate) use self::expiring::ENTRY_BYTES;
 pub use self::leases::NO_LEASE;
@@ -82,6 +84,7 @@ pub(crate) struct Parts {
     enrolment: Option<Enrolment>,
     directory: Option<Directory>,
     history: Since<21, History>,
+    embedding_models: Since<21, EmbeddingModels>,
 }
 
 /// The version under which commands are applied. The log's membership records it, and a snapshot does not.
@@ -204,6 +207,10 @@ impl Parts {
         &self.history
     }
 
+    pub(crate) fn embedding_models(&self) -> &EmbeddingModels {
+        &self.embedding_models
+    }
+
     pub(crate) fn enrolment(&self) -> Option<&Enrolment> {
         self.enrolment.as_ref()
     }
@@ -311,6 +318,8 @@ impl Checksummed for Parts {
             directory,
             history,
             terminal_list: _,
+            // A digest that has gone bad can only get a gateway refused.
+            embedding_models: _,
         } = self;
         let service = (
             enrolment.as_ref().map(Enrolment::checksum),

@@ -173,6 +173,16 @@ pub enum FromGateway {
     /// The revocations that the gateway knows of and the anchor lacks. It replaces any earlier list, and is
     /// sent only to an anchor that has sent a [`ToGateway::History`].
     Revocations(Vec<Grant>),
+    /// Has the ledger record which files an embedding model's name means, unless it has a record for that
+    /// name. Answered by [`ToGateway::EmbeddingModel`]. From link version 15.
+    RecordEmbeddingModel {
+        /// Chosen by the gateway.
+        request_id: u64,
+        /// What clients call the model.
+        name: String,
+        /// The digest of its files.
+        digest: [u8; 32],
+    },
 }
 
 /// Work for an anchor's tokenizer.
@@ -397,6 +407,13 @@ pub enum ToGateway {
     History(History),
     /// How many writes that history has now. Sent ahead of each answer, and a few times a second.
     Writes(u64),
+    /// The answer to a `RecordEmbeddingModel`.
+    EmbeddingModel {
+        /// As in the request.
+        request_id: u64,
+        /// The digest that the ledger has for that name, or `None` while its version keeps no such record.
+        outcome: Result<Option<[u8; 32]>, Refusal>,
+    },
 }
 
 /// How an anchor is doing.

@@ -408,6 +408,7 @@ impl Gateway {
             | ToGateway::Routed { .. }
             | ToGateway::Searched { .. }
             | ToGateway::Terminals { .. }
+            | ToGateway::EmbeddingModel { .. }
             | ToGateway::Usage { .. }
             | ToGateway::Load(_)
             | ToGateway::PageChanged { .. }

@@ -8,6 +8,7 @@ mod backups;
 mod cells;
 mod certificates;
 mod choices;
+mod embeddings;
 mod files;
 mod held_reply;
 mod interrupted;

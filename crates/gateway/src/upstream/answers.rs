@@ -29,6 +29,7 @@ pub(crate) enum Outcome {
     Searched(Traces),
     Usage(Sheets),
     Terminals(Vec<ListRow>),
+    EmbeddingModel(Option<[u8; 32]>),
 }
 
 /// The answer that one kind of request expects.
@@ -106,5 +107,13 @@ impl Expected for ChangeCount {
 
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::CaughtUp(count) = outcome { Some(count) } else { None }
+    }
+}
+
+impl Expected for Option<[u8; 32]> {
+    const IS_RISKY: bool = false;
+
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::EmbeddingModel(digest) = outcome { Some(digest) } else { None }
     }
 }

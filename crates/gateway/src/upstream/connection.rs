@@ -176,6 +176,7 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
+    let records_embedding_models = link.version() >= 15;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -216,6 +217,14 @@ async fn pump(
                 message
                 && !upstream.router().is_awaited(request_id)
             {
+                continue;
+            }
+            // An anchor that does not know this request has a ledger with no such record.
+            if let FromGateway::RecordEmbeddingModel { request_id, .. } = message
+                && !records_embedding_models
+            {
+                let answer = ToGateway::EmbeddingModel { request_id, outcome: Ok(None) };
+                upstream.router().handle(connection, answer);
                 continue;
             }
             let sent = upstream.shared.delays.timeout(SEND_TIME_LIMIT, sender.send(&message)).await;

@@ -241,6 +241,9 @@ impl AnchorRouter {
             ToGateway::Usage { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Usage))
             }
+            ToGateway::EmbeddingModel { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::EmbeddingModel))
+            }
             ToGateway::Terminals { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Terminals))
             }

@@ -28,9 +28,11 @@ async fn start() -> (Rig, Receiver<EmbeddingJob>) {
     (rig, jobs)
 }
 
+/// Plays an anchor whose ledger keeps no record of embedding models.
 pub(crate) fn hear_from_anchor(queue: &EmbeddingQueue, gateways: Vec<(Duration, GatewayReport)>) {
     let (uptime, embedding_model) = (Duration::from_secs(2), queue.model.identity());
     let own = GatewayReport { uptime, embedding_model, ..GatewayReport::default() };
+    queue.model.set_recorded(None);
     queue.model.compare(&own, [Report { serving: true, gateways, ..Report::default() }].iter());
 }
 
@@ -199,6 +201,20 @@ async fn a_gateway_of_the_same_name_is_compared_too_unless_it_has_stopped_report
         let embedding_model = Some(("mini".into(), [2; 32]));
         let namesake = GatewayReport { embedding_model, ..GatewayReport::default() };
         hear_from_anchor(&queue, vec![(Duration::from_secs(age_s), namesake)]);
+        assert_eq!(ask(&rig, &[], json!({"input": "a"})).await.unwrap().status, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_the_ledger_has_a_record_it_alone_decides_which_gateways_serve() {
+    for (recorded, others, status) in [(1, 2, 200), (2, 1, 503)] {
+        let (rig, queue, jobs) = loading().await;
+        tokio::spawn(answer_all(jobs));
+        queue.model.set_loaded(Some(MINI));
+        let (name, embedding_model) = ("mesh1:8443".into(), Some(("mini".into(), [others; 32])));
+        let other = GatewayReport { name, embedding_model, ..GatewayReport::default() };
+        hear_from_anchor(&queue, vec![(Duration::ZERO, other)]);
+        queue.model.set_recorded(Some([recorded; 32]));
         assert_eq!(ask(&rig, &[], json!({"input": "a"})).await.unwrap().status, status);
     }
 }

@@ -99,6 +99,12 @@ impl Parts {
                 Outcome::Routed(requests.iter().map(|request| self.route(request)).collect())
             }
             Command::ChangeDirectory(command) => self.change_directory(command),
+            Command::RecordEmbeddingModel(name, digest) => {
+                if self.version() >= 21 {
+                    self.embedding_models.record(name, digest);
+                }
+                Outcome::Recorded
+            }
             Command::SetDate(today) => {
                 self.daily_totals.set_today(today);
                 Outcome::Recorded

@@ -168,6 +168,9 @@ fn history() -> Vec<Command> {
     for accepts_loss in [false, true] {
         cluster.apply(Command::BeginTimeline { boot_id: 7, accepts_loss });
     }
+    for digest in [1, 2] {
+        cluster.apply(Command::RecordEmbeddingModel("mini".into(), [digest; 32]));
+    }
     cluster.log_some_usage();
     cluster.list_some_terminals();
 

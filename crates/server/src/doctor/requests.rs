@@ -72,9 +72,14 @@ impl Caller<'_> {
         let (url, began) = (format!("https://{name}:{}", self.port), Instant::now());
         let way = if host == name { url } else { format!("{url} on {host}") };
         let way = if model == DEFAULT_MODEL { way } else { format!("the model {model} at {way}") };
-        match self.ask_with_credential(host, name, model).await {
+        let messages = [json!({"role": "user", "content": "Hello."})];
+        let chat = json!({"model": model, "messages": messages, "max_tokens": 4});
+        match self.ask_with_credential(host, name, "chat/completions", &chat).await {
             Ok((StatusCode::OK, _)) => {
                 findings.ok("reply", format!("{way} answers, in {:.1?}", began.elapsed()));
+                if model == DEFAULT_MODEL {
+                    self.check_embeddings(host, name, &way, findings).await;
+                }
             }
             Ok((status, body)) => findings.fail(
                 "reply",
@@ -99,17 +104,42 @@ impl Caller<'_> {
         }
     }
 
+    /// A gateway looks at its embedding model before it reads a request. So an empty one shows whether
+    /// the model is served, with no need to know its name.
+    async fn check_embeddings(
+        &mut self,
+        host: &str,
+        name: &str,
+        way: &str,
+        findings: &mut Findings,
+    ) {
+        let reason = match self.ask_with_credential(host, name, "embeddings", &json!({})).await {
+            Ok((StatusCode::NOT_FOUND, _)) => return,
+            Ok((StatusCode::BAD_REQUEST, _)) => {
+                return findings.ok("embeddings", format!("{way} has its model ready"));
+            }
+            Ok((_, body)) => body["error"]["message"].as_str().unwrap_or("").to_owned(),
+            Err(error) => error.root_cause().to_string(),
+        };
+        findings.fail(
+            "embeddings",
+            format!("{way} serves none: {reason}"),
+            "read `journalctl -u draftmesh-gateway` on that server",
+        );
+    }
+
     /// Asks as a patron, and if that is refused, with an API key.
     async fn ask_with_credential(
         &mut self,
         host: &str,
         name: &str,
-        model: &str,
+        path: &str,
+        body: &Value,
     ) -> Result<(StatusCode, Value)> {
         let mut credential = format!("patron-{:032x}", rand::random::<u128>());
         let deadline = Instant::now() + KEY_TIMEOUT;
         loop {
-            let answer = self.ask(host, name, model, &credential).await?;
+            let answer = self.ask(host, name, path, body, &credential).await?;
             if answer.0 != StatusCode::UNAUTHORIZED || Instant::now() > deadline {
                 return Ok(answer);
             }
@@ -134,16 +164,15 @@ impl Caller<'_> {
         &self,
         host: &str,
         name: &str,
-        model: &str,
+        path: &str,
+        body: &Value,
         credential: &str,
     ) -> Result<(StatusCode, Value)> {
-        let messages = [json!({"role": "user", "content": "Hello."})];
-        let chat = json!({"model": model, "messages": messages, "max_tokens": 4});
-        let request = Request::post(format!("https://{host}:{}/v1/chat/completions", self.port))
+        let request = Request::post(format!("https://{host}:{}/v1/{path}", self.port))
             .header(header::HOST, format!("{name}:{}", self.port))
             .header(header::AUTHORIZATION, format!("Bearer {credential}"))
             .header("x-draftmesh-assistant", "1")
-            .body(chat.to_string())?;
+            .body(body.to_string())?;
         let (status, body) =
             https::exchange(request, self.trust.clone(), Some(name), REPLY_TIMEOUT).await?;
         Ok((status, serde_json::from_slice(&body).unwrap_or_default()))

@@ -84,6 +84,7 @@ impl Ledger {
 
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
+            FromGateway::RecordEmbeddingModel { .. } => panic!("no embedding model is here"),
             FromGateway::Terminals { .. } => panic!("there are no terminals"),
             FromGateway::Route { .. } => panic!("there are no cells"),
             FromGateway::Search { request_id, stream, .. } => {
