@@ -146,8 +146,8 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
 /// Checks that a model's settings leave room for the chats that an anchor runs as it starts.
 pub(crate) fn check_room_for_chats(target: &dyn model::Model) -> Result<()> {
     anchor::Models::check(target).context(
-        "the model cannot answer even a short chat; raise --context-tokens, or give a --chat-template \
-         with a shorter default system prompt",
+        "the model cannot run the short chats of its fingerprint and of the peers' probe; raise \
+         --context-tokens, or give another --chat-template",
     )
 }
 
