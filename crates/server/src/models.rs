@@ -143,6 +143,14 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
     Ok(vocabulary)
 }
 
+/// Checks that a model's settings leave room for the chats that an anchor runs as it starts.
+pub(crate) fn check_room_for_chats(target: &dyn model::Model) -> Result<()> {
+    anchor::Models::check(target).context(
+        "the model cannot run the short chats of its fingerprint and of the peers' probe; raise \
+         --context-tokens, or give another --chat-template",
+    )
+}
+
 /// Checks that `target` loads, and that each of `drafts` can draft for it.
 pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
     let load = |file| anyhow::Ok(cli::models::drafter(file, None)?.1);
