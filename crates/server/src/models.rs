@@ -143,6 +143,14 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
     Ok(vocabulary)
 }
 
+/// Checks that a model's settings leave room for the chats that an anchor runs as it starts.
+pub(crate) fn check_room_for_chats(target: &dyn model::Model) -> Result<()> {
+    anchor::Models::check(target).context(
+        "the model cannot run the short chats of its fingerprint and of the peers' probe; raise \
+         --context-tokens, or give another --chat-template",
+    )
+}
+
 /// Checks that `target` loads, and that each of `drafts` can draft for it.
 pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
     let load = |file| anyhow::Ok(cli::models::drafter(file, None)?.1);
@@ -161,19 +169,22 @@ pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     convert_afresh([&mut flags.file].into_iter().chain(&mut flags.draft_model))?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
-    for turn in flags.cluster.turns().await? {
-        let mut sessions = flags.cluster.open(&turn).await?;
+    let turns = flags.cluster.turns().await?;
+    for turn in &turns {
+        let mut sessions = flags.cluster.open(turn).await?;
         let (change, same_vocabulary) =
             flags.prepare(&mut sessions).await.context("the model was not changed")?;
         let Some(cell) = turn.cell.filter(|_| turn.can_be_spared) else {
-            return flags.carry_out(sessions, change, same_vocabulary, &turn).await;
+            return flags.carry_out(sessions, change, same_vocabulary, turn).await;
         };
+        let name = model::name(Some(&flags.file));
+        cell_by_cell::check_name(&turns, &name, change.to, &flags.cluster.secrets).await?;
         let directory = Directory::find(&[], &flags.cluster.secrets)?;
         let changes = Changes { directory, wait: Duration::MAX };
         if change.to != change.from {
             cell_by_cell::take_out(&changes, cell).await.context("the model was not changed")?;
         }
-        let outcome = flags.carry_out(sessions, change, same_vocabulary, &turn).await;
+        let outcome = flags.carry_out(sessions, change, same_vocabulary, turn).await;
         outcome.with_context(|| {
             format!("{cell} stays drained until this succeeds, or you resume it")
         })?;
