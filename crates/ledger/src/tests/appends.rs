@@ -127,3 +127,11 @@ fn each_token_has_one_log_probability_and_one_origin_even_if_appends_overlap() {
         assert_eq!(text.logprobs, Vec::from_iter((0..length).map(logprobs)));
     }
 }
+
+#[test]
+#[should_panic(expected = "the reply runs with no reader")]
+fn a_hang_up_that_overtakes_its_request_still_cancels_it() {
+    let mut cluster = Cluster::new();
+    cluster.send(1, |heartbeat| heartbeat.cancelled = vec![StreamId(1)]);
+    assert!(cluster.open(&opening(1)).is_err(), "the reply runs with no reader");
+}
