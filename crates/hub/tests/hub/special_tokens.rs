@@ -95,3 +95,20 @@ fn a_character_with_no_token_is_refused_in_a_callers_text_but_not_in_the_fingerp
     }
     model::check_fixed_chats(&model).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the tag is plain text")]
+fn a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens() {
+    let token = Token(FIRST_ADDED + 4);
+    let mut added = tokenizer_file()["added_tokens"].take();
+    added[4] = json!({"id": token.0, "content": "</s>", "special": false});
+    let mut bytes =
+        crate::folders::convert(&with(llama(), "tokenizer.json", "added_tokens", added)).unwrap();
+    // A standard GGUF file lacks this key.
+    let key = b"draftmesh.lists_all_end_tokens";
+    let place = bytes.windows(key.len()).position(|it| it == key).unwrap();
+    bytes[place] = b'x';
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    assert_eq!(load(file.path()).tokenizer().bytes(token), b"</s>", "the tag is plain text");
+}
