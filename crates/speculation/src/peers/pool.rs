@@ -3,7 +3,7 @@
 mod quarantine;
 mod worth;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use protocol::drafting::{Job, Ready, Slot};
@@ -21,6 +21,9 @@ use super::prefixes::Prefixes;
 use super::window_costs::WindowCosts;
 use crate::seconds::Seconds;
 
+/// How many of the peers that have left are remembered.
+const MAX_DEPARTED: usize = 4096;
+
 #[derive(Default)]
 pub(super) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
@@ -34,6 +37,8 @@ pub(super) struct Pool {
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
     /// How many of each peer's draft tokens have been accepted, until that is collected.
     pub(super) new_accepted_tokens: BTreeMap<PeerId, u64>,
+    /// The latest peers to have left. Their last draft tokens may still be accepted.
+    departed: VecDeque<(PeerId, JoinTokenId)>,
     /// Each peer's latest strike, until it is collected.
     pub(super) new_strikes: BTreeMap<PeerId, Strike>,
     /// The jobs that were stopped here, and that their streams have yet to drop.
@@ -149,6 +154,8 @@ impl Pool {
         self.new_strikes.remove(&id);
         let peer = self.peers.remove(&id).expect("it was just looked up");
         self.index.remove(id, &peer);
+        self.departed.truncate(MAX_DEPARTED - 1);
+        self.departed.push_front((id, peer.credentials.join_token));
     }
 
     pub(super) fn move_to(&mut self, id: PeerId, stage: Stage) {
@@ -244,8 +251,9 @@ impl Pool {
 
     /// A pass has accepted one of a peer's draft tokens.
     pub(super) fn count_accepted(&mut self, id: PeerId) {
-        if self.peers.contains_key(&id) {
-            self.join_token(id).accepted_tokens += 1;
+        let departed = || self.departed.iter().find(|it| it.0 == id).map(|&(_, token)| token);
+        if let Some(token) = self.get(id).map(|it| it.credentials.join_token).or_else(departed) {
+            self.join_tokens.entry(token).or_default().accepted_tokens += 1;
             *self.new_accepted_tokens.entry(id).or_default() += 1;
         }
     }
