@@ -34,7 +34,7 @@ use ledger::{Ledger, ModelRefusal, TokenTable};
 use link::{Identity, Incoming, Links, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
-use protocol::Address;
+use protocol::{Address, PeerAccess};
 use replication::Disk;
 use secrets::Keyring;
 use speculation::{KvCache, Policy};
@@ -163,6 +163,7 @@ impl Anchor {
             .with_host_memory(kv_cache.host_tokens);
         settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
+        let privacy = PeerAccess { privacy: policy.privacy, ..PeerAccess::FULL };
         let configured = settings.ledger.anchors.values().cloned().collect();
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
@@ -171,6 +172,7 @@ impl Anchor {
             block_tokens,
             cache_tokens,
             kept_copies,
+            peer_access: settings.ledger.peer_access.and(privacy),
             ..settings.ledger
         };
         let (ledger, ownership) =

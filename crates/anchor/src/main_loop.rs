@@ -24,7 +24,7 @@ use ledger::{Ledger, OwnershipChange, OwnershipChanges};
 use model::BatchDraftModel;
 use prometheus_client::registry::Registry;
 use protocol::drafting::ToPeer;
-use protocol::{AnchorId, LoadReport, StreamId};
+use protocol::{AnchorId, LoadReport, PeerAccess, StreamId};
 use speculation::{Engine, KvCache, PassPlan, PeerId, Policy};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -100,6 +100,7 @@ pub fn start(
         MainLoop {
             interrupted,
             redirects,
+            peer_access: None,
             saved_tokens,
             sharing: CellSharing::new(other_cells),
             engine,
@@ -125,6 +126,8 @@ struct MainLoop {
     /// `None` once the anchor has joined.
     interrupted: Option<Interrupted>,
     redirects: Redirects,
+    /// What peers may have, as the engine was last told.
+    peer_access: Option<PeerAccess>,
     saved_tokens: watch::Receiver<u64>,
     sharing: CellSharing,
     engine: Engine,
@@ -305,6 +308,7 @@ impl MainLoop {
         match change {
             OwnershipChange::Take { owned, standby, cached_at } => {
                 let stream = owned.stream;
+                self.apply_peer_access();
                 self.engine.take(owned, now());
                 self.set_standby(stream, standby);
                 self.kv_transfer.fetch(stream, cached_at, self.engine.kv_cache());
@@ -324,6 +328,7 @@ impl MainLoop {
     }
 
     fn maintain(&mut self) {
+        self.apply_peer_access();
         self.engine.tidy(now());
         self.erase_copies();
         self.stand_by();

@@ -34,8 +34,12 @@ pub type CensusExchange = Box<dyn Fn(Census) -> Option<(AnchorId, PeerFigures)> 
 
 /// Answers each request, until the link ends.
 pub async fn serve(ledger: Ledger, exchange: CensusExchange, link: Link) {
-    let (mut replies, mut requests) = link.split();
+    let relays_access = link.version() >= crate::peer_access::LINK_VERSION;
+    let (mut replies, mut requests) = link.split::<_, ToCell>();
     while let Ok(message) = requests.recv().await {
+        if !relays_access && matches!(message.request, CellRequest::Peers(_)) {
+            ledger.expect_no_cells_access().await;
+        }
         let reply = answer(&ledger, &exchange, message, &mut replies).await;
         let reply = reply.unwrap_or_else(|error| CellReply::Failed(error.to_string()));
         if replies.send(&reply).await.is_err() {
@@ -62,6 +66,11 @@ async fn answer(
             CellReply::Status(ledger.cell_status().await?)
         }
         CellRequest::Peers(census) => CellReply::Peers(exchange(census)),
+        CellRequest::PeerAccess(heard) => {
+            ledger.note_cells_access(heard).await;
+            let caught_up = ledger.catch_up().await.ok();
+            CellReply::PeerAccess(caught_up.and_then(|_| ledger.cluster_peer_access()))
+        }
         CellRequest::Leases(request) => {
             CellReply::Leases(ledger.report_leases(generation, request).await?)
         }

@@ -160,7 +160,7 @@ pub(crate) struct CellLink {
     address: Address,
     cluster: Option<ClusterId>,
     generation: u64,
-    version: u8,
+    pub(crate) version: u8,
     requests: Sender<ToCell>,
     replies: mpsc::Receiver<Result<CellReply, link::Error>>,
     /// The link is read even while it is idle. Otherwise its keep-alives would seem to have been delayed.

@@ -17,6 +17,7 @@ use protocol::{Address, AnchorId, CellId, ClusterId};
 use tokio::time::{Instant, sleep};
 
 use crate::cell_links::{CellLinks, Failure};
+use crate::peer_access::AccessRelay;
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// An anchor that has given no figures for this long is left out, so no peers are sent to it.
@@ -33,10 +34,12 @@ struct Tally {
 struct CensusTaker<'a> {
     cells: &'a CellLinks,
     tally: Mutex<Tally>,
+    /// It shares the links, since it too must reach every cell often.
+    access: AccessRelay,
 }
 
 pub(crate) async fn run(cells: &CellLinks) -> Infallible {
-    let taker = CensusTaker { cells, tally: Mutex::default() };
+    let taker = CensusTaker { cells, tally: Mutex::default(), access: AccessRelay::default() };
     let summing = async {
         loop {
             // This is more often than anchors are asked, so that it adds little to the figures' age.
@@ -69,6 +72,7 @@ impl CensusTaker<'_> {
         let mut changes = self.cells.ledger.layout();
         loop {
             let anchors = listed();
+            self.access.forget_all();
             let asking = async {
                 join_all(anchors.iter().map(|anchor| self.keep_asking(anchor))).await;
                 pending().await
@@ -86,6 +90,7 @@ impl CensusTaker<'_> {
         loop {
             let Err(failure) = self.ask_until_failure(anchor).await;
             tracing::debug!("cannot count an anchor's peers: {failure}");
+            self.access.forget(&(anchor.1, anchor.2.clone()));
             sleep(2 * ASK_EVERY).await;
         }
     }
@@ -103,6 +108,7 @@ impl CensusTaker<'_> {
             };
             let entry = |(anchor, figures)| ((*cell, anchor), (Instant::now(), figures));
             self.tally().heard.extend(reply.map(entry));
+            self.access.exchange((*cluster, address.clone()), &mut link).await?;
             sleep(ASK_EVERY).await;
         }
     }

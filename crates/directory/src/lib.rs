@@ -16,6 +16,7 @@
 //! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
 //! | `leases` | divides each key's and join token's limit among the cells | the leader, and [`Borrower`] on every anchor |
 //! | `census` | tells every anchor how the service's peers are spread | the leader |
+//! | `peer_access` | tells every cell what the others let peers have | the leader |
 //! | `cell_links` | carries the requests of those to the cells | |
 //! | [`cell`] | answers them | every anchor |
 
@@ -29,6 +30,7 @@ mod metrics;
 mod model_names;
 mod node;
 mod operators;
+mod peer_access;
 mod routes;
 mod sweep;
 mod terminals;

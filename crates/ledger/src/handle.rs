@@ -7,6 +7,7 @@ mod enrolment;
 mod holdings;
 mod keys;
 mod leases;
+mod peers;
 mod roster;
 mod streams;
 mod terminal_list;

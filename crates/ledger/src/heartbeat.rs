@@ -141,6 +141,7 @@ impl Heartbeater {
         if let Some(old_keys) = self.settings.old_keys.clone() {
             self.replica.propose(Command::Import(old_keys)).await?;
         }
+        self.record_peer_access().await?;
         let outcome = self.replica.propose(Command::Join(self.introduction())).await?;
         if outcome != Outcome::TableWanted {
             return Ok(outcome);
@@ -173,6 +174,16 @@ impl Heartbeater {
         }
     }
 
+    /// Commits what this anchor lets peers have, unless the ledger has that already.
+    async fn record_peer_access(&self) -> Result<(), Unavailable> {
+        let Settings { id, peer_access, .. } = self.settings;
+        let recorded = self.local.state().access_table().map(|it| it.anchors.get(&id).copied());
+        if recorded.is_some_and(|recorded| recorded != Some(peer_access)) {
+            self.replica.propose(Command::SetAnchorAccess(id, peer_access)).await?;
+        }
+        Ok(())
+    }
+
     fn introduction(&self) -> Join {
         let Settings { id: anchor, ref peer_address, cache_tokens, .. } = self.settings;
         let after_eviction = self.local.session().is_some();
@@ -192,6 +203,8 @@ impl Heartbeater {
     }
 
     async fn heartbeat(&mut self, session: Session) -> Result<Outcome, Unavailable> {
+        // The version that records this may have come into force since the anchor joined.
+        self.record_peer_access().await?;
         let heartbeat = self.next_heartbeat(session);
         let outcome = self.replica.propose(Command::Heartbeat(heartbeat.clone())).await;
         if outcome.is_err() {

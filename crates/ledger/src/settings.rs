@@ -8,7 +8,7 @@ use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
 use protocol::usage::Today;
-use protocol::{Address, AnchorId, ClusterId, Site};
+use protocol::{Address, AnchorId, ClusterId, PeerAccess, Site};
 use replication::OldFormats;
 
 use crate::command::founding_command;
@@ -73,6 +73,8 @@ pub struct Settings {
     pub token_table: TokenTable,
     /// Where peers reach this anchor.
     pub peer_address: Address,
+    /// The most that this anchor's settings let peers have, at any anchor of the service.
+    pub peer_access: PeerAccess,
     /// The most tokens that this anchor can cache.
     pub cache_tokens: u64,
     /// The size of its KV blocks. A stream reserves whole ones. An anchor takes it from its model.
@@ -134,6 +136,7 @@ impl Settings {
             vocabulary: Fingerprint([0; 16]),
             token_table: TokenTable::default(),
             peer_address: Address::new(),
+            peer_access: PeerAccess::FULL,
             cache_tokens,
             block_tokens: 0,
             kept_copies: false,

@@ -1,4 +1,4 @@
-//! Which peers may see a text.
+//! Which peers may see a text, and what they may have of the target model.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::ChatId;
+use crate::download::SharedWeights;
 
 /// Which peers may see a text. A stricter level compares as greater, so `max` combines several
 /// levels.
@@ -20,6 +21,25 @@ pub enum Privacy {
     Trusted,
     /// No peer.
     Private,
+}
+
+/// What peers may have. Each anchor's settings give one, and the strictest binds the whole service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerAccess {
+    /// The least privacy that any stream has.
+    pub privacy: Privacy,
+    /// What they may fetch of the target.
+    pub weights: SharedWeights,
+}
+
+impl PeerAccess {
+    /// Restricts nothing.
+    pub const FULL: Self = Self { privacy: Privacy::Open, weights: SharedWeights::All };
+
+    /// Allows only what both allow.
+    pub fn and(self, other: Self) -> Self {
+        Self { privacy: self.privacy.max(other.privacy), weights: self.weights.max(other.weights) }
+    }
 }
 
 /// What a ledger needs to keep one turn of a chat as private as the turns before it.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anchor::{DraftModels, ModelFolder};
 use cli::drafters::{Share, is_public, model_bytes, shareable_digest, smaller_copy};
+use protocol::download::SharedWeights;
 use tokio::task::spawn_blocking;
 
 /// The flags of `draftmesh anchor` that say what it offers.
@@ -50,6 +51,16 @@ impl Flags {
                 self.public_model.is_some() && self.public_model == shareable_digest(target);
             if was_public || is_public(given) { Share::All } else { Share::None }
         });
+    }
+
+    /// What this anchor lets any anchor share. With no choice made it runs the stand-in, and has no
+    /// weights to protect.
+    pub(crate) fn shared_weights(&self) -> SharedWeights {
+        match self.share_model {
+            Some(Share::All) | None => SharedWeights::All,
+            Some(Share::Copy) => SharedWeights::Copy,
+            Some(Share::None) => SharedWeights::None,
+        }
     }
 
     /// The operator's draft models that exist now.

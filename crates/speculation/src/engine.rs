@@ -47,6 +47,8 @@ pub struct Engine {
     cache: KvCache,
     scheduler: Scheduler,
     peers: Peers,
+    /// No peer is shown any stream, since the least privacy of the service is not known.
+    is_withholding: bool,
     standby_prefill: StandbyPrefill,
     /// `None` until the anchor has a draft model.
     own: Option<OwnDrafts>,
@@ -76,6 +78,7 @@ impl Engine {
             cache,
             scheduler: Scheduler::new(policy),
             peers: Peers::new(probe_text),
+            is_withholding: false,
             standby_prefill: StandbyPrefill::default(),
             own: None,
             speed_up: SpeedUp::default(),

@@ -97,6 +97,17 @@ impl Peers {
         }
     }
 
+    /// Ends a stream's jobs of the peers that are not cleared for `privacy`.
+    pub(crate) fn end_jobs_below(&mut self, stream: &Stream, privacy: Privacy) {
+        self.score_stream(stream.id);
+        let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
+        for index in (0..drafters.jobs.len()).rev() {
+            if !self.pool.peer(drafters.jobs[index].author.peer).may_see(privacy) {
+                drafters.end_job(stream, index, &mut self.pool);
+            }
+        }
+    }
+
     pub(crate) fn of(&self, stream: &Stream) -> &Drafters {
         &self.drafters[&stream.id]
     }

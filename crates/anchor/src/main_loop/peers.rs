@@ -9,6 +9,22 @@ use crate::now;
 use crate::peers::PeerEvent;
 
 impl MainLoop {
+    /// Holds the engine to the strictest settings of any anchor in the service.
+    pub(super) fn apply_peer_access(&mut self) {
+        let access = self.ledger.peer_access().filter(|_| self.ledger.has_joined());
+        self.engine.set_least_privacy(access.map(|it| it.privacy));
+        if std::mem::replace(&mut self.peer_access, access) != access {
+            match access {
+                Some(it) => {
+                    tracing::info!(privacy = %it.privacy, share_model = ?it.weights, "peers are held to the strictest settings of any anchor")
+                }
+                None => {
+                    tracing::info!("peers see no chats until every anchor's settings are known")
+                }
+            }
+        }
+    }
+
     /// An anchor is not removed while it has peers. So it reports at least one until the ledger has
     /// the count of every token that they supplied.
     fn peer_supply(&self) -> PeerSupply {

@@ -93,7 +93,7 @@ impl LedgerView {
     /// What peers may fetch of the target, if that is known.
     pub(super) fn shared_weights(&self) -> Option<SharedWeights> {
         let Some(ledger) = &self.ledger else { return Some(SharedWeights::All) };
-        ledger.has_joined().then_some(SharedWeights::All)
+        ledger.peer_access().map(|access| access.weights)
     }
 
     /// Where the cluster's anchors take peers, as far as this one knows.

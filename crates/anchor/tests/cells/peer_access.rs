@@ -102,13 +102,11 @@ fn assert_binds_all(strict: u32, level: Privacy, has_cells: bool) {
 }
 
 #[test]
-#[should_panic(expected = "peers read chats that an anchor forbids")]
 fn one_anchors_privacy_level_binds_its_cluster_until_it_returns_without_it() {
     assert_binds_all(2, Privacy::Private, false);
 }
 
 #[test]
-#[should_panic(expected = "peers read chats that an anchor forbids")]
 fn one_anchors_privacy_level_binds_the_other_cells_too() {
     assert_binds_all(4, Privacy::Trusted, true);
 }

@@ -95,3 +95,24 @@ async fn a_terminal_gets_a_smaller_copy_of_each_new_target_and_the_old_copy_is_d
         until(async || copies.read_dir().is_ok_and(|copies| copies.count() == 1)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_server_shares_the_target_once_one_is_told_not_to() {
+    let target = Recipe::new("llama", &[Q8_0]).write();
+    let mut servers =
+        cluster(&format!("--model {} --share-model all", target.path().display())).await;
+    let token = servers[0].read("join-token");
+    let _terminal = servers[0].terminal(&token, "--threads 1 --check-every 1s --disk-mib 100");
+    let cache = servers[0].path("/cache");
+    let models = || {
+        let files = cache.read_dir().into_iter().flatten().flatten();
+        files.filter(|file| file.path().extension().is_some_and(|it| it == "gguf")).count()
+    };
+    until(async || models() == 2).await;
+    for (choice, left) in [("copy", 1), ("none", 0)] {
+        servers[2].anchor.take().unwrap().kill().await.unwrap();
+        servers[2].anchor =
+            servers[2].command(&format!("anchor --share-model {choice}")).spawn().ok();
+        until(async || models() == left).await;
+    }
+}

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use protocol::integrity::checksum;
 use protocol::operating::AdminError;
-use protocol::{Address, AnchorId, PeerSupply, Site, StreamId};
+use protocol::versioned::Since;
+use protocol::{Address, AnchorId, ClusterId, PeerAccess, PeerSupply, Site, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub use self::roster::Roster;
@@ -66,6 +67,16 @@ pub(crate) struct Anchor {
     pub revision: u64,
 }
 
+/// What each anchor, and each other cell of the service, last said that peers may have.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AccessTable {
+    pub anchors: BTreeMap<AnchorId, PeerAccess>,
+    pub cells: BTreeMap<ClusterId, PeerAccess>,
+}
+
+/// The ledger version that added the [`AccessTable`].
+const ACCESS_VERSION: u32 = 21;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Anchors {
     /// Every anchor that has joined and has not been removed.
@@ -80,6 +91,14 @@ pub(crate) struct Anchors {
     terminals: TerminalTable,
     /// The generation of the ledger that an anchor last joined.
     pub(super) generation: u64,
+    access: Since<ACCESS_VERSION, AccessTable>,
+}
+
+impl super::Parts {
+    /// `None` while the version in force has no such table.
+    pub(crate) fn access_table(&self) -> Option<&AccessTable> {
+        (self.version() >= ACCESS_VERSION).then_some(&self.anchors.access)
+    }
 }
 
 impl Anchors {
@@ -140,6 +159,10 @@ impl Anchors {
     /// Whether no other anchor could take this one's streams.
     pub(crate) fn is_alone(&self, anchor: AnchorId) -> bool {
         !self.members().any(|other| other.id != anchor && other.is_available())
+    }
+
+    pub(super) fn access_mut(&mut self) -> &mut AccessTable {
+        &mut self.access
     }
 
     pub(super) fn roster_mut(&mut self) -> &mut Roster {
@@ -212,6 +235,7 @@ impl Anchors {
             (Some(anchor), AnchorChange::Resume) => anchor.member.draining = false,
             (Some(anchor), AnchorChange::Forget) if anchor.streams.is_empty() => {
                 self.listed.remove(&id);
+                self.access.anchors.remove(&id);
             }
             // An operator resumed the anchor while it was being removed, so it may still have
             // streams and cannot be forgotten yet.
@@ -246,9 +270,10 @@ impl Anchors {
 
 impl Checksummed for Anchors {
     fn checksum(&self) -> u64 {
-        let Self { listed, leader, last_crash, last_outage, roster, terminals, generation } = self;
+        let Self { listed, leader, last_crash, last_outage, roster, terminals, generation, access } =
+            self;
         let listed = listed.values().fold(0, |sum, anchor| checksum(&(sum, anchor.checksum())));
-        checksum(&(listed, leader, last_crash, last_outage, roster, terminals, generation))
+        checksum(&(listed, leader, last_crash, last_outage, roster, terminals, generation, access))
     }
 }
 

@@ -88,6 +88,14 @@ impl Parts {
                 let granted = self.anchors.claim_terminals(anchor, &self.within_leases(&claims));
                 granted.map_or(Outcome::SessionEnded, Outcome::Terminals)
             }
+            Command::SetAnchorAccess(anchor, access) => {
+                self.anchors.access_mut().anchors.insert(anchor, access);
+                Outcome::Recorded
+            }
+            Command::SetCellsAccess(cells) => {
+                self.anchors.access_mut().cells.extend(cells);
+                Outcome::Recorded
+            }
             Command::ChangeAnchor(anchor, change) => {
                 Outcome::AnchorChanged(self.change_anchor(anchor, change))
             }

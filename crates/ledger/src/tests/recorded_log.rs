@@ -171,6 +171,10 @@ fn history() -> Vec<Command> {
     for digest in [1, 2] {
         cluster.apply(Command::RecordEmbeddingModel("mini".into(), [digest; 32]));
     }
+    let access = protocol::PeerAccess { privacy: Privacy::Trusted, ..protocol::PeerAccess::FULL };
+    cluster.apply(Command::SetAnchorAccess(AnchorId(0), access));
+    cluster.apply(Command::SetCellsAccess([(protocol::ClusterId(7), access)].into()));
+
     cluster.log_some_usage();
     cluster.list_some_terminals();
 

@@ -1,5 +1,7 @@
 //! What the directory and a cell say to each other. Each request can be repeated without harm.
 
+use std::collections::BTreeMap;
+
 use model::Fingerprint;
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +11,7 @@ use super::{CellDescription, Layout};
 use crate::export::Export;
 use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
-use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
+use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, PeerAccess, Privacy, StreamId};
 
 /// A message from the directory to any anchor of a cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +45,9 @@ pub enum CellRequest {
     Peers(Census),
     /// Answered by [`CellReply::Leases`].
     Leases(LeaseRequest),
+    /// Says what the anchors of these cells let peers have. Answered by [`CellReply::PeerAccess`].
+    /// Since link version 15.
+    PeerAccess(BTreeMap<ClusterId, PeerAccess>),
     /// Asks for the daily totals from this sheet on, from link version 15. Answered by [`CellReply::Usage`].
     Usage(SheetId),
     /// Asks for the next rows of the list of terminals, from link version 15. Answered by
@@ -93,6 +98,8 @@ pub enum CellReply {
     Leases(LeaseReport),
     /// Why there is no answer. A change may still be made.
     Failed(String),
+    /// What the cell's own anchors let peers have, if that is known.
+    PeerAccess(Option<PeerAccess>),
     /// The first of those sheets, and the day for which the cell is now counting.
     Usage(Sheets, Day),
     /// The name and the fingerprint of the anchor's model.

@@ -141,7 +141,8 @@ pub(crate) struct Flags {
     // cannot draft: at the peak the speed-up at p99 was 1.27 with the anchors' own drafts, and 1.39
     // with peers too. `trusted` was not measured. Turn it on if chats must not be read on the
     // desktops. See journal/own-drafts.md, and docs/results.md for the figures.
-    /// Which peers may see any stream: open (any), trusted, or private (none). Set it on every anchor
+    /// Which peers may see any stream: open (any), trusted, or private (none). The strictest anchor's
+    /// level binds all
     #[arg(long, default_value_t, value_name = "LEVEL")]
     pub(super) privacy: Privacy,
     /// Overrides of the speculation policy

@@ -9,7 +9,7 @@ use cli::models::Loaded;
 use cli::shared_memory;
 use cost::{Cost, Pacing, TransferCost};
 use model::Model;
-use protocol::AnchorId;
+use protocol::{AnchorId, PeerAccess};
 use secrets::Role;
 
 use super::flags::Flags;
@@ -139,6 +139,7 @@ impl Flags {
             cancel_replies_of: self.cancel_replies_of,
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().or(usual_peer_address).unwrap_or_default(),
+            peer_access: PeerAccess { privacy: self.privacy, weights: self.offer.shared_weights() },
             retention: self.retention,
             storage_bytes: u64::from(self.storage_mib) << 20,
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job, Ready, Slot, Ticket, TicketKey};
 use protocol::report::{JoinTokenUse, PeerStats};
-use protocol::{AnchorId, JoinTokenId, PeerShare, PeerSupply, StreamId};
+use protocol::{AnchorId, JoinTokenId, PeerShare, PeerSupply, Privacy, StreamId};
 
 use super::Engine;
 use crate::peers::{Credentials, PeerCounts, PeerId, StepCounts, Strike};
@@ -22,6 +22,20 @@ impl Engine {
         now: Instant,
     ) {
         self.peers.join(peer, credentials, ready, ticket, now);
+    }
+
+    /// Sets the least privacy of any stream, and ends the jobs that it forbids. A running stream never
+    /// becomes less private. While the level is unknown, no peer is shown any stream.
+    pub fn set_least_privacy(&mut self, level: Option<Privacy>) {
+        if level == (!self.is_withholding).then_some(self.policy.privacy) {
+            return;
+        }
+        self.is_withholding = level.is_none();
+        self.policy.privacy = level.unwrap_or(self.policy.privacy);
+        for stream in self.streams.values_mut() {
+            stream.privacy = stream.privacy.max(self.policy.privacy);
+            self.peers.end_jobs_below(stream, level.unwrap_or(Privacy::Private));
+        }
     }
 
     /// A peer says that it now has these drafters.
@@ -66,7 +80,9 @@ impl Engine {
     /// next. Call it once a pass has begun, so that the model need not wait for it.
     pub fn dispatch(&mut self, now: Instant) {
         self.peers.score();
-        self.peers.reunite_followers(&self.streams, now);
+        if !self.is_withholding {
+            self.peers.reunite_followers(&self.streams, now);
+        }
         self.assign_peers(now);
         self.peers.renew_jobs(
             &self.streams,
@@ -78,6 +94,9 @@ impl Engine {
     }
 
     pub(super) fn assign_peers(&mut self, now: Instant) {
+        if self.is_withholding {
+            return;
+        }
         let demands = self.scheduler.demands(&self.streams, self.pass_left(now), now);
         self.peers.assign(&self.streams, demands, self.scheduler.conditions(), now);
     }
