@@ -24,6 +24,7 @@ fn is_write(command: &Command) -> bool {
     match command {
         Command::Heartbeat(it) => !it.appends.is_empty() || !it.cancelled.is_empty(),
         Command::Submit(_)
+        | Command::SubmitForDefault(_)
         | Command::Act(..)
         | Command::ChangeKeys(_)
         | Command::ChangeKeysAsServer(_)
