@@ -67,6 +67,10 @@ impl Library {
         command.args(["peer", "--join", manifest.nodes[0].flag("--peer-listen").unwrap()]);
         command.args(["--join-token", &manifest.join_token, "--cache", "."]);
         command.args(["--threads", "1", "--check-every", "1s"]).args(flags);
+        // The default limit follows the free space of whichever disk the tests run on.
+        if !flags.iter().any(|flag| flag.starts_with("--disk-mib")) {
+            command.arg("--disk-mib=1024");
+        }
         command.current_dir(&home).envs(["HOME", "TMPDIR"].map(|it| (it, home.path())));
         let mut process = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
         Terminal { log: BufReader::new(process.stderr.take().unwrap()).lines(), process, home }
