@@ -7,6 +7,12 @@ use secrets::{Grant, Kind};
 
 use super::report::{Figures, Grouping, Period, Row};
 
+const PATRONS: &str = "all patrons";
+const OTHERS: &str = "all others";
+const UNKNOWN_KEY: &str = "unknown key";
+const UNKNOWN_TOKEN: &str = "unknown token";
+const NO_MODEL: &str = "no model";
+
 pub(super) struct Sums {
     per: Period,
     by: Option<Grouping>,
@@ -85,14 +91,22 @@ impl Group {
     fn into_name(self) -> Option<String> {
         Some(match self {
             Self::Service => return None,
-            Self::Subject(Subject::Patrons) => "all patrons".into(),
-            Self::Subject(Subject::Others) => "all others".into(),
-            Self::Subject(Subject::Key(id)) => format!("unknown key {id}"),
-            Self::Subject(Subject::Branch(id)) => format!("unknown token {id}"),
-            Self::Named(name) if name.is_empty() => "no model".into(),
+            Self::Subject(Subject::Patrons) => PATRONS.into(),
+            Self::Subject(Subject::Others) => OTHERS.into(),
+            Self::Subject(Subject::Key(id)) => format!("{UNKNOWN_KEY} {id}"),
+            Self::Subject(Subject::Branch(id)) => format!("{UNKNOWN_TOKEN} {id}"),
+            Self::Named(name) if name.is_empty() => NO_MODEL.into(),
+            Self::Named(name) if is_like_a_label(&name) => format!("named \"{name}\""),
             Self::Named(name) => name,
         })
     }
+}
+
+/// Whether a name that an operator chose could be taken for one that a report gives its own rows.
+fn is_like_a_label(name: &str) -> bool {
+    let before_id = name.rsplit_once(' ').map(|(label, _)| label);
+    matches!(name, PATRONS | OTHERS | NO_MODEL)
+        || matches!(before_id, Some(UNKNOWN_KEY | UNKNOWN_TOKEN))
 }
 
 #[cfg(test)]
@@ -132,6 +146,23 @@ mod tests {
         assert_eq!(rows(Period::Day, None)[2], "2027-01-02/: 3 5");
         assert_eq!(rows(Period::Month, None), ["2026-12/: 3 5", "2027-01/: 6 10"]);
         assert_eq!(rows(Period::Year, None), ["2026/: 3 5", "2027/: 6 10"]);
+    }
+
+    #[test]
+    fn no_key_can_be_named_so_that_its_row_looks_like_another() {
+        for subject in [Subject::Patrons, Subject::Others, Subject::Key(Default::default())] {
+            let key = |name: &str| Grant::new(name, Kind::ApiKey, KeyLimits::default(), "secret");
+            let names = |key: Grant| {
+                let chat = Tally { chats: 1, ..Tally::default() };
+                let lines = [subject, Subject::Key(key.caller().into())].map(|it| ("", it, chat));
+                let mut sums = Sums::new(Period::All, Some(Grouping::Key));
+                let id = SheetId { day: Day(20_270_101), ledger: 0 };
+                sums.add(&Sheet::new(id, 1, &Lines::from_iter(lines)));
+                Vec::from_iter(sums.into_rows([key].iter()).0.into_iter().filter_map(|it| it.name))
+            };
+            let label = names(key("catalogue")).remove(0);
+            assert_eq!(names(key(&label)), [label.clone(), format!("named \"{label}\"")]);
+        }
     }
 
     #[test]
