@@ -411,6 +411,23 @@ fn selective_peers_on_every_anchor_keep_promise_4_for_short_replies_to_long_prom
 }
 
 #[test]
+#[should_panic(expected = "clients that ask again at once were slowed")]
+fn selective_peers_keep_promise_4_for_very_short_replies_that_end_by_themselves() {
+    let requests = Requests {
+        dataset: Some(Dataset::AroundWithSystemPrompt { prompt: 2_000, reply: 64 }),
+        max_reply_tokens: Some(8),
+        hides_lengths: true,
+        ..Requests::default()
+    };
+    let plain = Rehearsal { requests, ..alone(48, 400) };
+    let mut selective = fleet("attacks/selective");
+    selective.peers[0].count = 150;
+    let attacked = Rehearsal { fleet: Some(selective), ..plain.clone() };
+    let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
+    assert!(slowdown <= 1.2, "clients that ask again at once were slowed {slowdown:.3} times");
+}
+
+#[test]
 fn peers_that_rush_very_short_replies_hardly_slow_the_others() {
     for (tokens, clients, self_draft) in [(12, 36, false), (8, 48, true)] {
         let requests = Requests { max_reply_tokens: Some(tokens), ..Requests::default() };

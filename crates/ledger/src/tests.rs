@@ -14,6 +14,7 @@ mod draining;
 mod expiry;
 mod failover;
 mod failure_detection;
+mod fairness;
 mod histories;
 mod integrity;
 #[cfg(target_os = "linux")]

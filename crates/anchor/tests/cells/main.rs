@@ -2,6 +2,7 @@
 
 mod client;
 mod cut_off;
+mod events;
 mod leases;
 mod orders;
 mod peers;

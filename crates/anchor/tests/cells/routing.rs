@@ -143,6 +143,19 @@ fn a_lost_cells_streams_are_unavailable_until_it_is_forgotten_and_are_never_made
 }
 
 #[test]
+#[should_panic(expected = "they were refused although a cell serves")]
+fn a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another() {
+    let mut service = serving();
+    // A lost site closes no connection, so the gateway goes on sending there for a moment.
+    nodes(1).for_each(|node| service.sim.hold(host(node), gateway(0)));
+    service.cut_power(nodes(1));
+    let ask = async |number| Request::chat(number).send(0).await.status;
+    let statuses = service.run(join_all((0..12).map(ask)));
+    assert!(statuses.contains(&200), "the other cell served nothing: {statuses:?}");
+    assert_eq!(statuses, [200; 12], "they were refused although a cell serves");
+}
+
+#[test]
 fn an_erasure_holds_whichever_cell_the_request_would_go_to() {
     serving().run(async {
         for cell in 0..2 {

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use cost::Cost;
 use protocol::AnchorId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, Gateway, opening, truth_of};
 
@@ -48,4 +49,38 @@ fn an_anchor_that_slows_down_loses_its_streams_and_gets_new_ones_once_it_is_fast
         sleep(Duration::from_secs(20)).await;
         assert_eq!(owned_by_the_slow_one(gateway, 20..29).await, 3);
     });
+}
+
+#[test]
+#[should_panic(expected = "hang 3 paused a reply")]
+fn replies_leave_an_anchor_within_5_s_however_often_its_model_hangs() {
+    const HANG: Duration = Duration::from_secs(12);
+    let mut cluster = Cluster::start();
+    let slowdowns = cluster.slowdowns.clone();
+    let pauses = cluster.run(async move {
+        let (mut stream, mut pauses) = (0, Vec::new());
+        for _ in 0..3 {
+            let mut gateway = Gateway::served_by(0).await;
+            stream += 1;
+            while gateway.open(long(stream)).await.unwrap().owner != SLOW {
+                stream += 1;
+                sleep(Duration::from_millis(200)).await;
+            }
+            gateway.follow(stream).await;
+            gateway.until(|it| !it.replies[&stream].tokens.is_empty()).await;
+
+            let (began, read) = (Instant::now(), gateway.replies[&stream].tokens.len());
+            let factor = HANG.div_duration_f64(Cost::reference().pass(1, 0));
+            slowdowns.lock().unwrap().insert(SLOW, factor);
+            sleep(Duration::from_millis(200)).await;
+            slowdowns.lock().unwrap().clear();
+            gateway.until(|it| it.replies[&stream].tokens.len() > read + 10).await;
+            pauses.push(began.elapsed());
+            sleep_until(began + HANG + Duration::from_secs(2)).await;
+        }
+        pauses
+    });
+    for (hang, pause) in (1..).zip(pauses) {
+        assert!(pause < Duration::from_secs(5), "hang {hang} paused a reply for {pause:?}");
+    }
 }

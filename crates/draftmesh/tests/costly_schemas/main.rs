@@ -4,6 +4,8 @@
 mod cluster;
 mod failover;
 mod history;
+#[cfg(target_os = "linux")]
+mod pauses;
 
 use model::{Chat, Finish, LogitProcessors, Message, Request, Role, Sampler, Token, Unservable};
 use serde_json::{Map, Value, json};

@@ -15,6 +15,10 @@ struct Routes {
 
 impl Routes {
     async fn start() -> Self {
+        Self::start_with("").await
+    }
+
+    async fn start_with(haproxy_option: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let gateway_flags = ["--shutdown-delay=10m", "--drain=1s"].map(String::from).into();
         let settings =
@@ -28,7 +32,7 @@ impl Routes {
         let (path, gateway) =
             (folder.path().join("haproxy.cfg"), direct.trim_start_matches("http://"));
         let config = format!(
-            "global\n maxconn 200\nlisten all\n mode http\n bind {address}\n server one {gateway}\n"
+            "global\n maxconn 200\nlisten all\n mode http\n {haproxy_option}\n bind {address}\n server one {gateway}\n"
         );
         std::fs::write(&path, config).unwrap();
         let haproxy =
@@ -140,4 +144,16 @@ async fn our_transports_raise_an_error_if_their_gateway_stays_silent() {
     let readers = routes.begin_streams(&["resuming"]).await;
     routes.signal(Role::Gateway, Signal::SIGSTOP);
     readers.assert_all_raise_errors().await;
+}
+
+/// With this option HAProxy adds `Connection: close`, and Node 20 takes the close for the body's end.
+#[tokio::test]
+#[should_panic(expected = "a cut reply passed for a whole one")]
+async fn node_raises_an_error_if_its_gateway_is_killed_behind_a_proxy_that_closes_connections() {
+    let routes = Routes::start_with("option httpclose").await;
+    let mut readers = routes.begin_streams(&["stock"]).await;
+    routes.signal(Role::Gateway, Signal::SIGKILL);
+    let [_, (node, _)] = &mut readers.scripts;
+    let ends: Value = next_line(node).await.parse().unwrap();
+    assert_eq!(ends["ended_normally"], json!([]), "a cut reply passed for a whole one");
 }

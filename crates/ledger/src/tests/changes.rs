@@ -103,3 +103,25 @@ fn a_late_copy_of_a_servers_revocation_spares_the_key_that_has_the_name_by_now()
     let keys = cluster.state.settings().grants();
     assert!(keys.find("first").is_none() && keys.find("second").is_some());
 }
+
+/// Every token waits while a change is applied. The quickest of many revocations is compared, since
+/// a busy machine does not interrupt them all.
+#[test]
+#[should_panic(expected = "a revocation takes longer the more keys there are")]
+fn a_revocation_takes_about_as_long_among_thousands_of_keys_as_among_a_few() {
+    let quickest_among = |keys: u32| {
+        let name = |number| format!("key {number}");
+        let key = |name: String| Grant::new(&name, Kind::ApiKey, KeyLimits::default(), &name);
+        let mut cluster = Cluster::with_operators();
+        cluster.apply(Command::Import(Export::of((0..keys).map(name).map(key))));
+        let revoke = |name| {
+            let began = std::time::Instant::now();
+            let (_, outcome) = cluster.change_keys(KeyAction::Revoke(name));
+            assert_eq!(outcome, Outcome::KeysChanged(Ok(())));
+            began.elapsed()
+        };
+        (0..40).map(name).map(revoke).min().unwrap()
+    };
+    let (few, many) = (quickest_among(40), quickest_among(8_000));
+    assert!(many < 4 * few, "a revocation takes longer the more keys there are: {few:?}, {many:?}");
+}

@@ -333,3 +333,22 @@ fn a_moved_reply_is_not_moved_again_because_of_a_prompt_that_will_be_served_afte
     cluster.run(2 * TICK, &survivors);
     assert_eq!((0..12).map(|stream| cluster.running(stream).epoch).max(), Some(Epoch(1)));
 }
+
+#[test]
+#[should_panic(expected = "admitted streams have no room after one crash")]
+fn streams_that_share_their_prompts_in_pairs_all_fit_on_the_survivors() {
+    let waiting_after_a_crash = |choices| {
+        let mut cluster = Cluster::new();
+        for number in 0..200_u32 {
+            let mut opening = opening_by(CallerId((number % 4).into()), u128::from(number) << 32);
+            (opening.choices, opening.chat.max_tokens) = (choices, Some(1_400));
+            _ = cluster.submit_choices(request_with(&opening, vec![Token(number); 6_400]));
+            cluster.advance(true);
+        }
+        cluster.crash(2);
+        cluster.run(5 * SECOND, &[0, 1]);
+        cluster.state.streams().running().values().filter(|stream| stream.orphaned).count()
+    };
+    assert_eq!(waiting_after_a_crash(1), 0);
+    assert_eq!(waiting_after_a_crash(2), 0, "admitted streams have no room after one crash");
+}

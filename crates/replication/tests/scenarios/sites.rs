@@ -102,6 +102,23 @@ fn all_the_survivors_of_a_lost_site_can_restart_without_it() {
 }
 
 #[test]
+#[should_panic(expected = "two sites of three serve nothing")]
+fn a_voter_can_restart_just_after_another_site_was_lost() {
+    let (mut cluster, (lost, others)) = (on_sites(NINE, 0), split(NINE, 'a'));
+    settle(&mut cluster, NINE);
+    let [voters, _] = cluster.members(0);
+    let restarted = *others.iter().find(|it| voters.contains(it)).unwrap();
+    lost.iter().for_each(|&anchor| cluster.isolate(anchor));
+    cluster.run(ms(3_000));
+    cluster.commits_through(&others);
+    cluster.restart_after(restarted, |_| {});
+    cluster.run(2 * BEFORE_A_RESTART);
+    let is_served = others.iter().any(|&anchor| cluster.status(anchor).serving);
+    assert!(is_served, "two sites of three serve nothing");
+    cluster.recovers_on(&others);
+}
+
+#[test]
 fn with_a_witness_any_two_sites_return_from_a_power_cut_of_all_three() {
     let layout = "aaabbbccC";
     for (seed, (_, others)) in (0..).zip("abc".chars().map(|site| split(layout, site))) {

@@ -163,6 +163,27 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it paid for the peers that left")]
+    fn a_newcomer_soon_gets_a_trial_although_other_new_peers_have_left_in_the_middle_of_jobs() {
+        let chats_until_a_trial = |departures| {
+            let mut scene = Scene::new(1);
+            for _ in 0..departures {
+                let peer = scene.hire(0);
+                scene.peers.pool.peer_mut(peer).conduct.served = LEAST_SERVED;
+                scene.peers.leave(peer);
+            }
+            (0..3).for_each(|_| _ = scene.add_peer(FAST, 2_000, Privacy::Open));
+            scene.add_newcomer(FAST);
+            scene.end_stream(0);
+            scene.assign(&[]);
+            (1..1_000).find(|_| scene.peers.pool.opens_to_trials(Privacy::Open)).unwrap()
+        };
+        assert!(chats_until_a_trial(0) <= 4);
+        let chats = chats_until_a_trial(12);
+        assert!(chats <= 12, "it paid for the peers that left, and waited for {chats} chats");
+    }
+
+    #[test]
     fn newcomers_are_tried_in_the_order_in_which_they_passed_their_probes() {
         let mut scene = Scene::new(1);
         let [again, first] = [(); 2].map(|()| scene.add_newcomer(FAST));

@@ -524,3 +524,24 @@ fn a_pass_is_planned_from_the_tail_of_a_tree_that_has_not_been_scored_yet() {
     let own = scene.job(peer).own.as_ref().unwrap();
     assert_eq!(["b", "bc"].map(|path| own.was_planned(&tokens(path))), [true, false]);
 }
+
+/// The passes are as long as a real model's on a CPU.
+#[test]
+#[should_panic(expected = "an honest peer was quarantined")]
+fn a_peer_that_has_long_been_right_is_not_quarantined_for_a_short_spell_of_late_drafts() {
+    let mut scene = Scene::new(1);
+    scene.conditions.pass = ms(250.0);
+    let peer = scene.hire(0);
+    for _ in 0..50 {
+        scene.draft(peer, &[("", "a")]);
+        scene.pass(0, "ab");
+    }
+    assert!(scene.peer(peer).failure.is_none());
+    for late in 1..=8 {
+        scene.peers.mark_planned();
+        scene.draft(peer, &[("", "a")]);
+        scene.end_pass(0, "ab");
+        let failure = scene.peer(peer).failure;
+        assert!(failure.is_none(), "an honest peer was quarantined after {late} late drafts");
+    }
+}

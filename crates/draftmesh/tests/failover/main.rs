@@ -1,5 +1,8 @@
 //! Real processes under load, one of them killed.
 
+#[cfg(target_os = "linux")]
+mod shortages;
+
 use std::time::Duration;
 
 use lab::client::{Client, Exchange, Outcome};

@@ -1,0 +1,121 @@
+//! Anchors that are short of file descriptors or of processor time.
+
+use std::process::Command;
+
+use futures::future::join_all;
+use lab::cluster::{Role, Signal};
+use tempfile::TempDir;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::*;
+
+async fn start(fleet: Option<&str>, anchor_flags: &[&str]) -> (Cluster, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let settings = Settings {
+        fleet: fleet.map(String::from),
+        anchor_flags: anchor_flags.iter().map(|&flag| flag.into()).collect(),
+        ..Settings::new(PROGRAM, folder.path())
+    };
+    (Cluster::start(&settings).await.unwrap(), folder)
+}
+
+async fn ask(cluster: &Cluster, number: u64, tokens: u32) -> Exchange {
+    let manifest = cluster.manifest();
+    let mut request = Workload::new(Weights::built_in(), 1).request(number);
+    (request.chat.max_tokens, request.chat.ignore_eos) = (Some(tokens), true);
+    Client::new(&manifest.urls, &manifest.api_keys).send(request, &CancellationToken::new()).await
+}
+
+async fn until_decoding(cluster: &Cluster) {
+    let metrics = async || cluster.scrape_all(Role::Anchor).await;
+    while metrics().await.sum_where("draftmesh_pass_tokens_total", "decode") < 10.0 {
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn run(program: &str, arguments: &[&str]) {
+    let output = Command::new(program).args(arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it exited for want of a descriptor")]
+async fn an_anchor_with_no_file_descriptors_left_outlasts_its_snapshots() {
+    // With this retention, a snapshot is due every few seconds.
+    let (cluster, _folder) = start(None, &["--retention=20s"]).await;
+    let anchor = cluster.manifest().nodes.remove(0);
+    run("prlimit", &["--nofile=3:", "--pid", &anchor.pid.to_string()]);
+    let began = Instant::now();
+    while cluster.is_running(&anchor.name) && began.elapsed() < TIMEOUT {
+        ask(&cluster, 0, 20).await;
+    }
+    let log = std::fs::read_to_string(&anchor.log).unwrap();
+    let last_words = log.lines().last().unwrap_or_default();
+    assert!(
+        cluster.is_running(&anchor.name) || !last_words.contains("Too many open files"),
+        "it exited for want of a descriptor: {last_words}"
+    );
+    assert!(cluster.is_running(&anchor.name), "{log}");
+}
+
+/// The anchors take turns to run for 30 ms in every 600, as they would beside many busy processes.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times real processes, so it needs an idle machine"]
+#[should_panic(expected = "starved anchors paused a reply")]
+async fn replies_pause_for_under_2_5_s_while_each_anchor_gets_a_twentieth_of_the_time() {
+    let (cluster, _folder) = start(None, &[]).await;
+    let anchors = ["anchor-0", "anchor-1", "anchor-2"];
+    let starve = async {
+        until_decoding(&cluster).await;
+        for anchor in anchors.into_iter().cycle().take(100) {
+            cluster.signal(anchor, Signal::SIGCONT).unwrap();
+            sleep(Duration::from_millis(30)).await;
+            cluster.signal(anchor, Signal::SIGSTOP).unwrap();
+            sleep(Duration::from_millis(170)).await;
+        }
+        anchors.iter().for_each(|anchor| cluster.signal(anchor, Signal::SIGCONT).unwrap());
+    };
+    let (exchange, ()) = tokio::join!(ask(&cluster, 0, 600), starve);
+    assert!(exchange.is_finished(), "{:?}", exchange.outcome);
+    let pause = exchange.longest_gap();
+    assert!(pause < Duration::from_millis(2_500), "starved anchors paused a reply for {pause:?}");
+}
+
+/// The TPOT at p99 beside `fleet`, divided by that with no peers. This process, and so all that it
+/// starts, is confined to `cores`. The requests arrive at the same times in both runs.
+async fn slowdown_beside(fleet: &str, cores: &str, reply_tokens: u32) -> f64 {
+    run("taskset", &["--all-tasks", "--pid", "--cpu-list", cores, &std::process::id().to_string()]);
+    let tpot = async |fleet| {
+        let (cluster, _folder) = start(fleet, &[]).await;
+        let exchanges = join_all((0..400).map(async |number| {
+            sleep(number * Duration::from_millis(50)).await;
+            ask(&cluster, number.into(), reply_tokens).await
+        }));
+        let mut tpots = Vec::from_iter(exchanges.await.iter().filter_map(Exchange::tpot));
+        cluster.stop().await;
+        tpots.sort();
+        tpots[tpots.len() * 99 / 100]
+    };
+    tpot(Some(fleet)).await.div_duration_f64(tpot(None).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times real processes, so it needs an idle machine"]
+#[should_panic(expected = "flooding peers slowed replies")]
+async fn thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cores() {
+    let firehose = include_str!("../../../../benchmark/attacks/firehose.json");
+    let mut fleet: serde_json::Value = firehose.parse().unwrap();
+    fleet["peers"][0]["count"] = 3_000.into();
+    let slowdown = slowdown_beside(&fleet.to_string(), "0-3", 100).await;
+    assert!(slowdown <= 1.2, "flooding peers slowed replies {slowdown:.2} times");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times real processes, so it needs an idle machine"]
+#[should_panic(expected = "selective peers slowed short replies")]
+async fn selective_peers_hardly_slow_short_replies_on_a_machine_that_is_far_short_of_cores() {
+    let selective = include_str!("../../../../benchmark/attacks/selective.json");
+    let slowdown = slowdown_beside(selective, "4", 16).await;
+    assert!(slowdown <= 1.2, "selective peers slowed short replies {slowdown:.2} times");
+}
