@@ -2,10 +2,12 @@
 
 mod admin;
 mod directory;
+mod embedding_models;
 mod enrolment;
 mod holdings;
 mod keys;
 mod leases;
+mod peers;
 mod roster;
 mod streams;
 mod terminal_list;

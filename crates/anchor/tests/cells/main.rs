@@ -5,6 +5,7 @@ mod cut_off;
 mod events;
 mod leases;
 mod orders;
+mod peer_access;
 mod peers;
 mod replacement;
 mod routing;

@@ -88,6 +88,14 @@ impl Parts {
                 let granted = self.anchors.claim_terminals(anchor, &self.within_leases(&claims));
                 granted.map_or(Outcome::SessionEnded, Outcome::Terminals)
             }
+            Command::SetAnchorAccess(anchor, access) => {
+                self.anchors.access_mut().anchors.insert(anchor, access);
+                Outcome::Recorded
+            }
+            Command::SetCellsAccess(cells) => {
+                self.anchors.access_mut().cells.extend(cells);
+                Outcome::Recorded
+            }
             Command::ChangeAnchor(anchor, change) => {
                 Outcome::AnchorChanged(self.change_anchor(anchor, change))
             }
@@ -99,6 +107,12 @@ impl Parts {
                 Outcome::Routed(requests.iter().map(|request| self.route(request)).collect())
             }
             Command::ChangeDirectory(command) => self.change_directory(command),
+            Command::RecordEmbeddingModel(name, digest) => {
+                if self.version() >= 21 {
+                    self.embedding_models.record(name, digest);
+                }
+                Outcome::Recorded
+            }
             Command::SetDate(today) => {
                 self.daily_totals.set_today(today);
                 Outcome::Recorded
