@@ -130,12 +130,21 @@ async fn recover_two() {
 
 /// The longest pause from when the anchors serve again, if all lost power and only two have returned.
 fn pause_after_a_forced_recovery(prompt_tokens: usize) -> Duration {
+    pause_after_a_recovery_with(Duration::from_secs(5), prompt_tokens, 10)
+}
+
+/// The same, where the two could prefill for `head_start` before the order came.
+fn pause_after_a_recovery_with(
+    head_start: Duration,
+    prompt_tokens: usize,
+    tokens: usize,
+) -> Duration {
     let mut cluster = Cluster::start();
-    let begun = begin(&mut cluster, 424, prompt_tokens, 10);
+    let begun = begin(&mut cluster, 424, prompt_tokens, tokens);
     (0..3).for_each(|anchor| cluster.cut_power(anchor));
     (0..2).for_each(|anchor| cluster.sim.bounce(host(anchor)));
     cluster.run(async move {
-        sleep(Duration::from_secs(5)).await;
+        sleep(head_start).await;
         tokio::spawn(recover_two());
         let mut gateway = Gateway::served_by(0).await;
         longest_pause(&mut gateway, begun, Instant::now()).await
@@ -154,6 +163,17 @@ fn after_a_forced_recovery_replies_go_on_in_time() {
 fn after_a_forced_recovery_replies_with_more_text_than_usual_go_on_in_time() {
     let pause = pause_after_a_forced_recovery(520);
     assert!(pause < AFTER_RECOVERY, "replies paused for {pause:?}");
+}
+
+/// A full ledger's snapshot takes so long to read that no time is left to prefill before the order.
+/// The simulation charges nothing for reading, so the limit is passed only with a quarter more text than usual.
+#[test]
+#[should_panic(expected = "the prefill had no head start")]
+fn after_a_recovery_that_is_forced_at_once_replies_go_on_in_time() {
+    let with_a_head_start = pause_after_a_recovery_with(Duration::from_secs(5), 520, 80);
+    assert!(with_a_head_start < AFTER_RECOVERY, "replies paused for {with_a_head_start:?}");
+    let pause = pause_after_a_recovery_with(Duration::ZERO, 520, 80);
+    assert!(pause < AFTER_RECOVERY, "the prefill had no head start, and took {pause:?}");
 }
 
 /// The outage ends early in the prefill, in the middle of it, or after it. Anchor 1 has an older disk than anchor 0.

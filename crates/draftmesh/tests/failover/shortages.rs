@@ -1,4 +1,4 @@
-//! Anchors that are short of file descriptors or of processor time.
+//! Anchors that are short of file descriptors or of processor time, or whose disks stall.
 
 use std::process::Command;
 
@@ -80,6 +80,34 @@ async fn replies_pause_for_under_2_5_s_while_each_anchor_gets_a_twentieth_of_the
     assert!(exchange.is_finished(), "{:?}", exchange.outcome);
     let pause = exchange.longest_gap();
     assert!(pause < Duration::from_millis(2_500), "starved anchors paused a reply for {pause:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times real processes, so it needs an idle machine"]
+#[should_panic(expected = "stalling disks paused a reply")]
+async fn replies_pause_for_under_2_5_s_while_trusted_disks_stall_for_under_half_a_second() {
+    let (cluster, folder) = start(None, &["--trust-disk"]).await;
+    let [library, marker] = ["stalling_syncs.so", "stall"].map(|name| folder.path().join(name));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/stalling_syncs.c");
+    run("cc", &["-shared", "-fPIC", source, "-o", library.to_str().unwrap()]);
+    let mut anchors = Vec::new();
+    for node in cluster.manifest().nodes.iter().filter(|node| node.role == Role::Anchor) {
+        cluster.kill(&node.name).await.unwrap();
+        let mut anchor = tokio::process::Command::new(&node.command[0]);
+        anchor.args(&node.command[1..]).env("LD_PRELOAD", &library).env("STALL_WHILE", &marker);
+        anchors.push(anchor.kill_on_drop(true).spawn().unwrap());
+    }
+    let serving = async { while !ask(&cluster, 0, 200).await.is_finished() {} };
+    timeout(TIMEOUT, serving).await.unwrap();
+    std::fs::write(&marker, "").unwrap();
+    let exchanges = join_all((0..150).map(async |number| {
+        sleep(number * Duration::from_millis(200)).await;
+        ask(&cluster, number.into(), 800).await
+    }))
+    .await;
+    let pause = exchanges.iter().map(Exchange::longest_gap).max().unwrap();
+    assert!(pause < Duration::from_millis(2_500), "stalling disks paused a reply for {pause:?}");
+    assert!(exchanges.iter().all(Exchange::is_finished));
 }
 
 /// The TPOT at p99 beside `fleet`, divided by that with no peers. This process, and so all that it
