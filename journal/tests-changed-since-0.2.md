@@ -1,6 +1,6 @@
 # Tests that have changed since 0.2
 
-An independent check read every difference that removes a line from a test, a rig, the lab's checkers or `scripts/`, from 7f81f9e2 to a3bac74a. It also compared the names of all Rust tests.
+An independent check read every difference that removes a line from a test, a rig, the lab's checkers or `scripts/`, from 7f81f9e2 to 67c4a9e3. It also compared the names of all Rust tests.
 No seed or time limit of a fault test changed, and no existing test became ignored or expected to fail. Paths leave out `crates/`.
 
 ## Looser
