@@ -92,6 +92,7 @@ impl Spies {
 /// Parses everything that a peer was sent. Every byte after the WebSocket's opening must be part of
 /// a message, so that nothing else can be hidden there.
 fn messages(tape: &[u8]) -> Vec<ToPeer> {
+    const TEXT: u8 = 0x81;
     const BINARY: u8 = 0x82;
     const CLOSE: u8 = 0x88;
     const PING: u8 = 0x89;
@@ -100,6 +101,12 @@ fn messages(tape: &[u8]) -> Vec<ToPeer> {
     while let Some((kind, payload)) = frame(&mut rest) {
         match (kind, payload.len()) {
             (CLOSE, 0) | (PING, 8) => {}
+            // This may list the anchors' addresses, and nothing else.
+            (TEXT, _) => {
+                for line in str::from_utf8(payload).unwrap().lines() {
+                    assert!(line.parse::<std::net::SocketAddr>().unwrap().ip().is_loopback());
+                }
+            }
             (BINARY, _) => {
                 let message: ToPeer = protocol::decode(payload).unwrap();
                 assert_eq!(protocol::encode(&message), payload);
