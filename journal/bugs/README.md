@@ -8,7 +8,6 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 | open | It is still open, and is in [the known issues](../../docs/known-issues.md). |
 | closed since | A later design removed its cause: [streams that run to their end](../streams-run-to-their-end.md), [ledgers that are never merged](../two-ledgers.md), [keys that only the ledger changes](../keys.md) or [confirmed snapshots](../confirmed-snapshots.md). Bugs 589 and 590 had local fixes. |
 | outside the promises | [No system could tell](../../docs/promises.md#what-no-system-could-tell) it from a harmless fault. The behaviour is unchanged. |
-| promise restated | The promise had left out a premise, and now states it. The behaviour is unchanged. |
 
 - [1](bug-01-test-waits-for-lies.md): the test with a real model waited for lies that never came.
 - [2](bug-02-snapshot-test-hangs.md): the test of a stalled snapshot failed and never exited.
@@ -163,7 +162,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
 - [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.
-- [193](bug-193-stranded-stream-waits-without-limit.md) (promise restated): a stream waits without limit for room in caches that have shrunk.
+- [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream waits without limit for room in caches that have shrunk.
 - [194](bug-194-slow-disks-stretch-the-grace.md): on slow disks, a stream that no one read ran on long after its grace.
 - [195](bug-195-hung-gateway-is-killed.md): a client that waited on a hung gateway lost its reply when that gateway was killed.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
@@ -204,7 +203,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [250](bug-250-empty-calls-fill-the-tokenizers-queue.md): chats with thousands of empty tool calls did the same.
 - [251](bug-251-right-anchor-exits.md): the anchor with the right model exited when the other two had the wrong one.
 - [252](bug-252-peers-exit-for-the-anchors-mistake.md): peers exited when the anchors were started with the wrong model.
-- [253](bug-253-long-unstreamed-replies.md) (promise restated): an unstreamed reply can take over 90 s.
+- [253](bug-253-long-unstreamed-replies.md) (open): an unstreamed reply can take over 90 s.
 - [254](bug-254-gateway-follows-an-old-folder.md): a running gateway followed retired anchors that its folder listed.
 - [255](bug-255-peer-keeps-a-refused-model.md): a peer kept a draft model that the anchors refused.
 - [257](bug-257-commands-give-up-at-a-stall.md): an operator's command gave up at an election, or at a stall of a second.
@@ -256,7 +255,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [389](bug-389-given-up-repeat-begins-no-grace.md) (closed since): after a gateway's death, a repeat that is given up does not begin the grace.
 - [390](bug-390-slow-commits-stretch-a-lease.md): slow commits stretched a silent anchor's lease, so its replies paused for up to 12 s.
 - [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (closed since): a dead gateway's reader that is attached late keeps a response that has been sent.
-- [414](bug-414-failover-takes-many-slow-commits.md) (promise restated): a failover takes over 5 s where commits take about a second.
+- [414](bug-414-failover-takes-many-slow-commits.md) (open): a failover takes over 5 s where commits take about a second.
 - [421](bug-421-restarts-put-off-compaction.md): an anchor that kept restarting never compacted its log, and kept erased text.
 - [435](bug-435-three-crashes-without-shared-memory.md) (open): without shared memory, three crashes in turn pause replies for over 5 s.
 - [436](bug-436-full-ledger-passes-the-memory-limit.md) (open): a full ledger takes an anchor past 1.5 GiB.
@@ -336,3 +335,178 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [590](bug-590-copied-log-after-a-failed-sync.md) (closed since): a log that has just been copied can be lost if its first sync fails.
 
 [verdicts.md](verdicts.md) gives the verdict on each promise at 5c974819.
+
+## Found at 7f81f9e2, or since
+Bugs 601 to 693 were that release's known issues. Those from 700 on were found by independent checks. A bug with no mark is fixed.
+
+- [601](bug-601-restart-after-a-death.md) (open): two of three serve nothing after a restart beside a dead anchor.
+- [602](bug-602-death-after-a-long-cut.md) (open): an anchor dies before one that was cut off has its vote back.
+- [603](bug-603-death-during-a-return.md) (open): an anchor dies while another is returning.
+- [604](bug-604-crash-beside-a-hung-anchor.md) (open): an anchor restarts while another is hung.
+- [605](bug-605-trusted-disk-lost-beside-a-dead-anchor.md) (open): a trusted disk is lost beside a dead anchor.
+- [606](bug-606-restart-after-a-sites-loss.md) (open): a voter restarts just after another site's loss.
+- [607](bug-607-most-disks-lost.md) (open): most voters lose their disks.
+- [608](bug-608-three-crashes-in-turn.md) (open): three crashes in turn pause replies for over 5 s.
+- [609](bug-609-recovery-with-no-head-start.md) (open): a recovery that is forced at once pauses replies for too long.
+- [610](bug-610-overbooked-host.md) (open): replies pause on an overbooked host.
+- [611](bug-611-unstreamed-reply-in-an-overload.md) (open): an unstreamed reply takes over 90 s in an overload.
+- [612](bug-612-full-ledger-and-full-grammars.md) (open): a full ledger and full grammars pass 1.5 GiB.
+- [613](bug-613-short-reply-and-costly-drafts.md) (open): drafts that turn costly slow a reply that ends early.
+- [614](bug-614-cost-that-looks-like-noise.md) (open): the cost of drafts goes unseen in a larger batch.
+- [615](bug-615-very-short-replies-and-selective-peers.md) (open): selective peers slow very short replies.
+- [616](bug-616-thousands-of-hostile-peers.md) (open): thousands of hostile connections slow anchors.
+- [617](bug-617-slow-newcomers-open-chats.md) (open): hostile newcomers read four times their share of the chats.
+- [618](bug-618-hostile-peers-on-few-cores.md) (open): hostile peers slow short replies where cores are short.
+- [620](bug-620-returning-anchor-gets-no-streams.md): with few peers, an anchor that returned got no new streams.
+- [621](bug-621-one-key-fills-the-cache.md) (open): one key's long replies have others refused.
+- [622](bug-622-slow-prompts-delay-others.md) (open): slow prompts delay those of other accounts.
+- [623](bug-623-schemas-that-turn-costly-together.md) (open): schemas that turn costly together pause their key's other replies.
+- [624](bug-624-system-prompt-charged-to-an-address.md) (open): an address is charged for the operator's system prompt.
+- [628](bug-628-same-name-is-one-row.md) (open): terminals with one join token and host name are listed as one.
+- [629](bug-629-forgotten-cells-totals-vanish.md) (open): a forgotten cell's totals and terminals vanished.
+- [630](bug-630-counts-out-by-a-pass.md) (open): terminals' counts of tokens can be out by one pass.
+- [631](bug-631-no-drafts-for-long-texts.md): a terminal sends no drafts for a text that is too long for its memory.
+- [632](bug-632-newcomers-wait-for-a-trial.md) (open): newcomers wait for a trial after others have left.
+- [633](bug-633-honest-peers-quarantined.md) (open): honest peers are quarantined.
+- [637](bug-637-prediction-overstates-peers.md) (open): `predict` overstates what peers gain under load.
+- [639](bug-639-forgotten-cells-key-gets-a-second-reply.md) (open): a forgotten cell's key got a second reply.
+- [640](bug-640-slow-cell-keeps-a-keys-places.md) (open): a key within its limit is refused beside a slow cell (open).
+- [642](bug-642-replaced-directory-denies-a-new-key.md): a gateway took the word of a directory that had been replaced.
+- [643](bug-643-erased-key-of-a-future-cell.md): an erased key of a cell yet to come started a stream.
+- [644](bug-644-two-clusters-added-as-one.md): `cells add` of two clusters added one.
+- [645](bug-645-lost-cell-keeps-a-keys-places.md) (open): a lost cell keeps a key's places (open).
+- [646](bug-646-request-on-its-way-to-a-lost-cell.md) (open): a request on its way to a cell that is lost gets 503.
+- [647](bug-647-fourth-cell-is-not-tried.md): a request got 429 although a fourth cell had room.
+- [648](bug-648-private-chat-needs-the-directory.md) (open): a chat page with no peers cannot begin a chat without the directory (open).
+- [649](bug-649-served-model-denied-under-a-cells-key.md): a served model got 404 under another cell's key.
+- [652](bug-652-doctor-and-status-miss-cells.md) (open): `doctor` and `status` left parts of a service out.
+- [653](bug-653-targets-assume-the-packages-ports.md): `cells targets` assumed the package's ports.
+- [654](bug-654-embedding-files-in-turn.md): gateways that never ran together gave different vectors under one name.
+- [655](bug-655-one-gateway-stops-all.md): a gateway with other files stopped embeddings on all.
+- [656](bug-656-doctor-and-embeddings.md): `doctor` did not check embeddings.
+- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused (open).
+- [659](bug-659-lenient-tool-refused.md): a tool that is not strict could be refused.
+- [660](bug-660-comma-with-no-key.md) (open): a comma was allowed that no key could follow.
+- [662](bug-662-hang-up-overtakes-its-request.md) (open): a cancellation that overtakes its own request cancels nothing.
+- [663](bug-663-jinja2-differences.md) (open): some templates rendered otherwise than in Jinja2.
+- [664](bug-664-ignored-names-and-fields.md): a message's `name` and five other fields were ignored.
+- [665](bug-665-dropped-bytes.md): a byte with no token was dropped from the prompt.
+- [666](bug-666-refused-chat-joined.md): a chat that its template refused was joined into one turn.
+- [667](bug-667-dictionary-keys-not-enforced.md): some dictionaries' keys were not enforced.
+- [669](bug-669-other-servers-spellings.md): five spellings that other servers take got 400.
+- [672](bug-672-choice-lists-no-replies.md): `anchors choose` gave up replies that it never listed.
+- [673](bug-673-two-anchors-with-one-number.md): `anchors choose` saw only one of two anchors with the same number.
+- [674](bug-674-left-out-quorum-resumes.md): a quorum that a recovery left out resumed serving.
+- [675](bug-675-left-out-anchor-with-a-later-term.md) (open): an anchor that a recovery left out needs an operator if its entries are of a later term.
+- [676](bug-676-only-64-ancestors.md) (open): a disk from before a pilot's last 64 starts needs an operator.
+- [677](bug-677-gateway-accepts-a-lost-key.md): a running gateway accepted a key that a rollback had lost.
+- [679](bug-679-damaged-files-keep-text.md) (open): `damaged-*` files kept text past the retention.
+- [680](bug-680-outvoted-before-the-first-snapshot.md): a faulty release was outvoted over and over in a new ledger's first minutes.
+- [681](bug-681-short-drain-leaves-no-event.md) (open): a short drain leaves no event.
+- [682](bug-682-click-misses-while-scrolling.md): a click on the chat page missed while a reply scrolled it.
+- [683](bug-683-question-blamed-for-the-system-prompt.md) (open): the chat page blames the question for an overlong system prompt.
+- [684](bug-684-unclear-error-for-a-limit.md): a limit above 2^32 - 1 got an unclear message.
+- [685](bug-685-no-descriptors-at-a-snapshot.md) (open): an anchor with no file descriptors left exits.
+- [686](bug-686-no-room-for-the-probe.md): `draftmesh model` showed a panic.
+- [687](bug-687-waiting-anchors-listed-as-down.md): `anchors list` showed anchors as down that were refusing an old ledger.
+- [688](bug-688-commit-of-another-repository.md): `--version` named another repository's commit.
+- [689](bug-689-anchor-restarted-as-a-witness.md): an anchor that was restarted as a witness stayed recorded as a dead anchor.
+- [690](bug-690-list-outwaits-its-limit.md): `anchors list` stayed silent for longer than its `--wait`.
+- [691](bug-691-key-named-like-a-total.md): a key could be named like a row of totals.
+- [692](bug-692-checker-misnames-a-cell.md) (open): the simulation's seed 11000038 fails (open).
+- [693](bug-693-tests-depend-on-the-free-disk.md): three tests needed 10 GiB of free disk.
+- [700](bug-700-one-site-commits-alone.md): one of three sites could commit alone.
+- [701](bug-701-witness-with-no-fourth-vote.md): a witness on exactly three sites gave no fourth vote.
+- [702](bug-702-vote-lost-to-no-one.md): a dead voter lost its vote although no learner could take it.
+- [703](bug-703-choice-revives-revocations.md): `anchors choose` brought back revoked keys and erased replies.
+- [707](bug-707-new-cluster-founds-a-second-service.md) (open): a new cluster founded a second service with the same keys.
+- [708](bug-708-recovered-directory-changes-keys-early.md): a recovered directory changed keys before it had read every cell.
+- [710](bug-710-terminal-forgets-a-revocation.md): a terminal forgets at each restart that a certificate was revoked.
+- [711](bug-711-stale-anchor-serves-a-revoked-token.md): a stale anchor sends weights to a revoked join token.
+- [719](bug-719-terminals-counts-lost.md): a removal or an orderly stop loses terminals' counts.
+- [720](bug-720-stale-revoke-dialog.md): a stale Revoke dialog revoked another operator's new key.
+- [721](bug-721-joined-turns-change-a-chats-id.md): a private chat on `/v1/messages` reached peers if the user wrote twice in a row.
+- [722](bug-722-one-server-opens-a-private-cluster.md): one server without the setting shows a private cluster's chats to terminals.
+- [723](bug-723-forgotten-cells-private-chats.md): a forgotten cell's private chats reached peers.
+- [724](bug-724-weights-shared-by-default.md): anyone at a terminal can copy the target's weights by default.
+- [725](bug-725-erased-anchor-joins-again.md): a removed anchor that was erased joined again.
+- [726](bug-726-connection-close-hides-a-cut.md): a stopping gateway's cut reply ended normally in Node's SDKs.
+- [727](bug-727-transport-ends-in-silence.md): the JavaScript transport ended normally when its attempts ran out.
+- [728](bug-728-http-1-0-hides-a-cut.md): a cut stream by HTTP/1.0 looked whole behind a relay.
+- [729](bug-729-transports-join-two-responses.md): both transports joined the start of one response to the rest of another.
+- [730](bug-730-stale-claim-picks-another-model.md): a refused request's claim sent `default` to another model.
+- [731](bug-731-retry-starts-in-a-drained-cell.md): a retry started in a drained cell.
+- [733](bug-733-cut-off-site-denies-a-new-key.md): a site that was cut off denied a new key and a served model.
+- [734](bug-734-cut-off-site-ignores-the-page.md): a site that was cut off ignored a confirmed change of the page.
+- [735](bug-735-cut-off-site-ignores-the-default.md): a site that was cut off ignored `cells default`.
+- [736](bug-736-repeated-deletion-gets-404.md): a deletion that nginx repeated got 404.
+- [737](bug-737-old-shards.md): old shards were served in place of new weights.
+- [738](bug-738-damaged-cache.md): a damaged download was converted, or served for embeddings.
+- [739](bug-739-adapter-ignored.md): a LoRA adapter was ignored.
+- [740](bug-740-unnamed-end-tokens.md) (open): replies ended at tokens that the checkpoint does not name.
+- [741](bug-741-named-tokens.md) (open): a template got the wrong special tokens.
+- [742](bug-742-embedding-settings.md): an embedding model's own settings were ignored.
+- [743](bug-743-other-owner.md): another owner's embedding model of the same name was answered.
+- [744](bug-744-unlisted-merges.md) (open): the tokenizer made merges that are not listed.
+- [745](bug-745-deep-schema-not-enforced.md): a deeply nested schema was accepted and not enforced.
+- [746](bug-746-inner-fields-of-messages.md): inner fields of Anthropic's API were dropped.
+- [747](bug-747-long-number-in-a-call.md): a long number in an earlier call was rounded.
+- [748](bug-748-tool-round-trip-differs.md): the turn after a tool call differed between the APIs.
+- [749](bug-749-other-vectors-than-asked-for.md): a request for 16-bit vectors got 32-bit ones.
+- [750](bug-750-first-log-probability-twice.md) (open): Node's SDK got the first log probability twice.
+- [751](bug-751-cut-call-shows-as-text.md): a cut tool call showed as text.
+- [752](bug-752-stop-strings-matched-two-ways.md): stop strings were matched in two ways.
+- [753](bug-753-created-keeps-the-clock-of-the-start.md): `created` kept the clock of the anchor's start.
+- [754](bug-754-recovery-on-a-witness-alone.md): `anchors recover` on a witness alone said that the cluster was serving.
+- [755](bug-755-dashboards-wrong-figures.md) (open): the dashboard showed wrong figures with no warning.
+- [756](bug-756-abandoned-embeddings.md): abandoned embeddings were not in the daily totals.
+- [757](bug-757-forgotten-terminal-returns.md): a forgotten terminal comes back as blocked.
+- [759](bug-759-handover-to-an-anchor-that-cannot-win.md): a witness handed every election to an anchor that could not win.
+- [760](bug-760-distant-witness-keeps-leading.md): a distant witness kept the leadership, and nothing was served.
+- [761](bug-761-anchor-that-cannot-dial-out.md): an anchor that could not dial out stopped the other three.
+- [762](bug-762-witness-restart-beside-a-hung-anchor.md): a witness's orderly restart beside a hung anchor stopped the service.
+- [763](bug-763-refused-removal-drains.md): a refused removal left the anchor drained.
+- [764](bug-764-shared-prompts-after-a-failover.md) (open): shared prompts do not fit after a failover.
+- [765](bug-765-unread-lists-of-terminals.md): unread lists of terminals took a gateway to 1.9 GiB.
+- [766](bug-766-few-open-files.md): idle connections locked out a gateway that may open only 4,096 files.
+- [767](bug-767-choices-that-never-fit.md): requests that could never fit got 429 for ever.
+- [768](bug-768-hang-up-lost-with-an-evicted-anchor.md): a third of the hang-ups were lost while one follower was cut off.
+- [769](bug-769-refused-request-runs-later.md): a request that got 429 ran later.
+- [770](bug-770-terminals-miss-added-anchors.md): terminals never hear of added anchors.
+- [771](bug-771-one-token-keeps-out-others.md): one join token keeps every branch from joining.
+- [772](bug-772-stale-anchor-ends-a-terminal.md): a stale anchor calls a valid token revoked, and the terminal exits.
+- [773](bug-773-restarted-anchor-keeps-terminals.md): a restarted anchor with no quorum keeps terminals.
+- [774](bug-774-fast-terminals-dropped.md): fast honest terminals are dropped as unresponsive.
+- [775](bug-775-read-only-cache-blocks-a-terminal.md): a cache that cannot be written blocks a terminal.
+- [776](bug-776-clock-change-resumes-a-terminal.md): a terminal starts work beside a patron when its clock is set.
+- [780](bug-780-cached-embedding-model.md): a cached embedding model was refused offline.
+- [781](bug-781-idempotency-key-lifts-a-quota.md): an `Idempotency-Key` lifted the quota for tokenizing.
+- [782](bug-782-mass-revocation-pauses-replies.md) (open): a mass revocation pauses replies.
+- [783](bug-783-lone-anchor-of-a-site.md) (open): the loss of an anchor that is alone on its site pauses replies for longer (open).
+- [784](bug-784-tests-changed-with-no-second-reader.md) (open): seven changes to tests had no second reader.
+- [785](bug-785-tests-that-were-looser-and-accepted.md) (open): six changes to tests were "looser, and accepted".
+- [900](bug-900-chat-that-the-assistant-opens.md): a private chat that the assistant opened reached peers at its first question.
+- [901](bug-901-proxy-hides-a-cut-from-node.md) (open): behind some proxies, Node takes a cut reply for a whole one.
+- [902](bug-902-tool-runner-gets-400.md): Anthropic's tool runner got 400.
+- [903](bug-903-open-question-after-private.md): the chat page sent a question as open after Private was pressed.
+- [904](bug-904-slow-upload-taken-for-silence.md): the JavaScript transport could not send a streamed request whose upload took over 10 s.
+- [905](bug-905-python-transport-by-http-2.md): with `http2=True` the Python transport did not resume.
+- [906](bug-906-cancellation-lost-in-an-outage.md): the transports lost a cancellation in a short outage.
+- [907](bug-907-ctrl-c-leaves-replies-running.md): Ctrl-C left the asynchronous transport's replies running.
+- [908](bug-908-deletion-that-never-happened.md): a transport confirmed a deletion that never happened.
+- [909](bug-909-message-resumed-from-its-last-id.md): the transports failed to resume a message from its last id.
+- [910](bug-910-inner-fields-of-responses.md): inner fields of the Responses API were dropped.
+- [911](bug-911-model-that-hangs-again.md) (open): a model that hangs again keeps its streams.
+- [912](bug-912-hung-grammar-worker.md) (open): a hung grammar worker pauses replies.
+- [913](bug-913-hung-template-worker.md) (open): a hung template worker has requests refused.
+- [914](bug-914-trusted-disks-that-stall.md) (open): trusted disks that stall pause replies for too long.
+- [915](bug-915-more-choices-than-at-once.md): more choices than a key's `--at-once` got 429 for ever.
+- [916](bug-916-leader-on-a-congested-link.md) (open): a leader behind a congested link kept leading (partly open).
+- [917](bug-917-distant-leader-cannot-be-removed.md): a distant leader could not be removed.
+- [918](bug-918-slow-witness-and-one-crash.md) (open): a slow witness and one crash had most requests refused.
+- [919](bug-919-metadata-in-another-order.md) (open): a repeat of a response gets 422 if its `metadata` is in another order.
+- [920](bug-920-recovered-directory-drops-a-live-cell.md): a recovered directory dropped a live cell.
+- [921](bug-921-forgotten-cell-returns-with-erased-replies.md): an erased reply returned with its forgotten cell.
+- [922](bug-922-new-directory-shows-one-default-cell.md): a new directory sent `default` to another model.
+- [923](bug-923-two-models-under-one-name.md): two models answered under one name.
+- [932](bug-932-terminals-tokens-double.md): terminals' tokens doubled when a cell was added again.
