@@ -58,7 +58,14 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         check_other_servers_files(earlier, &new)?;
     }
 
+    let present = restrictions(&new)?;
     carry_over(files, &mut new);
+    if let Some((name, value)) = present.beyond(restrictions(&new)?).first() {
+        bail!(
+            "it has a file `{}` that this server lacks, which would override `{name} = \"{value}\"`",
+            environment::FILE
+        );
+    }
     new.daily_totals.0 =
         latest_copies(new.daily_totals.0.into_iter().chain(totals.iter().cloned()));
     let members = anchors.iter().chain(rest_of_service).chain(former_members);
@@ -117,6 +124,18 @@ mod tests {
     fn of_server(backup: &Backup, id: u32, more: &str) -> Backup {
         let settings = format!("[anchor]\nid = {id}\naddress = 'mesh{id}:7400'\n{more}");
         with_file(backup.clone(), SETTINGS, &settings)
+    }
+
+    #[test]
+    fn a_file_that_is_carried_over_never_loosens_a_setting() {
+        let variable = format!("{}=trusted", environment::PRIVACY);
+        let plain = backup();
+        let earlier = with_file(of_server(&plain, 0, ""), environment::FILE, &variable);
+        for id in [0, 1] {
+            let refusal =
+                succeed(&earlier, of_server(&plain, id, "privacy = 'private'")).unwrap_err();
+            assert!(refusal.to_string().contains("would override"), "{refusal}");
+        }
     }
 
     #[test]
