@@ -247,7 +247,8 @@ fn print(list: &[AnchorInfo], waiting: &BTreeMap<AnchorId, String>) {
         let AnchorInfo { id, streams, address, .. } = anchor;
         println!("{:<11} {ledger:<8} {state:<9} {streams:>7}  {address}", id.to_string());
     }
+    // Scripts read the table, so nothing else goes where it does.
     for (id, reason) in waiting {
-        println!("\n{id} runs, but does not serve: {reason}");
+        eprintln!("\n{id} runs, but does not serve: {reason}");
     }
 }

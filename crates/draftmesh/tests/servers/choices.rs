@@ -63,7 +63,8 @@ async fn a_rollback_must_be_accepted(servers: &mut [Server]) {
     }
     assert!(server.refusal("anchors choose 0").await.contains("nothing was changed"));
 
-    assert!(server.run("anchors choose 0 --yes").await.contains("leaked"));
+    let said = server.run("anchors choose 0 --yes").await;
+    assert!(said.contains("leaked") && said.contains("repeat their latest erasures"), "{said}");
     assert!(!server.run("secrets list DIR").await.contains("leaked"));
     assert_eq!([fetch(server, &path, &key).await, fetch(server, &path, &added).await], [404, 401]);
 }
@@ -177,8 +178,12 @@ async fn the_list_of_anchors_says_why_one_refuses_an_old_data_folder() {
     while_anchors_are_off(&mut servers, |n, it| copy(&["var"], image[n].path(), it.root.path()))
         .await;
     until(async || {
-        let listed = String::from_utf8(servers[0].try_run("anchors list").await.stdout).unwrap();
-        listed.matches("so the ledger is an old copy").count() == 3 && !listed.contains("down")
+        let output = servers[0].try_run("anchors list").await;
+        let [table, reasons] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        reasons.matches("so the ledger is an old copy").count() == 3
+            && table.lines().count() == 4
+            && !table.contains("down")
     })
     .await;
 }

@@ -33,7 +33,7 @@ there is any such thing, or how much. It could be:
   - revocations, so that a revoked key or join token works again;
   - new keys, and orders to drain or remove an anchor.";
 
-const UNDO: &str = "\
+pub(super) const UNDO: &str = "\
 Now undo what may have come back:
   - Run `draftmesh secrets list`, and revoke again whatever should not be there.
   - Have applications repeat their latest erasures. A stream that has come back is otherwise kept

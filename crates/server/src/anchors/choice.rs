@@ -9,7 +9,7 @@ use protocol::holdings::{Fate, Holdings, Withdrawals};
 use replication::operator::{self, Choice, Side};
 use secrets::remote::repeat;
 
-use super::bootstrap::UNDO_ORDERS;
+use super::bootstrap::{UNDO, UNDO_ORDERS};
 use super::withdrawals::{self, Order, only_in};
 use crate::confirmation::confirm;
 use crate::secrets::keys;
@@ -49,7 +49,9 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
     operator::choose(order.links, order.anchors, &choice, order.wait).await?;
     order.finish(choice.kept.cluster, &choice.address, &agreed).await?;
     println!("The cluster is serving.");
-    if !choice.given_up.is_empty() {
+    if choice.given_up.is_empty() {
+        println!("{UNDO}\n  - {UNDO_ORDERS}");
+    } else {
         println!("{UNDO_ORDERS}");
     }
     Ok(())
