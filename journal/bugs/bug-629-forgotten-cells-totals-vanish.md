@@ -16,3 +16,6 @@ The directory keeps up to 16 MiB of sheets, and every cell's terminals.
 
 ## Test
 `a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short` and `a_terminal_that_only_a_forgotten_cell_had_seen_stays_on_the_list`.
+
+## Still open
+The list of terminals is in no backup. `the_list_of_terminals_is_restored_with_the_totals` shows it, and is expected to fail.

@@ -16,3 +16,6 @@ If the cell and the directory are lost together, no copy is left. The only cure 
 
 ## Test
 `a_forgotten_cells_keys_and_private_chats_outlast_the_directory` and `a_cell_is_not_forgotten_while_no_other_can_take_over_its_records`.
+
+## Still open
+A key gets a second reply if its cell and the directory's disks are lost together. `a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together` shows it, and is expected to fail.

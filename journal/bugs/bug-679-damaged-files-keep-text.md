@@ -11,3 +11,6 @@ They are also deleted once the anchor has had a leader for one interval of compa
 
 ## Test
 `a_replica_that_serves_as_the_only_voter_deletes_its_damaged_files_within_the_retention`.
+
+## Still open
+The files stay for as long as their anchor has no leader, even after the others have erased the text. `erased_text_leaves_the_damaged_files_of_a_replica_that_has_no_leader` shows it, and is expected to fail.

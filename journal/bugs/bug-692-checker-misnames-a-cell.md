@@ -11,4 +11,4 @@ under the next number, with the streams that it had as a cluster on its own. The
 No fix was made. The checker needs to know which numbers one cluster has had, as the simulation's audit of the replicas already does.
 
 ## Test
-None but the seed.
+None but the seed, and the bug is open. The seed fails only on some builds, so it cannot have a test that is marked as expected to fail: that test would itself fail on every build on which the seed passes.

@@ -16,3 +16,6 @@ A folder may have one more file, `origin.json`.
 
 ## Test
 `a_directory_with_a_services_secrets_takes_no_new_cluster_before_a_cell_of_that_service`.
+
+## Still open
+A directory whose folder was copied by hand before any founding takes a new cluster first. `a_directory_whose_secrets_were_copied_by_hand_takes_no_new_cluster_before_a_cell` shows it, and is expected to fail.

@@ -11,3 +11,5 @@
 **Cost, and what is left.** Standard GGUF files and earlier conversions are as before.
 
 **Test.** `a_template_gets_exactly_the_tokens_that_the_tokenizer_names`, in `hub`.
+
+**Still open.** A standard GGUF file's template gets only `bos_token` and `eos_token`. `a_template_gets_the_padding_token_that_a_standard_file_names` shows it, and is expected to fail.

@@ -11,3 +11,5 @@
 **Cost, and what is left.** Standard GGUF files and earlier conversions are as before.
 
 **Test.** `only_the_listed_pairs_are_merged_and_in_their_order`, in `hub`.
+
+**Still open.** A standard GGUF file's tokenizer merges pairs that the file does not list. `only_the_pairs_that_a_standard_file_lists_are_merged` shows it, and is expected to fail.

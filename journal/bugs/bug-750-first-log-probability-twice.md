@@ -11,3 +11,5 @@
 **Cost.** None. The helper still counts twice if a relay drops that header, or if it is fed through `fromReadableStream`.
 
 **Test.** `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_only_tokens`
+
+**Still open.** Without that header, the first chunk has a log probability, which the helper counts twice. `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_although_its_header_is_dropped` shows it, and is expected to fail. It checks the chunk, and does not run the helper. The test above requires the opposite of such a request, so a fix must change the promise of one event for each token.

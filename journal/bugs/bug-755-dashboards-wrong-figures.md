@@ -13,3 +13,6 @@ An independent check of the pages found these, in Chromium.
 ## Tests
 "the totals say when they were read, and an impossible date shows none" in `browser/usage.test.js`, and "a gateway that has not run for a day says since when it has counted" in `browser/forms.test.js`.
 For the terminals' tokens, `an_idle_anchor_that_crashes_has_saved_the_tokens_that_its_terminals_supplied` and `no_count_of_tokens_is_shown_while_a_ledger_is_unread`.
+
+## Still open
+After its anchor restarts, a paused terminal is listed as missing until it next checks in. `a_paused_terminal_is_still_listed_as_paused_after_its_anchor_restarts` shows it, and is expected to fail. So is `a_busy_anchors_crash_loses_no_count_that_the_list_has_shown`, for the tokens that a busy anchor's crash loses.

@@ -12,7 +12,8 @@ The leader goes by pings, which wait behind the proposals. If most voters' pings
 ## What is left
 The leader is now replaced, and no request was refused in any run. But the longest pause was still 2.3 to 7.3 s over ten faults, against a limit of 5 s, at a load average of about 100.
 In the logs the leader took seconds to notice, probably because both followers' pings are seldom late at the same moment. Counting a voter that is late twice in 4 s was built, gave 2.7 to 9.0 s, and was dropped.
-No test shows the remaining pause, since the simulated link loses no packets.
+The pause is still open, and no test shows it. On a simulated link that is only slow, the followers' commits paused for at most 2.5 s.
+A link that also loses 1 to 4% of its packets, with TCP's doubling waits, was simulated too and not kept. Its longest pause was 4.8 s, which is still within the limit.
 
 ## Test
 `a_leader_that_gets_the_others_proposals_only_as_a_trickle_is_replaced`.

@@ -273,3 +273,22 @@ fn a_busy_anchors_crash_loses_no_count_that_the_list_has_shown() {
     cluster.anchors[0] = Recent::default();
     assert_eq!(cluster.saved(1, "desk").tokens, 10, "a crash lost tokens");
 }
+
+#[test]
+#[should_panic(expected = "the paused terminal is listed as missing")]
+fn a_paused_terminal_is_still_listed_as_paused_after_its_anchor_restarts() {
+    let mut cluster = Cluster::default();
+    // A gateway lists a saved terminal as missing unless some anchor says that it is present.
+    let is_waiting = |it: &Cluster| {
+        let mut rows = it.anchors.iter().flat_map(|anchor| anchor.page(None, it.now_ms));
+        rows.any(|row| row.presence == Presence::Waiting)
+    };
+    cluster.anchors[0].hear(peer(1, "desk"), IN_USE, 0);
+    cluster.run(10);
+    assert!(is_waiting(&cluster));
+    cluster.anchors[0] = Recent::default();
+    // The terminal checks in once a minute, so it is not due yet.
+    cluster.run(20);
+    assert!(cluster.list.get(peer(1, "desk").id).is_some());
+    assert!(is_waiting(&cluster), "the paused terminal is listed as missing");
+}

@@ -147,3 +147,47 @@ fn a_directory_with_a_services_secrets_takes_no_new_cluster_before_a_cell_of_tha
         assert_eq!(insist(SUCCESSOR, newcomer).await.added, Some(CellId(1)));
     });
 }
+
+#[test]
+#[should_panic(expected = "a new cluster founded a second service")]
+fn a_directory_whose_secrets_were_copied_by_hand_takes_no_new_cluster_before_a_cell() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [of_cell, copy] = ["cell", "copy"].map(|name| Folder::at(scratch.path().join(name)));
+    of_cell.create(&["localhost".into()]).unwrap();
+    // Nothing has been founded yet, so no file names a cluster.
+    copy.fill(&of_cell.files().unwrap()).unwrap();
+    let mut service = Service::apart();
+    service.run(add(0));
+    of_cell.set_layout(&service.run(insist(DIRECTORY, CellsRequest::List)).layout).unwrap();
+
+    service.cut_power(nodes(DIRECTORY));
+    service.found_successor(Some(copy));
+    service.run(insist(SUCCESSOR, CellsRequest::List));
+    let outcome = service.run(operate_at(SUCCESSOR, CellsRequest::Add(addresses(1))));
+    assert!(outcome.is_err(), "a new cluster founded a second service");
+}
+
+#[test]
+#[should_panic(expected = "the key got a second reply")]
+fn a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together() {
+    let mut service = after_private_turn();
+    service.cut_power(nodes(1));
+    service.replace_directory(0);
+    let status = service.run(async {
+        insist(SUCCESSOR, FORGET).await;
+        private_turn().insist(0).await.status
+    });
+    assert_ne!(status, 200, "the key got a second reply");
+}
+
+#[test]
+#[should_panic(expected = "the key started a second stream")]
+fn a_key_that_has_started_a_chat_does_not_start_a_response() {
+    let status = with_gateways(Service::apart()).run(async {
+        assert_eq!(Request::chat(0).keyed("once").send(0).await.status, 200);
+        assert_eq!(Request::chat(1).keyed("once").send(0).await.status, 422);
+        Request::response(1).keyed("once").send(0).await.status
+    });
+    assert_ne!(status, 200, "the key started a second stream");
+    assert_eq!(status, 422);
+}

@@ -195,3 +195,33 @@ async fn certificates_are_revoked_in_the_whole_service_or_nowhere() {
     second[0].run("secrets revoke DIR catalogue").await;
     assert_eq!(ask(&first[2], key).await.0, 401);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it changed a cell, and said that it had not")]
+async fn a_change_of_model_that_says_that_nothing_was_changed_has_changed_no_cell() {
+    let mut service = Service::start().await;
+    service.second[2].stop().await;
+    let operator = &service.first[0];
+    let refusal = operator.refusal(&format!("model {}", small_model())).await;
+    assert!(refusal.contains(&service.second[2].name), "{refusal}");
+    let has_changed = operator.run("cells list").await.contains("SmolLM2");
+    assert!(
+        !(has_changed && refusal.contains("nothing was changed")),
+        "it changed a cell, and said that it had not"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it asked only the server that invited it")]
+async fn status_works_on_a_machine_of_the_directory_while_its_inviter_is_off() {
+    let mut first = cluster("--stand-in").await;
+    let directory = set_up(&mut first[0], "cells init", [""; 3]).await;
+    directory[0].until_status_says("The one cell is serving.\n").await;
+    first[0].stop().await;
+    until(async || first[1].http("GET /health", "", "").await.1["anchors_serving"] == 2).await;
+    let output = directory[0].try_run("status").await;
+    let error = String::from_utf8(output.stderr).unwrap();
+    let of_inviter = format!("no answer from https://{}:", first[0].name);
+    assert!(!error.contains(&of_inviter), "it asked only the server that invited it");
+    assert!(!output.stdout.is_empty(), "{error}");
+}

@@ -187,3 +187,30 @@ async fn counting<T>(gateway: &Server, key: &str, work: impl Future<Output = T>)
     let (outcome, replies) = under_load(&[gateway], key, work).await;
     (outcome, replies.values().sum::<usize>() as u64)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the backup lacked the list of terminals")]
+async fn the_list_of_terminals_is_restored_with_the_totals() {
+    let lost = pilot().await;
+    let mut terminal = lost.terminal(&lost.read("join-token"), "--name front-desk");
+    let shown = async || String::from_utf8(lost.try_run("terminals --json").await.stdout).unwrap();
+    until(async || shown().await.contains("front-desk")).await;
+    // The list shows a terminal before the ledger has saved it.
+    let mut search = tokio::process::Command::new("grep");
+    search.args(["-rq", "front-desk"]).arg(lost.path("/var/lib/draftmesh"));
+    until(async || search.status().await.unwrap().success()).await;
+    terminal.kill().await.unwrap();
+
+    let safe = tempfile::tempdir().unwrap();
+    let backup = safe.path().join("mesh.backup").display().to_string();
+    lost.run(&format!("backup {backup}")).await;
+    let new = restored(&backup, lost).await;
+    let mut list = Value::Null;
+    until(async || {
+        list = serde_json::from_slice(&new.try_run("terminals --json").await.stdout)
+            .unwrap_or_default();
+        list["is_complete"] == true
+    })
+    .await;
+    assert!(list.to_string().contains("front-desk"), "the backup lacked the list of terminals");
+}

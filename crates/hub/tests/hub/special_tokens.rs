@@ -112,3 +112,60 @@ fn a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens
     std::fs::write(&file, bytes).unwrap();
     assert_eq!(load(file.path()).tokenizer().bytes(token), b"</s>", "the tag is plain text");
 }
+
+/// GGUF's numbers for the types of metadata.
+const U32: [u8; 4] = 4u32.to_le_bytes();
+const STRING: [u8; 4] = 8u32.to_le_bytes();
+const ARRAY: [u8; 4] = 9u32.to_le_bytes();
+
+fn gguf_string(text: &str) -> Vec<u8> {
+    [&(text.len() as u64).to_le_bytes(), text.as_bytes()].concat()
+}
+
+/// Loads `files` as a standard GGUF file, which has none of a conversion's own keys, and has this `key`.
+fn standard_model(files: &Files, key: &str, value: &[u8]) -> CpuTarget {
+    let (mut bytes, own) = (crate::folders::convert(files).unwrap(), b"draftmesh.");
+    while let Some(place) = bytes.windows(own.len()).position(|it| it == own) {
+        bytes[place] = b'x';
+    }
+    // A description pads the new entries to 256 bytes, so that the tensors stay aligned.
+    let mut entries =
+        [&gguf_string(key), value, &gguf_string("general.description"), &STRING].concat();
+    entries.extend(gguf_string(&" ".repeat(256 - size_of::<u64>() - entries.len())));
+    // The header ends with the number of entries.
+    let count = u64::from_le_bytes(bytes[16..24].try_into().unwrap()) + 2;
+    bytes.splice(16..24, count.to_le_bytes().into_iter().chain(entries));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    load(file.path())
+}
+
+#[test]
+#[should_panic(expected = "the template got no padding token")]
+fn a_template_gets_the_padding_token_that_a_standard_file_names() {
+    let (halt, x) = (Token(FIRST_ADDED + 3), Token(b'x'.into()));
+    let mut files = with(llama(), "tokenizer_config.json", "pad_token", json!("<halt>"));
+    files.insert("chat_template.jinja".into(), "{{ pad_token }}{{ messages[-1].content }}".into());
+    let id = [U32, halt.0.to_le_bytes()].concat();
+    let model = standard_model(&files, "tokenizer.ggml.padding_token_id", &id);
+    let prompt = model.tokenizer().encode_chat(&[Message::new(Role::User, "x")]);
+    assert_eq!(prompt.last(), Some(&x));
+    assert!(prompt.ends_with(&[halt, x]), "the template got no padding token");
+}
+
+#[test]
+#[should_panic(expected = "a pair that is not listed was merged")]
+fn only_the_pairs_that_a_standard_file_lists_are_merged() {
+    let ([xy, yz, xyz], merges) = ([337u32, 338, 339], ["y z", "x y", "xy z"]);
+    let mut vocab = tokenizer_file()["model"]["vocab"].take();
+    vocab.as_object_mut().unwrap().retain(|_, id| id.as_u64() < Some(xy.into()));
+    (vocab["xy"], vocab["yz"], vocab["xyz"]) = (xy.into(), yz.into(), xyz.into());
+    let bpe = json!({"type": "BPE", "vocab": vocab, "merges": merges, "ignore_merges": false});
+    let mut list = [&ARRAY[..], &STRING, &(merges.len() as u64).to_le_bytes()].concat();
+    list.extend(merges.into_iter().flat_map(gguf_string));
+    let files = with(llama(), "tokenizer.json", "model", bpe);
+    let tokens =
+        standard_model(&files, "tokenizer.ggml.merges", &list).tokenizer().encode_text("xyzz");
+    assert!(!tokens.contains(&Token(xyz)), "a pair that is not listed was merged");
+    assert_eq!(tokens[1..], [b'x'.into(), yz, b'z'.into()].map(Token));
+}

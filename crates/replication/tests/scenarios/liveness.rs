@@ -253,3 +253,17 @@ fn a_vetoed_leader_does_not_keep_out_an_anchor_that_has_lost_its_vote() {
     cluster.start(follower);
     cluster.recovers_on(&[follower]);
 }
+
+#[test]
+#[should_panic(expected = "no service")]
+fn the_only_voter_that_reaches_a_quorum_is_elected_although_its_log_is_behind() {
+    let cuts = both_ways(&[(0, 1), (0, 2), (0, 3), (2, 3)]);
+    let case = Case { cuts, cuts_packets: true, ..Case::with_witness() };
+    let mut cluster = case.start(0);
+    // Anchor 1 will still reach anchor 2 and the witness, but it loses the leader before they do.
+    cluster.cut(0, 1);
+    cluster.run(ms(100));
+    assert!(cluster.applied(1) < cluster.applied(2));
+    case.strike(&mut cluster);
+    case.time_to_serve(&mut cluster, 6 * PAUSE_AFTER_A_CUT);
+}

@@ -3,7 +3,8 @@
 use draftmesh_replication::{Disk, Error, MemoryDisk};
 
 use crate::branches::{force_recovery, keep};
-use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
+use crate::notes::Command;
 
 const TEXT: &str = "saved just now";
 
@@ -82,4 +83,22 @@ fn a_replica_that_serves_as_the_only_voter_deletes_its_damaged_files_within_the_
     assert!(has_quarantine(&cluster, 1));
     assert!(cluster.until(|cluster| !has_quarantine(cluster, 1)) < 2 * COMPACT_EVERY);
     cluster.take_restarts();
+}
+
+#[test]
+#[should_panic(expected = "its damaged files still have the text")]
+fn erased_text_leaves_the_damaged_files_of_a_replica_that_has_no_leader() {
+    let mut cluster = Cluster::serving(3, 0);
+    let [leader, cut_off] = cluster.roles();
+    keep(&mut cluster, cut_off, TEXT);
+    cluster.run(COMPACT_EVERY);
+    cluster.isolate(cut_off);
+    cluster.restart_after(cut_off, spoil_snapshot);
+    cluster.until(|cluster| has_quarantine(cluster, cut_off));
+    cluster.tell(leader, Action::Propose(Command::EraseKept));
+    cluster.run(4 * COMPACT_EVERY);
+    let has_text = |anchor| cluster.disk(anchor).contains(TEXT.as_bytes());
+    assert!(!cluster.others(cut_off).any(has_text));
+    let is_kept = has_quarantine(&cluster, cut_off) && has_text(cut_off);
+    assert!(!is_kept, "its damaged files still have the text");
 }
