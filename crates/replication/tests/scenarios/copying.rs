@@ -17,6 +17,8 @@ pub(crate) const TEXT: &str = "on every disk";
 enum Needs {
     /// Their logs are the start of it.
     TheEnd,
+    /// The same, and anchor 0 has no entry that any of them lacks.
+    OnlyTheFounding,
     /// They have no entry of the last leader, so nothing shows that they are.
     All,
 }
@@ -30,6 +32,9 @@ fn after_a_power_cut(size: usize, seed: u64, needs: Needs) -> Cluster {
     cluster.run(ms(100));
     if needs == Needs::All {
         elect_the_last_voter(&mut cluster);
+    } else if needs == Needs::OnlyTheFounding {
+        cluster.set_idle(true);
+        cluster.run(ms(100));
     }
     cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
     cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(2)));
@@ -90,9 +95,13 @@ fn all_have_the_text_and_no_old_files(cluster: &mut Cluster) {
 
 #[test]
 fn survivors_keep_their_old_files_until_the_new_ledger_has_committed() {
-    for (needs, source_dies) in
-        [Needs::TheEnd, Needs::All].into_iter().flat_map(|it| [(it, true), (it, false)])
-    {
+    // Anchor 0 and a dead source were a quorum, so with an entry of its own it would need an operator.
+    for (needs, source_dies) in [
+        (Needs::OnlyTheFounding, true),
+        (Needs::TheEnd, false),
+        (Needs::All, true),
+        (Needs::All, false),
+    ] {
         let slow_down = |cluster: &Cluster, survivors: &[usize]| {
             cluster.set_firewall(survivors[0], Firewall::SentOver(200_000));
         };
