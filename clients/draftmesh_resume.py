@@ -416,7 +416,8 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
             )
             thread.start()
             with anyio.CancelScope(shield=True):
-                await anyio.to_thread.run_sync(thread.join)
+                # The default limiter's few places are for the application's own work.
+                await anyio.to_thread.run_sync(thread.join, limiter=anyio.CapacityLimiter(1))
 
     async def aclose(self) -> None:
         for stream in self.streams.copy():

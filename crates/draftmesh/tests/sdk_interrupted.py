@@ -11,7 +11,7 @@ import sys
 import time
 
 sys.path.append(str(pathlib.Path(__file__).parents[3] / "clients"))
-from draftmesh_resume import AsyncResumingTransport, httpx
+from draftmesh_resume import AsyncResumingTransport, anyio, httpx
 
 answered = []
 atexit.register(lambda: print(json.dumps(answered)))
@@ -44,6 +44,9 @@ async def main():
     task = asyncio.create_task(client.post("http://one/v1/completions", json={"stream": True}))
     while not answered:
         await asyncio.sleep(0.01)
+    task.cancel()
+    await asyncio.sleep(0.02)
+    assert anyio.to_thread.current_default_thread_limiter().borrowed_tokens == 0
     while task.cancel():
         await asyncio.sleep(0)
 

@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use protocol::digest;
 use protocol::serving::{Opened, Refusal};
 
+use super::headers::IDEMPOTENCY_KEY;
 use crate::ApiError;
 
 pub(crate) const REPLY_TAG: &str = "x-draftmesh-reply";
@@ -23,6 +24,12 @@ pub(super) fn of(opened: &Opened) -> String {
 /// Withholds an answer that is about another reply than the one whose tag the request has.
 pub(crate) async fn check(request: Request, next: Next) -> Response {
     let expected = request.headers().get(REPLY_TAG).cloned();
+    let names_no_stream = !request.headers().contains_key(IDEMPOTENCY_KEY)
+        && !request.uri().path().starts_with("/v1/responses/");
+    if expected.is_some() && names_no_stream {
+        let message = "to resume, repeat the request with the same `Idempotency-Key`";
+        return ApiError::invalid(IDEMPOTENCY_KEY, message).into_response();
+    }
     let response = next.run(request).await;
     match expected.zip(response.headers().get(REPLY_TAG)) {
         Some((expected, found)) if expected != found => {

@@ -52,6 +52,7 @@ async fn a_request_with_a_replys_tag_gets_that_reply_or_none() {
 
         let mut forgetful = Ledger::new(&["b"], FINISHED);
         assert_eq!(forgetful.call(&mut rig, path, &resume, &body).await.status, 410, "{path}");
+        assert_eq!(forgetful.call(&mut rig, path, &resume[1..], &body).await.status, 400, "{path}");
         assert!(forgetful.streams.is_empty(), "{path}");
 
         // Someone else has used the forgotten key for the same request.
