@@ -32,3 +32,13 @@ Each is as strict about the new behaviour as it was about the old.
 - The terminals in `drafters.rs` have a fixed `--disk-mib` ([693](bugs/bug-693-tests-depend-on-the-free-disk.md)). The check made that change itself, so it has had no second reader.
 - Three of the bugs in `scripts/plant-bugs` follow the code that they patch, and plant the same faults. The check did not run them.
 - The rest only follow a changed signature, rename a test, move a helper, or add cases.
+
+## Four later changes
+Another independent reading found that none of these hides a fault.
+
+| test | change | verdict |
+|---|---|---|
+| `survivors_keep_their_old_files_until_the_new_ledger_has_committed` | Where the source dies, the cluster is idle before its power cut. The anchor that is left out had come to hold one more entry, which a quorum could have committed, so it rightly waited for an operator. | The same assertions, in a narrower case. `splits.rs` covers quorums that are left out. |
+| The wiretap of `tests/security` | It accepts a first frame of addresses. | It does not check that they are the anchors' own. It first accepted such frames anywhere, which was tightened. |
+| `the_list_of_anchors_says_why_one_refuses_an_old_data_folder` | The reasons are on standard error. | Stricter. |
+| The terminals of `drafters.rs` | They have a fixed limit on the disk. | The same assertions. No test now covers the default limit. |

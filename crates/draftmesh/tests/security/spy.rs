@@ -98,11 +98,11 @@ fn messages(tape: &[u8]) -> Vec<ToPeer> {
     const PING: u8 = 0x89;
     let opening = tape.windows(4).position(|bytes| bytes == b"\r\n\r\n");
     let (mut rest, mut messages) = (&tape[opening.map_or(tape.len(), |at| at + 4)..], Vec::new());
-    while let Some((kind, payload)) = frame(&mut rest) {
+    for (index, (kind, payload)) in std::iter::from_fn(|| frame(&mut rest)).enumerate() {
         match (kind, payload.len()) {
             (CLOSE, 0) | (PING, 8) => {}
-            // This may list the anchors' addresses, and nothing else.
-            (TEXT, _) => {
+            // The first frame may list the anchors' addresses, and nothing else.
+            (TEXT, _) if index == 0 => {
                 for line in str::from_utf8(payload).unwrap().lines() {
                     assert!(line.parse::<std::net::SocketAddr>().unwrap().ip().is_loopback());
                 }
