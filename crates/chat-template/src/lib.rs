@@ -175,7 +175,7 @@ impl ChatTemplate {
     }
 
     /// Writes tools, calls and results into ordinary turns. A template that refuses even those, for
-    /// having a system message or two turns by one speaker, is given them with fewer turns.
+    /// having a system message or two turns by one speaker, is given turns that alternate.
     fn render_as_text(
         &self,
         messages: &[Message],
@@ -186,16 +186,24 @@ impl ChatTemplate {
         if let Some(prompt) = self.try_render(&messages, &options, true)? {
             return Ok(prompt);
         }
-        // The assistant's words must stay its own. Only a sample becomes a single question.
-        let speaker = |message: &Message| match message.role {
-            Role::Assistant if !options.is_sample => Role::Assistant,
-            _ => Role::User,
-        };
-        let turns = messages.chunk_by(|a, b| speaker(a) == speaker(b)).map(|run| {
-            let texts = Vec::from_iter(run.iter().map(|message| &*message.content));
-            Message::new(speaker(&run[0]), texts.join("\n\n"))
-        });
-        self.render_pieces(&Vec::from_iter(turns), &options, true)
+        let mut turns = join_turns(&messages, options.is_sample);
+        if let Some(prompt) = self.try_render(&turns, &options, true)? {
+            return Ok(prompt);
+        }
+        // Many templates want the user to speak first, and some refuse an empty reply.
+        turns.retain(|turn| turn.role == Role::User || !turn.content.trim().is_empty());
+        let mut turns = join_turns(&turns, options.is_sample);
+        if turns.first().is_none_or(|first| first.role != Role::User) {
+            turns.insert(0, Message::new(Role::User, ""));
+        }
+        if let Some(prompt) = self.try_render(&turns, &options, true)? {
+            return Ok(prompt);
+        }
+        // An empty turn of the user's cannot be left out, since the speakers must alternate.
+        for turn in turns.iter_mut().filter(|turn| turn.content.trim().is_empty()) {
+            turn.content = "...".into();
+        }
+        self.render_pieces(&turns, &options, true)
     }
 
     /// `None` if the template refuses the chat. Any other failure is an error.
@@ -221,6 +229,20 @@ impl ChatTemplate {
         let prompt = self.jinja.render(&rendering, options.must_be_quick)?;
         Ok(self.marks.split(prompt, rendering.spare_marks))
     }
+}
+
+/// Makes system messages the user's, and joins neighbouring turns of one speaker.
+fn join_turns(messages: &[Message], is_sample: bool) -> Vec<Message> {
+    // The assistant's words must stay its own. Only a sample becomes a single question.
+    let speaker = |message: &Message| match message.role {
+        Role::Assistant if !is_sample => Role::Assistant,
+        _ => Role::User,
+    };
+    let turns = messages.chunk_by(|a, b| speaker(a) == speaker(b)).map(|run| {
+        let texts = Vec::from_iter(run.iter().map(|message| &*message.content));
+        Message::new(speaker(&run[0]), texts.join("\n\n"))
+    });
+    turns.collect()
 }
 
 /// Combines two templates into one, for a model that has a separate template for chats with tools.

@@ -101,10 +101,43 @@ fn the_assistants_turns_are_never_joined_to_the_users_except_in_a_sample() {
         prompt(&template, &chat, &Default::default()),
         "<s>user:a\n\nb</s><s>assistant:c</s><s>user:d</s><s>assistant:"
     );
-    let error = template.render(&chat[2..], &Default::default()).unwrap_err();
-    assert_eq!(error.to_string(), "roles must alternate");
+    assert_eq!(
+        prompt(&template, &chat[2..], &Default::default()),
+        "<s>user:</s><s>assistant:c</s><s>user:d</s><s>assistant:"
+    );
     let sample = PromptOptions { is_sample: true, ..Default::default() };
     assert_eq!(prompt(&template, &chat, &sample), "<s>user:a\n\nb\n\nc\n\nd</s><s>assistant:");
+}
+
+#[test]
+fn greetings_and_empty_turns_are_served_by_a_template_that_refuses_both() {
+    let template = template(&format!(
+        "{{% for it in messages %}}\
+         {{% if it.role != loop.cycle('user', 'assistant') or not it.content %}}\
+         {{{{ raise_exception('no') }}}}{{% endif %}}{{% endfor %}}{PLAIN}"
+    ));
+    let greeted = "<s>user:...</s><s>assistant:a</s><s>user:b</s><s>assistant:";
+    for (opening, expected) in [
+        (&[(Role::Assistant, "a")][..], greeted),
+        (&[(Role::User, ""), (Role::Assistant, "a")], greeted),
+        (&[(Role::System, ""), (Role::Assistant, "a")], greeted),
+        (&[(Role::Assistant, "")], "<s>user:b</s><s>assistant:"),
+        (&[(Role::User, "a"), (Role::Assistant, "")], "<s>user:a\n\nb</s><s>assistant:"),
+    ] {
+        let turns = opening.iter().chain(&[(Role::User, "b")]);
+        let chat = Vec::from_iter(turns.map(|&(role, text)| Message::new(role, text)));
+        assert_eq!(prompt(&template, &chat, &Default::default()), expected);
+    }
+}
+
+#[test]
+fn a_chat_that_is_refused_in_every_shape_gets_the_templates_reason() {
+    let template = template(&format!(
+        "{{% for it in messages if it.role == 'assistant' %}}\
+         {{{{ raise_exception('no replies') }}}}{{% endfor %}}{PLAIN}"
+    ));
+    let chat = [Message::new(Role::Assistant, "a"), Message::new(Role::User, "b")];
+    assert_eq!(template.render(&chat, &Default::default()).unwrap_err().to_string(), "no replies");
 }
 
 /// Otherwise the model's fingerprint would differ from the previous release's.
