@@ -136,8 +136,10 @@ fn pinned(
 ) -> Result<PathBuf, Error> {
     let folder = settings.converted()?.join(name.cache_folder());
     let pin = folder.join("pins").join(name.pin());
-    let fetch_commit =
-        |commit: &str| fetch(&Repository::new(name, commit, settings)?, &folder.join(commit));
+    let fetch_commit = |commit: &str| {
+        let (own_files, is_first_use) = (folder.join(commit), !pin.exists());
+        fetch(&Repository::new(name, commit, settings, &own_files, is_first_use)?, &own_files)
+    };
     files::make_once(&pin, |part| {
         let commit = repository::commit(name, settings)?;
         fetch_commit(&commit)?;

@@ -8,6 +8,7 @@
 //! ```
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -26,7 +27,11 @@ pub(crate) struct Repository<'a> {
     /// The model's folder in the cache.
     folder: PathBuf,
     snapshot: PathBuf,
-    /// The hub is asked only once something is missing.
+    /// Our copy of the digests that the hub listed, for a cache that has no blobs to name them.
+    digests_file: PathBuf,
+    digests: OnceCell<BTreeMap<String, String>>,
+    is_first_use: bool,
+    /// After the first use, the hub is asked only if something is missing or damaged.
     listing: OnceCell<(Client<'a>, Vec<Entry>)>,
 }
 
@@ -48,13 +53,25 @@ impl<'a> Repository<'a> {
         name: &'a Name,
         commit: &'a str,
         settings: &'a Settings,
+        own_files: &Path,
+        is_first_use: bool,
     ) -> Result<Self, Error> {
         if !is_hex(commit, 40) {
             return Err(Error::damaged("the model's commit", "it is not 40 hexadecimal digits"));
         }
         let folder = settings.downloads()?.join(name.cache_folder());
         let snapshot = folder.join("snapshots").join(commit);
-        Ok(Self { name, commit, settings, folder, snapshot, listing: OnceCell::new() })
+        Ok(Self {
+            name,
+            commit,
+            settings,
+            folder,
+            snapshot,
+            digests_file: own_files.join("digests.json"),
+            digests: OnceCell::new(),
+            is_first_use,
+            listing: OnceCell::new(),
+        })
     }
 
     /// Fetches the small files that describe a model in safetensors, and returns their folder.
@@ -111,14 +128,13 @@ impl<'a> Repository<'a> {
     /// Fetches whichever of these files are missing or damaged, and returns their folder.
     pub(crate) fn files<'p>(&self, paths: impl Iterator<Item = &'p str>) -> Result<PathBuf, Error> {
         for path in paths {
-            let condition = condition(&self.snapshot.join(path), &self.folder.join("blobs"));
-            if condition == Condition::Intact {
+            let condition = self.condition(path);
+            // If nothing says what its bytes should be, it is taken as a file of a folder is.
+            if matches!(condition, Condition::Intact | Condition::Unrecorded) {
                 continue;
             }
             match (self.listing(), condition) {
                 (Ok(_), _) => self.fetch(self.entry(path)?)?,
-                // Nothing says what its bytes should be, so it is taken as a file of a folder is.
-                (Err(_), Condition::Unrecorded) => {}
                 (Err(_), Condition::Damaged) => {
                     return Err(Error::DamagedInCache(self.snapshot.join(path)));
                 }
@@ -126,6 +142,38 @@ impl<'a> Repository<'a> {
             }
         }
         Ok(self.snapshot.clone())
+    }
+
+    /// Checks a file against its blob's name, or else against the digest that the hub once listed.
+    fn condition(&self, path: &str) -> Condition {
+        let file = self.snapshot.join(path);
+        match condition(&file, &self.folder.join("blobs")) {
+            Condition::Unrecorded => match self.digests().get(path) {
+                Some(digest) if has_digest(&file, digest) => Condition::Intact,
+                Some(_) => Condition::Damaged,
+                None => Condition::Unrecorded,
+            },
+            known => known,
+        }
+    }
+
+    /// The digest of each path. It is empty if the hub's list has never been saved.
+    fn digests(&self) -> &BTreeMap<String, String> {
+        self.digests.get_or_init(|| {
+            if self.is_first_use && !self.digests_file.exists() {
+                self.listing().ok();
+            }
+            let saved = fs::read(&self.digests_file).unwrap_or_default();
+            serde_json::from_slice(&saved).unwrap_or_default()
+        })
+    }
+
+    fn save_digests(&self, entries: &[Entry]) -> Result<(), Error> {
+        files::make_once(&self.digests_file, |part| {
+            let digests = entries.iter().map(|entry| (&*entry.path, digest_of(entry)));
+            fs::write(part, serde_json::Value::from_iter(digests).to_string())
+                .map_err(Error::at(part))
+        })
     }
 
     /// Fetches a GGUF file, with its other parts if it is split, and returns the first.
@@ -154,6 +202,8 @@ impl<'a> Repository<'a> {
         }
         let client = Client::new(&self.name.repository, self.settings);
         let entries = client.list(self.commit)?;
+        // A read-only folder must not keep the model from being used.
+        self.save_digests(&entries).ok();
         Ok(self.listing.get_or_init(|| (client, entries)))
     }
 
@@ -175,7 +225,7 @@ impl<'a> Repository<'a> {
 
     /// Puts a file in the snapshot. One that is cached already is checked too.
     fn fetch(&self, entry: &Entry) -> Result<(), Error> {
-        let digest = entry.lfs.as_ref().map_or(&entry.oid, |large| &large.oid);
+        let digest = digest_of(entry);
         if !is_digest(digest) {
             return Err(Error::damaged("the hub's list", format!("{} has no digest", entry.path)));
         }
@@ -218,6 +268,10 @@ impl<'a> Repository<'a> {
         let linked = fs::hard_link(&blob, &link);
         linked.map_err(Error::at(&link))
     }
+}
+
+fn digest_of(entry: &Entry) -> &str {
+    entry.lfs.as_ref().map_or(&entry.oid, |large| &large.oid)
 }
 
 /// All the parts of a file such as `big-00002-of-00003.gguf`, or else the file alone.

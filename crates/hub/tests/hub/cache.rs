@@ -1,7 +1,7 @@
 //! Files that are in the shared cache already, whichever program put them there.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::checkpoints::llama;
 use crate::folders::convert;
@@ -53,6 +53,59 @@ fn a_damaged_file_is_refused_offline_and_fetched_again_online_however_it_is_used
             hub.settings.is_offline = false;
             using(&hub).unwrap();
             assert!(fs::read(&file).unwrap() == hub.state().files[name], "{name}");
+        }
+    }
+}
+
+/// As [`cached`], but online, and with plain files in place of the links and blobs.
+fn cached_without_blobs() -> (Mock, PathBuf) {
+    let (mut hub, snapshot) = cached();
+    for (name, bytes) in &hub.state().files {
+        fs::remove_file(snapshot.join(name)).unwrap();
+        fs::write(snapshot.join(name), bytes).unwrap();
+    }
+    fs::remove_dir_all(snapshot.join("../../blobs")).unwrap();
+    hub.settings.is_offline = false;
+    (hub, snapshot)
+}
+
+/// Makes every lock fail, as in a read-only cache. Permissions would not stop root.
+fn forbid_locks(snapshot: &Path) {
+    let locks = snapshot.join("../../../.locks");
+    fs::remove_dir_all(&locks).unwrap();
+    fs::write(locks, "").unwrap();
+}
+
+#[test]
+fn a_cache_without_blobs_may_be_read_only_and_needs_no_network_after_its_first_use() {
+    for (using, starts_offline) in [(GGUF, false), (GGUF, true), (FOLDER, false)] {
+        let (mut hub, snapshot) = cached_without_blobs();
+        forbid_locks(&snapshot);
+        hub.settings.is_offline = starts_offline;
+        using(&hub).unwrap();
+        hub.settings.is_offline = false;
+        hub.state().requests = 0;
+        using(&hub).unwrap();
+        assert_eq!(hub.state().requests, 0);
+    }
+}
+
+#[test]
+fn damage_in_a_cache_without_blobs_is_found_at_the_first_use_and_at_later_ones() {
+    for (using, name) in [(GGUF, "tiny.gguf"), (FOLDER, "1_Pooling/config.json")] {
+        for is_first_use in [true, false] {
+            let (mut hub, snapshot) = cached_without_blobs();
+            if !is_first_use {
+                using(&hub).unwrap();
+            }
+            fs::write(snapshot.join(name), "bad").unwrap();
+            if !is_first_use {
+                hub.settings.is_offline = true;
+                assert!(using(&hub).unwrap_err().contains(&format!("{name} is damaged")));
+                hub.settings.is_offline = false;
+            }
+            using(&hub).unwrap();
+            assert!(fs::read(snapshot.join(name)).unwrap() == hub.state().files[name], "{name}");
         }
     }
 }
