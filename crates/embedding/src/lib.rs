@@ -15,7 +15,7 @@ use anyhow::{Error, Result, ensure};
 use model::Embedding;
 use tokenizers::{Tokenizer, TruncationParams};
 
-pub use crate::files::digest;
+pub use crate::files::{digest, reported_digest};
 use crate::recipe::Recipe;
 use crate::transformer::Transformer;
 

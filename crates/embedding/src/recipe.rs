@@ -63,6 +63,13 @@ struct ModelSettings {
     truncate_dim: Option<NonZeroUsize>,
 }
 
+/// The files that say how the model in `folder` pools its tokens.
+pub(crate) fn pooling_files(folder: &Path) -> Result<Vec<String>> {
+    let modules: Vec<Module> = optional(folder, MODULES)?;
+    let pooling = modules.iter().filter(|module| module.r#type.ends_with(".Pooling"));
+    Ok(pooling.map(|module| format!("{}/config.json", module.path)).collect())
+}
+
 impl Recipe {
     /// A model with no list of modules gets mean pooling, as it does in sentence-transformers.
     pub(crate) fn read(folder: &Path) -> Result<Self> {

@@ -38,8 +38,10 @@ pub struct EmbeddingModel {
 pub struct EncoderSummary {
     /// The length of its vectors.
     pub dimensions: usize,
-    /// A digest of its files.
+    /// A digest of the files that its vectors depend on, which the ledger records.
     pub digest: [u8; 32],
+    /// The digest that gateways compare, as the previous release computes it.
+    pub reported_digest: [u8; 32],
 }
 
 #[derive(Default)]
@@ -75,13 +77,15 @@ enum Record {
 pub(crate) async fn follow_ledger(gateway: Arc<Gateway>) {
     let Some(model) = gateway.embeddings.as_ref().map(|queue| &queue.model) else { return };
     model.state.subscribe().wait_for(|state| state.stage.summary().is_some()).await.ok();
-    let Some((name, mut digest)) = model.identity() else { return };
+    let Some(EncoderSummary { mut digest, .. }) = model.state.borrow().stage.summary() else {
+        return;
+    };
     loop {
         let cells = gateway.service.cells();
         let ledger = cells.as_ref().map_or(gateway.service.home(), |cells| &cells.directory);
         let request = |request_id| FromGateway::RecordEmbeddingModel {
             request_id,
-            name: name.clone(),
+            name: model.name.clone(),
             digest,
         };
         let answer = ledger.ask::<Option<[u8; 32]>>(request).await;
@@ -127,7 +131,7 @@ impl EmbeddingModel {
 
     /// What this gateway's report says of the model.
     pub fn identity(&self) -> Option<(String, [u8; 32])> {
-        Some((self.name.clone(), self.state.borrow().stage.summary()?.digest))
+        Some((self.name.clone(), self.state.borrow().stage.summary()?.reported_digest))
     }
 
     /// Notes the digest that the ledger has for this name, or `None` if its version keeps no record.

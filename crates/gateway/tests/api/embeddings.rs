@@ -13,7 +13,8 @@ use tokio::task::JoinHandle;
 
 use crate::rig::{Response, Rig, settle};
 
-pub(crate) const MINI: EncoderSummary = EncoderSummary { dimensions: 2, digest: [1; 32] };
+pub(crate) const MINI: EncoderSummary =
+    EncoderSummary { dimensions: 2, digest: [3; 32], reported_digest: [1; 32] };
 
 /// A gateway that has yet to load its model.
 async fn loading() -> (Rig, Arc<EmbeddingQueue>, Receiver<EmbeddingJob>) {
@@ -207,7 +208,7 @@ async fn a_gateway_of_the_same_name_is_compared_too_unless_it_has_stopped_report
 
 #[tokio::test(start_paused = true)]
 async fn once_the_ledger_has_a_record_it_alone_decides_which_gateways_serve() {
-    for (recorded, others, status) in [(1, 2, 200), (2, 1, 503)] {
+    for (recorded, others, status) in [(3, 2, 200), (2, 1, 503), (1, 1, 503)] {
         let (rig, queue, jobs) = loading().await;
         tokio::spawn(answer_all(jobs));
         queue.model.set_loaded(Some(MINI));

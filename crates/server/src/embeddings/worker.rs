@@ -70,7 +70,9 @@ pub(crate) fn main(Arguments { model, check }: Arguments) -> Result<()> {
 fn load(folder: &Path) -> Result<(Encoder, EncoderSummary)> {
     let encoder = Encoder::load(folder)?;
     let dimensions = encoder.embed("trial")?.vector.len();
-    Ok((encoder, EncoderSummary { dimensions, digest: embedding::digest(folder)? }))
+    let digest = embedding::digest(folder)?;
+    let reported_digest = embedding::reported_digest(folder)?;
+    Ok((encoder, EncoderSummary { dimensions, digest, reported_digest }))
 }
 
 fn send<T: Serialize>(answer: Result<T>) -> Result<()> {
@@ -105,7 +107,7 @@ impl Worker {
             None => {
                 let (process, summary) = Process::start(&self.folder).await?;
                 ensure!(
-                    summary == self.summary,
+                    summary.digest == self.summary.digest,
                     "the model's files have changed since the gateway started"
                 );
                 process
