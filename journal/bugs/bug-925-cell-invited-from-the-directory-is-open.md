@@ -10,4 +10,4 @@ An independent check of the operator's tools found it. Every anchor was private,
 One cell's restriction now binds the others, so the first case passes. But the new cell is private only on the first cell's word: after `cells forget 0`, it is open, with no warning. No fix for that was tried.
 
 ## Test
-It has none.
+`a_cell_invited_from_the_directory_stays_private_once_the_first_cell_is_forgotten` is expected to fail.

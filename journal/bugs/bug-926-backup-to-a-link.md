@@ -10,4 +10,4 @@ The earlier backup is read through the link, but the new one is renamed over it.
 No fix was tried. Resolving the link before the write should cure it.
 
 ## Test
-It has none.
+`a_backup_to_a_link_replaces_the_links_target` is expected to fail.

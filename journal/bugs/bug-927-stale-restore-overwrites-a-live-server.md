@@ -7,7 +7,7 @@ An independent check of the operator's tools found it. The pilot had served, gro
 A stale `unfinished-restore` skipped the checks for a ledger and a live cluster.
 
 ## Fix
-A repeated run no longer skips them, and refuses here with nothing changed.
+A run goes on with an interrupted one only if it has the same backup and flags, and the secrets folder lists no other anchor. Here it refuses, and changes nothing.
 
 ## Test
 `a_restore_that_was_never_finished_does_not_undo_a_pilots_growth`

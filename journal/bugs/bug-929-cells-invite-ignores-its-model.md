@@ -10,4 +10,4 @@ An independent check of the operator's tools found it. After `cells remove 1`, i
 No fix was tried. Emptying the machines first avoids it.
 
 ## Test
-It has none.
+`a_removed_cell_that_is_invited_with_another_model_serves_that_or_is_refused` is expected to fail.

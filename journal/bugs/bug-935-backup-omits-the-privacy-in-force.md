@@ -10,4 +10,4 @@ An independent check of the fixes to backups and cells found it. One server's `p
 No fix was tried. Setting the privacy on the server that makes the backup avoids it.
 
 ## Test
-It has none.
+`a_backup_keeps_the_privacy_that_another_server_imposes` is expected to fail.

@@ -10,4 +10,4 @@ The check from [bug 923](bug-923-two-models-under-one-name.md) runs when a cell 
 No fix was tried.
 
 ## Test
-It has none.
+`a_restarted_cell_does_not_serve_other_weights_under_another_cells_name` is expected to fail.

@@ -10,4 +10,4 @@ An independent check of the fixes to the ledger found it. Only the directory wen
 No fix was tried.
 
 ## Test
-It has none.
+`a_rolled_back_directory_that_is_chosen_lists_every_key_that_works` is expected to fail. It shows only the key, and not the chats or the repeated requests.

@@ -5,6 +5,7 @@
 extern crate cpu as draftmesh_cpu;
 
 mod backups;
+mod cell_models;
 mod cells;
 mod certificates;
 mod choices;
@@ -13,10 +14,12 @@ mod files;
 mod held_reply;
 mod interrupted;
 mod invitations;
+mod kept_privacy;
 mod keys;
 mod lost_parts;
 mod models;
 mod offers;
+mod outage_reasons;
 mod replacing;
 mod restored_pilots;
 mod restores;
@@ -27,6 +30,7 @@ mod service;
 mod setting_up;
 mod setup;
 mod split_keys;
+mod stale_copies;
 mod stalls;
 mod stolen;
 mod upgrades;

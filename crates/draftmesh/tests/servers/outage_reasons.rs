@@ -1,0 +1,25 @@
+//! The reason that a client is given when no anchor takes its request.
+
+use crate::rig::{cluster, until};
+use crate::service::ask;
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a ledger that commits is said to have no quorum")]
+async fn drained_anchors_are_not_reported_as_a_lost_quorum() {
+    let [first, _second, mut third] = cluster("--stand-in").await;
+    let key = first.run("secrets add DIR api-key catalogue --per-minute 0").await;
+    until(async || first.answers(&key).await == 200).await;
+    for anchor in [0, 1] {
+        first.run(&format!("anchors drain {anchor}")).await;
+    }
+    third.stop().await;
+    // A key can be added only with a quorum.
+    until(async || {
+        let addition = format!("secrets add DIR api-key key-{}", rand::random::<u32>());
+        first.try_run(&addition).await.status.success()
+    })
+    .await;
+    let (status, _, said) = ask(&first, &key).await;
+    assert_eq!(status, 503, "{said}");
+    assert!(!said.contains("no quorum"), "a ledger that commits is said to have no quorum: {said}");
+}

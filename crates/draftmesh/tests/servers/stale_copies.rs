@@ -1,0 +1,93 @@
+//! Commands that succeed must not leave a directory, a ledger or a backup out of date.
+
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::process::Command;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::restored_pilots::WHOLE;
+use crate::rig::{Server, copy, pilot, until};
+use crate::service::Service;
+
+/// Nodes that are in touch pass on a change of keys well within this.
+const CATCHING_UP: Duration = Duration::from_secs(15);
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a key works that is not listed")]
+async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
+    let Service { first, mut directory, second: _second, .. } = Service::start().await;
+    let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    for (node, image) in directory.iter().zip(&images) {
+        node.while_paused(|| copy(WHOLE, node.root.path(), image.path()));
+    }
+    let key = directory[0].run("secrets add DIR api-key kiosk").await;
+    until(async || first[0].answers(&key).await == 200).await;
+
+    join_all(directory.iter_mut().map(Server::stop)).await;
+    for (node, image) in directory.iter_mut().zip(&images) {
+        copy(WHOLE, image.path(), node.root.path());
+        node.start();
+    }
+    let choice = "anchors choose 0 --directory --yes";
+    until(async || directory[0].try_run(choice).await.status.success()).await;
+    let agreement = until(async || {
+        let list = directory[0].try_run("secrets list DIR").await.stdout;
+        String::from_utf8(list).unwrap().contains("kiosk") || first[0].answers(&key).await == 401
+    });
+    _ = timeout(CATCHING_UP, agreement).await;
+    let is_listed = directory[0].run("secrets list DIR").await.contains("kiosk");
+    assert!(is_listed || !first[0].accepts(&key).await, "a key works that is not listed");
+}
+
+/// In this fixture, the key `doomed` was revoked on the first server during an outage.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the ledger lacks the gateway's revocation")]
+async fn an_upgrade_keeps_a_revocation_from_a_machine_that_runs_only_a_gateway() {
+    let fixture = "format-5-three-stopped";
+    // Its files name the servers' addresses, so the tests that use it take turns.
+    let lock =
+        File::create(std::env::temp_dir().join(format!("draftmesh-{fixture}.lock"))).unwrap();
+    let _addresses = spawn_blocking(move || lock.lock().map(|()| lock)).await.unwrap().unwrap();
+    let archive = format!("{}/../upgrade/fixtures/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let files = tempfile::tempdir().unwrap();
+    let unpacked = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(files.path()).status();
+    assert!(unpacked.await.unwrap().success());
+    let record: serde_json::Value =
+        serde_json::from_slice(&fs::read(files.path().join("told.json")).unwrap()).unwrap();
+    let mut servers = [0, 1, 2].map(|index: usize| {
+        let mut server = Server::bare();
+        server.name = record["names"][index].as_str().unwrap().into();
+        copy(&["etc", "var"], &files.path().join(index.to_string()), server.root.path());
+        let settings = server.read("draftmesh.toml").replace("grace = \"3s\"\n", "");
+        fs::write(server.path("/etc/draftmesh/draftmesh.toml"), settings).unwrap();
+        server
+    });
+
+    let [gateway, anchors @ ..] = &mut servers;
+    gateway.start();
+    gateway.anchor.take().unwrap().kill().await.unwrap();
+    anchors.iter_mut().for_each(Server::start);
+    until(async || anchors[0].try_run("anchors recover --yes").await.status.success()).await;
+    until(async || gateway.http("GET /health", "", "").await.1["anchors_serving"] == 2).await;
+    let revocation = until(async || !anchors[0].run("secrets list DIR").await.contains("doomed"));
+    let is_revoked = timeout(CATCHING_UP, revocation).await.is_ok();
+    join_all(servers.iter_mut().map(Server::stop)).await;
+    assert!(is_revoked, "the ledger lacks the gateway's revocation");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the link's target is still the old backup")]
+async fn a_backup_to_a_link_replaces_the_links_target() {
+    let (server, safe) = (pilot().await, tempfile::tempdir().unwrap());
+    let (target, link) = (safe.path().join("backup"), server.path("/backup"));
+    server.run(&format!("backup {}", target.display())).await;
+    let old = fs::read(&target).unwrap();
+    symlink(&target, &link).unwrap();
+    server.run("secrets add DIR api-key later").await;
+    server.run(&format!("backup {}", link.display())).await;
+    assert!(fs::read(&target).unwrap() != old, "the link's target is still the old backup");
+}
