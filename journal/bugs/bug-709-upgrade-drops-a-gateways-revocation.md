@@ -10,4 +10,4 @@ Anchors add their folders' revocations to the new ledger, but a machine with onl
 A fix was begun, but was not finished in time. Until there is one, revoke the key again on a server.
 
 ## Test
-`an_upgrade_keeps_a_revocation_from_a_machine_that_runs_only_a_gateway` is expected to fail.
+It has none. One that was expected to fail did not always do so, and was withdrawn.

@@ -10,4 +10,4 @@ An independent check of the fixes to backups and cells found it. Two `cells add`
 No fix was tried. Adding one cell at a time avoids it.
 
 ## Test
-`of_two_cells_that_are_added_together_only_one_gets_a_new_name` is expected to fail. It tries the race up to ten times.
+It has none. One that raced two additions showed the bug in three runs, but had not ended after 69 s in a fourth, so it was withdrawn.

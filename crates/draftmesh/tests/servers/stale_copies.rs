@@ -1,12 +1,10 @@
 //! Commands that succeed must not leave a directory, a ledger or a backup out of date.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::symlink;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::process::Command;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::restored_pilots::WHOLE;
@@ -41,42 +39,6 @@ async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
     _ = timeout(CATCHING_UP, agreement).await;
     let is_listed = directory[0].run("secrets list DIR").await.contains("kiosk");
     assert!(is_listed || !first[0].accepts(&key).await, "a key works that is not listed");
-}
-
-/// In this fixture, the key `doomed` was revoked on the first server during an outage.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the ledger lacks the gateway's revocation")]
-async fn an_upgrade_keeps_a_revocation_from_a_machine_that_runs_only_a_gateway() {
-    let fixture = "format-5-three-stopped";
-    // Its files name the servers' addresses, so the tests that use it take turns.
-    let lock =
-        File::create(std::env::temp_dir().join(format!("draftmesh-{fixture}.lock"))).unwrap();
-    let _addresses = spawn_blocking(move || lock.lock().map(|()| lock)).await.unwrap().unwrap();
-    let archive = format!("{}/../upgrade/fixtures/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-    let files = tempfile::tempdir().unwrap();
-    let unpacked = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(files.path()).status();
-    assert!(unpacked.await.unwrap().success());
-    let record: serde_json::Value =
-        serde_json::from_slice(&fs::read(files.path().join("told.json")).unwrap()).unwrap();
-    let mut servers = [0, 1, 2].map(|index: usize| {
-        let mut server = Server::bare();
-        server.name = record["names"][index].as_str().unwrap().into();
-        copy(&["etc", "var"], &files.path().join(index.to_string()), server.root.path());
-        let settings = server.read("draftmesh.toml").replace("grace = \"3s\"\n", "");
-        fs::write(server.path("/etc/draftmesh/draftmesh.toml"), settings).unwrap();
-        server
-    });
-
-    let [gateway, anchors @ ..] = &mut servers;
-    gateway.start();
-    gateway.anchor.take().unwrap().kill().await.unwrap();
-    anchors.iter_mut().for_each(Server::start);
-    until(async || anchors[0].try_run("anchors recover --yes").await.status.success()).await;
-    until(async || gateway.http("GET /health", "", "").await.1["anchors_serving"] == 2).await;
-    let revocation = until(async || !anchors[0].run("secrets list DIR").await.contains("doomed"));
-    let is_revoked = timeout(CATCHING_UP, revocation).await.is_ok();
-    join_all(servers.iter_mut().map(Server::stop)).await;
-    assert!(is_revoked, "the ledger lacks the gateway's revocation");
 }
 
 #[tokio::test]
