@@ -394,12 +394,15 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [666](bug-666-refused-chat-joined.md): a chat that its template refused was joined into one turn.
 - [667](bug-667-dictionary-keys-not-enforced.md): some dictionaries' keys were not enforced.
 - [669](bug-669-other-servers-spellings.md): five spellings that other servers take got 400.
+- [670](bug-670-restore-waits-in-silence.md): `restore` waits in silence for a server that has its old ledger.
+- [671](bug-671-backup-with-converted-line-ends.md): a backup with converted line ends is refused.
 - [672](bug-672-choice-lists-no-replies.md): `anchors choose` gave up replies that it never listed.
 - [673](bug-673-two-anchors-with-one-number.md): `anchors choose` saw only one of two anchors with the same number.
 - [674](bug-674-left-out-quorum-resumes.md): a quorum that a recovery left out resumed serving.
 - [675](bug-675-left-out-anchor-with-a-later-term.md) (open): an anchor that a recovery left out needs an operator if its entries are of a later term.
 - [676](bug-676-only-64-ancestors.md) (open): a disk from before a pilot's last 64 starts needs an operator.
 - [677](bug-677-gateway-accepts-a-lost-key.md): a running gateway accepted a key that a rollback had lost.
+- [678](bug-678-join-lacks-named-files.md): `join` lacks the files that the settings name.
 - [679](bug-679-damaged-files-keep-text.md) (open): `damaged-*` files kept text past the retention.
 - [680](bug-680-outvoted-before-the-first-snapshot.md): a faulty release was outvoted over and over in a new ledger's first minutes.
 - [681](bug-681-short-drain-leaves-no-event.md) (open): a short drain leaves no event.
@@ -419,10 +422,21 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [701](bug-701-witness-with-no-fourth-vote.md): a witness on exactly three sites gave no fourth vote.
 - [702](bug-702-vote-lost-to-no-one.md): a dead voter lost its vote although no learner could take it.
 - [703](bug-703-choice-revives-revocations.md): `anchors choose` brought back revoked keys and erased replies.
+- [704](bug-704-restore-prefers-older-certificates.md): `restore` prefers an older folder's certificates.
+- [705](bug-705-restore-revives-a-key-it-should-revoke.md): `restore --revoke NAME` leaves that key working.
+- [706](bug-706-restore-overwrites-a-witness.md): `restore` overwrites what survives on a witness.
 - [707](bug-707-new-cluster-founds-a-second-service.md) (open): a new cluster founded a second service with the same keys.
 - [708](bug-708-recovered-directory-changes-keys-early.md): a recovered directory changed keys before it had read every cell.
+- [709](bug-709-upgrade-drops-a-gateways-revocation.md) (open): an upgrade drops a revocation that only a gateway's machine holds (open).
 - [710](bug-710-terminal-forgets-a-revocation.md): a terminal forgets at each restart that a certificate was revoked.
 - [711](bug-711-stale-anchor-serves-a-revoked-token.md): a stale anchor sends weights to a revoked join token.
+- [712](bug-712-container-backup-empties-the-last.md): a failed backup in a container empties the last good one.
+- [713](bug-713-stale-server-replaces-a-backup.md): a server that missed a revocation of certificates replaces the backup.
+- [714](bug-714-second-servers-backup-drops-files.md): a backup from a second server drops the first one's files.
+- [715](bug-715-restore-beside-live-anchors.md): `restore` founds a second cluster beside serving anchors.
+- [716](bug-716-restore-takes-refusal-for-death.md): `restore` takes anchors that refuse its certificate for dead.
+- [717](bug-717-repeated-restore-makes-one-server.md): a repeated `restore` reports three servers and has made one.
+- [718](bug-718-rotation-drops-a-name.md): `secrets rotate` drops a name that was added before.
 - [719](bug-719-terminals-counts-lost.md): a removal or an orderly stop loses terminals' counts.
 - [720](bug-720-stale-revoke-dialog.md): a stale Revoke dialog revoked another operator's new key.
 - [721](bug-721-joined-turns-change-a-chats-id.md): a private chat on `/v1/messages` reached peers if the user wrote twice in a row.
@@ -436,6 +450,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [729](bug-729-transports-join-two-responses.md): both transports joined the start of one response to the rest of another.
 - [730](bug-730-stale-claim-picks-another-model.md): a refused request's claim sent `default` to another model.
 - [731](bug-731-retry-starts-in-a-drained-cell.md): a retry started in a drained cell.
+- [732](bug-732-one-key-starts-two-streams.md) (open): one `Idempotency-Key` starts both a chat and a response (open).
 - [733](bug-733-cut-off-site-denies-a-new-key.md): a site that was cut off denied a new key and a served model.
 - [734](bug-734-cut-off-site-ignores-the-page.md): a site that was cut off ignored a confirmed change of the page.
 - [735](bug-735-cut-off-site-ignores-the-default.md): a site that was cut off ignored `cells default`.
@@ -461,6 +476,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [755](bug-755-dashboards-wrong-figures.md) (open): the dashboard showed wrong figures with no warning.
 - [756](bug-756-abandoned-embeddings.md): abandoned embeddings were not in the daily totals.
 - [757](bug-757-forgotten-terminal-returns.md): a forgotten terminal comes back as blocked.
+- [758](bug-758-drained-anchors-called-no-quorum.md) (open): a ledger that has a quorum is said to have none (open).
 - [759](bug-759-handover-to-an-anchor-that-cannot-win.md): a witness handed every election to an anchor that could not win.
 - [760](bug-760-distant-witness-keeps-leading.md): a distant witness kept the leadership, and nothing was served.
 - [761](bug-761-anchor-that-cannot-dial-out.md): an anchor that could not dial out stopped the other three.
@@ -479,6 +495,9 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [774](bug-774-fast-terminals-dropped.md): fast honest terminals are dropped as unresponsive.
 - [775](bug-775-read-only-cache-blocks-a-terminal.md): a cache that cannot be written blocks a terminal.
 - [776](bug-776-clock-change-resumes-a-terminal.md): a terminal starts work beside a patron when its clock is set.
+- [777](bug-777-operator-key-flag-loses.md): `--operator-key` loses to the settings file.
+- [778](bug-778-unused-invitation-blocks-revocation.md): an unused invitation makes `rotate --revoke-old` refuse.
+- [779](bug-779-backup-fails-on-utf-16.md): `backup` fails on settings in UTF-16.
 - [780](bug-780-cached-embedding-model.md): a cached embedding model was refused offline.
 - [781](bug-781-idempotency-key-lifts-a-quota.md): an `Idempotency-Key` lifted the quota for tokenizing.
 - [782](bug-782-mass-revocation-pauses-replies.md) (open): a mass revocation pauses replies.
@@ -509,4 +528,22 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [921](bug-921-forgotten-cell-returns-with-erased-replies.md): an erased reply returned with its forgotten cell.
 - [922](bug-922-new-directory-shows-one-default-cell.md): a new directory sent `default` to another model.
 - [923](bug-923-two-models-under-one-name.md): two models answered under one name.
+- [924](bug-924-restore-drops-a-survivors-privacy.md): a restore drops a surviving server's privacy.
+- [925](bug-925-cell-invited-from-the-directory-is-open.md) (open): a cell invited from the directory lacks the service's privacy (open).
+- [926](bug-926-backup-to-a-link.md) (open): a backup to a symbolic link leaves the safe copy old (open).
+- [927](bug-927-stale-restore-overwrites-a-live-server.md): an interrupted restore later overwrites a live server.
+- [928](bug-928-restore-with-a-chat-template-hangs.md): a restore with a chat template hangs.
+- [929](bug-929-cells-invite-ignores-its-model.md) (open): `cells invite` ignores `--model` for a removed cell's machines (open).
+- [930](bug-930-failed-change-says-nothing-was-changed.md) (open): a failed change of model says that nothing was changed (open).
+- [931](bug-931-status-asks-only-the-inviter.md) (open): `status` on a machine of the directory asks only its inviter (open).
 - [932](bug-932-terminals-tokens-double.md): terminals' tokens doubled when a cell was added again.
+- [933](bug-933-only-connected-voter-is-behind.md) (open): no leader is elected if only one voter reaches a quorum, and its log is behind (open).
+- [934](bug-934-backup-revives-a-deleted-environment.md): a backup kept a deleted `environment` file, which opened private chats after a restore.
+- [935](bug-935-backup-omits-the-privacy-in-force.md) (open): a backup omits the privacy that another server imposes (open).
+- [936](bug-936-restarted-cell-has-other-weights.md) (open): a restarted cell serves other weights under another cell's name (open).
+- [937](bug-937-two-cells-added-together-share-a-name.md) (open): two cells that are added together give one name to two models (open).
+- [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md) (open): a rolled-back directory that is chosen disagrees with its cells (open).
+- [939](bug-939-accepted-rollback-and-erasures.md): accepting a rollback did not say that erased replies had come back.
+- [942](bug-942-greeting-gets-400.md): a chat that opened with the assistant's greeting got 400.
+- [943](bug-943-cache-without-blobs-calls-the-hub.md): a cache without blobs called the hub at every start.
+- [944](bug-944-unread-file-stops-embeddings.md): a file that nothing reads stopped embeddings.
