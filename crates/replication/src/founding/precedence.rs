@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId};
@@ -26,6 +26,8 @@ pub(crate) struct Rivalry {
     /// The generations that an operator has given up for this replica's ledger.
     pub(crate) given_up: BTreeSet<u64>,
     obstacles: Vec<Obstacle>,
+    /// The voters of each rival that a recovery founded to replace this ledger, as they were met.
+    replacements: BTreeMap<u64, BTreeSet<AnchorId>>,
 }
 
 /// A replica whose last report showed that a ledger must not go on.
@@ -92,6 +94,33 @@ impl Rivalry {
         self.obstacles.push(Obstacle { id, address, stopped: own, rival, holder, is_relayed });
         self.obstacles
             .sort_by(|one, other| (one.id, &one.address).cmp(&(other.id, &other.address)));
+    }
+
+    /// Takes over the choices that another holder of the ledger `own` knows of. They belong to the ledger,
+    /// and must outlast the disks of those that the operator told.
+    pub(crate) fn copy_choices(&mut self, own: Option<LedgerId>, other: &Report) {
+        if own.is_some() && other.summary.ledger() == own {
+            Self::read(&other.extensions).given_up.into_iter().for_each(|it| self.give_up(it));
+        }
+    }
+
+    /// Notes who votes in `other`, if that is a rival which was founded to replace `log`.
+    pub(crate) fn note_replacement(&mut self, log: &LogSummary, other: &LogSummary) {
+        let is_replacement = log.is_rival_of(other) && log.is_replaced_by(other);
+        if let Some(rival) = other.ledger().filter(|_| is_replacement) {
+            self.replacements
+                .entry(rival.generation)
+                .or_default()
+                .extend(other.members.voter_ids());
+        }
+    }
+
+    /// Whether this replica has met the replacement `rival`, and each of its voters has since reported a
+    /// log that is empty or of the ledger `own`.
+    pub(crate) fn is_emptied(&self, rival: LedgerId, own: LedgerId, reports: &[Report]) -> bool {
+        let has_left = |it: &&Report| it.held().ledger().is_none_or(|its| its == own);
+        let left = BTreeSet::from_iter(reports.iter().filter(has_left).map(|it| it.id));
+        self.replacements.get(&rival.generation).is_some_and(|voters| voters.is_subset(&left))
     }
 
     /// Notes that an operator has chosen this replica's ledger over all that it had stopped for.

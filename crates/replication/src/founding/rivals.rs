@@ -10,11 +10,11 @@ use protocol::cluster::Awaited;
 use protocol::{Address, AnchorId};
 use tokio::time::{Instant, sleep};
 
-use crate::Error;
 use crate::founding::meeting::successor;
 use crate::node::Node;
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
+use crate::{Error, versions};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 /// How often a leader asks the members that do not follow it for their reports.
@@ -79,7 +79,11 @@ async fn watch_callers(node: &Node) {
 
 /// While this replica leads, looks at the members that do not follow it. They may hold a ledger that no
 /// longer lists this replica and so never calls it, or have stopped for one that it cannot reach.
+///
+/// Every replica looks at all the others during an upgrade, and once after it. Under the previous release
+/// only those that lost a choice recorded it, and they tell of it only once they have been upgraded.
 async fn watch_absent_members(node: &Node) {
+    let mut was_upgrading = false;
     loop {
         sleep(BETWEEN_INQUIRIES).await;
         let Some(raft) = node.raft.get() else { continue };
@@ -87,9 +91,14 @@ async fn watch_absent_members(node: &Node) {
         let is_absent = |id| {
             metrics.state.is_leader() && id != metrics.id && !node.is_followed_by(&metrics, id)
         };
-        let absent = metrics.membership_config.nodes().filter(|(id, _)| is_absent(**id));
+        let members = metrics.membership_config.membership();
+        let is_upgrading = metrics.membership_config.log_id().is_some()
+            && versions::in_force(members) < *node.machine_versions.end();
+        let asks_all = std::mem::replace(&mut was_upgrading, is_upgrading) || is_upgrading;
+        let asked =
+            members.nodes().filter(|(id, _)| is_absent(**id) || (asks_all && **id != metrics.id));
         let mut answers = FuturesUnordered::new();
-        for (id, member) in absent {
+        for (id, member) in asked {
             answers.push(node.connections.get(*id, member).control.call(Request::Report));
         }
         while let Some(answer) = answers.next().await {
@@ -102,6 +111,10 @@ async fn watch_absent_members(node: &Node) {
 
 fn must_stop(node: &Node, other: &Report) -> bool {
     let (log, is_served) = (node.log.summary(), node.status.borrow().serving);
-    node.log.change_rivalry(|rivalry| rivalry.hear(&log, is_served, other));
+    node.log.change_rivalry(|rivalry| {
+        rivalry.copy_choices(log.ledger(), other);
+        rivalry.note_replacement(&log, &other.summary);
+        rivalry.hear(&log, is_served, other);
+    });
     node.log.rivalry().stops(log.ledger())
 }

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 use crate::ancestry::{Ancestry, LogSummary};
 use crate::founding::meeting::{successor, unsettled_sources};
 use crate::founding::plan::founders;
+use crate::founding::precedence::Rivalry;
 use crate::membership::lost_disks::LostDisks;
 use crate::membership::policy::{Member, is_locked};
 use crate::node::Node;
@@ -199,6 +200,10 @@ impl<'a> Survey<'a> {
             && next.summary.ledger() != self.best.ledger()
         {
             (self.best, self.rivals) = (next.summary.clone(), BTreeSet::new());
+            if own.summary.last.is_none() {
+                // It may have copied the choices of a ledger that it was about to follow.
+                node.log.change_rivalry(|rivalry| rivalry.given_up.clear());
+            }
         }
         let ours = self.best.ledger().or(node.log.ledger());
         for Report { summary, .. } in answers.iter().copied().chain([&own]) {
@@ -220,7 +225,11 @@ impl<'a> Survey<'a> {
         self.is_served =
             answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
         node.log.change_rivalry(|rivalry| {
-            answers.iter().for_each(|answer| rivalry.hear(&self.best, self.is_served, answer));
+            for answer in answers {
+                rivalry.copy_choices(own.summary.ledger().or(ours), answer);
+                rivalry.note_replacement(&self.best, &answer.summary);
+                rivalry.hear(&self.best, self.is_served, answer);
+            }
         });
         let unsettled = self.best.ancestry.as_ref().map(|it| unsettled_sources(&own, it, answers));
         self.unsettled = unsettled.unwrap_or_default();
@@ -282,7 +291,14 @@ impl<'a> Survey<'a> {
             // A member that has lost the log of another ledger can no longer show that it replaced
             // this one. If this one serves or the member is pledged to it, the operator has kept it.
             let is_kept = self.is_served || report.is_pledged_to(&self.best);
-            last.replaces(ancestry.id) && report.held().last.is_none() && !is_kept
+            // An operator may also end a split by emptying all the disks of the other side.
+            let is_emptied = |it: &Report| {
+                Rivalry::read(&it.extensions).is_emptied(last.ledger, ancestry.id, &reports)
+            };
+            last.replaces(ancestry.id)
+                && report.held().last.is_none()
+                && !is_kept
+                && !reports.iter().any(is_emptied)
         })
     }
 

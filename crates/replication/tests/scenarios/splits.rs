@@ -182,6 +182,47 @@ fn a_replaced_ledger_that_the_operator_has_kept_goes_on_when_the_other_returns()
 }
 
 #[test]
+fn a_choice_outlasts_the_disks_of_the_anchors_that_were_told_of_it() {
+    let mut cluster = serve_apart(3, 18);
+    cluster.heal();
+    the_others_stop(&mut cluster);
+    let image = cluster.disk(0).copy();
+    choose(&mut cluster, 1);
+    for anchor in 1..3 {
+        cluster.commits_through(&[0, 1, 2]);
+        cluster.until(|it| it.members(0)[0] == [0, 1, 2]);
+        cluster.restart_after(anchor, MemoryDisk::wipe);
+    }
+    cluster.commits_through(&[0, 1, 2]);
+    cluster.until(|it| it.members(0)[0] == [0, 1, 2]);
+    cluster.take_restarts();
+    cluster.restart_after(0, |disk| disk.roll_back(&image));
+    cluster.always(ms(6_000), |it| !it.status(0).serving);
+    cluster.commits_through(&[1, 2]);
+    assert_eq!(cluster.take_restarts(), []);
+}
+
+#[test]
+fn emptying_the_recovered_side_ends_a_split_although_its_record_of_the_membership_is_kept() {
+    let mut cluster = Cluster::serving(3, 19);
+    cluster.record_memberships();
+    cluster.allow_splits();
+    cluster.kill(0);
+    keep(&mut cluster, 1, "before the order");
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    cluster.start(0);
+    force_recovery(&mut cluster);
+    cluster.commits_through(&[0]);
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.always(ms(3_000), only_anchor_0_serves);
+    assert_eq!(cluster.awaited(1), Some(Awaited::Choice(vec![id(0)])));
+    cluster.restart_after(0, MemoryDisk::wipe);
+    cluster.commits_through(&[0, 1, 2]);
+    assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == ["before the order"]));
+    cluster.take_restarts();
+}
+
+#[test]
 fn the_operator_can_keep_a_ledger_from_which_two_others_were_founded() {
     let mut cluster = Cluster::serving(3, 14);
     cluster.allow_splits();

@@ -88,6 +88,7 @@ impl Meetings {
             ..report_of(speaker, self.0[*ledger].clone())
         };
         let Replica { ledger, rivalry, .. } = &mut world.replicas[listener];
+        rivalry.copy_choices(self.0[*ledger].ledger(), &report);
         rivalry.hear(&self.0[*ledger], true, &report);
     }
 
