@@ -433,10 +433,10 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [712](bug-712-container-backup-empties-the-last.md): a failed backup in a container empties the last good one.
 - [713](bug-713-stale-server-replaces-a-backup.md): a server that missed a revocation of certificates replaces the backup.
 - [714](bug-714-second-servers-backup-drops-files.md): a backup from a second server drops the first one's files.
-- [715](bug-715-restore-beside-live-anchors.md): `restore` founds a second cluster beside serving anchors.
+- [715](bug-715-restore-beside-live-anchors.md) (open): `restore` founds a second cluster beside serving anchors.
 - [716](bug-716-restore-takes-refusal-for-death.md): `restore` takes anchors that refuse its certificate for dead.
 - [717](bug-717-repeated-restore-makes-one-server.md): a repeated `restore` reports three servers and has made one.
-- [718](bug-718-rotation-drops-a-name.md): `secrets rotate` drops a name that was added before.
+- [718](bug-718-rotation-drops-a-name.md) (open): `secrets rotate` drops a name that was added before.
 - [719](bug-719-terminals-counts-lost.md): a removal or an orderly stop loses terminals' counts.
 - [720](bug-720-stale-revoke-dialog.md): a stale Revoke dialog revoked another operator's new key.
 - [721](bug-721-joined-turns-change-a-chats-id.md): a private chat on `/v1/messages` reached peers if the user wrote twice in a row.
@@ -544,6 +544,8 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [937](bug-937-two-cells-added-together-share-a-name.md) (open): two cells that are added together give one name to two models (open).
 - [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md) (open): a rolled-back directory that is chosen disagrees with its cells (open).
 - [939](bug-939-accepted-rollback-and-erasures.md): accepting a rollback did not say that erased replies had come back.
-- [942](bug-942-greeting-gets-400.md): a chat that opened with the assistant's greeting got 400.
+- [940](bug-940-choice-is-forgotten.md) (open): a ledger that was given up displaced the chosen one.
+- [941](bug-941-emptied-rival.md): emptying the rival's disk did not end a split.
+- [942](bug-942-greeting-gets-400.md) (open): a chat that opened with the assistant's greeting got 400.
 - [943](bug-943-cache-without-blobs-calls-the-hub.md): a cache without blobs called the hub at every start.
 - [944](bug-944-unread-file-stops-embeddings.md): a file that nothing reads stopped embeddings.

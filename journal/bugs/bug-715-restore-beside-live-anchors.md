@@ -11,3 +11,6 @@ It also asks the members that a surviving folder or the command names, and liste
 
 ## Test
 `a_pilots_backup_is_not_restored_beside_the_servers_that_joined_later`
+
+## Still open
+A live anchor at an address that nothing records is missed if it also refuses the backup's certificate, or if another anchor answers with no ledger. This was found by reading, and has no test.

@@ -11,3 +11,6 @@ It also keeps the names in the current certificates.
 
 ## Test
 `a_rotation_with_an_old_copy_of_the_authoritys_key_keeps_every_name`
+
+## Still open
+A rotation reads the names from its own folder and key only, so it drops one that both lack. Asking the other servers would cure that. It has no test.
