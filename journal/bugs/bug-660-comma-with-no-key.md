@@ -6,8 +6,10 @@
 
 **Cause.** llguidance subtracts the named keys from the pattern, and does not notice that nothing is left.
 
-**Fix.** The pattern's matches are listed, within a budget of 64 KiB. If the object names them all, the pattern becomes `properties`. Compiling it to an automaton would cover more, but this runs outside the sandbox.
+**Fix.** The pattern's matches are listed, within a budget of 64 KiB. If the schema names them all, in any of its parts, the pattern becomes `properties`. Compiling it to an automaton would cover more, but this runs outside the sandbox.
 
-**Cost.** None. The dead end remains for a pattern with flags or with a negated or Unicode class, and where `required` comes from another part of an `allOf`.
+The first fix looked only at the object's own keywords, and gave up on flags and on negated or Unicode classes. Each class is now read by `regex-syntax`, and charged to the budget, since folding the cases of a large one takes milliseconds. A `$ref` into a pattern is pointed at a copy.
 
-**Test.** `no_comma_follows_the_last_key_that_a_pattern_can_match`. `no_comma_follows_the_last_key_although_another_part_requires_it` is expected to fail.
+**Cost.** A pattern whose keys an unrelated object happens to name is replaced too, which fixes the order of those keys.
+
+**Tests.** `no_comma_follows_the_last_key_that_a_pattern_can_match` and `no_comma_follows_the_last_key_although_another_part_requires_it`.

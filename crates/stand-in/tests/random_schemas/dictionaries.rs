@@ -71,13 +71,31 @@ fn a_key_that_two_patterns_match_fits_both() {
 }
 
 #[test]
-#[should_panic(expected = "a dead end")]
 fn no_comma_follows_the_last_key_although_another_part_requires_it() {
-    let closed = json!({"patternProperties": {"^a$": {"const": 1}}, "additionalProperties": false});
-    let schema = json!({"type": "object", "allOf": [closed, {"required": ["a"]}]});
-    let request = prepare(&schema).unwrap_or_else(|error| {
-        assert!(!error.message.contains("NoExtensionBias"), "the trial met a dead end");
-        panic!("{error}")
-    });
-    (0..20).for_each(|seed| _ = babble(&request, &mut Dice(seed)));
+    let patterns = [
+        ("^a$", &["a"][..]),
+        ("^(?i:a)$", &["a", "A"]),
+        ("^((?i)[a-b])c$", &["ac", "bc", "Ac", "Bc"]),
+        (r"^[^\x00-`c-\x{10FFFF}]$", &["a", "b"]),
+        (r"^[\p{Lu}&&A-B]$", &["A", "B"]),
+    ];
+    for (pattern, keys) in patterns {
+        let closed =
+            json!({"patternProperties": {pattern: {"const": 1}}, "additionalProperties": false});
+        let required = json!({"required": keys});
+        let same = json!({"$ref": format!("#/allOf/0/patternProperties/{pattern}")});
+        for mut schema in [
+            json!({"allOf": [closed, required]}),
+            json!({"allOf": [closed, required], "$defs": {"same": same}}),
+            json!({"anyOf": [closed], "required": keys}),
+            json!({"$ref": "#/$defs/closed", "$defs": {"closed": closed}, "required": keys}),
+        ] {
+            schema["type"] = "object".into();
+            let request = prepare(&schema).unwrap_or_else(|error| panic!("{error} in {schema}"));
+            let expected = Value::from_iter(keys.iter().map(|&key| (key, 1)));
+            let replies = Vec::from_iter((0..10).filter_map(|it| babble(&request, &mut Dice(it))));
+            let is_whole = |it: &String| serde_json::from_str::<Value>(it).unwrap() == expected;
+            assert!(replies.len() > 5 && replies.iter().all(is_whole), "{replies:?} in {schema}");
+        }
+    }
 }
