@@ -8,6 +8,8 @@
 
 **Fix.** `python/rewriting.rs` edits the source by its syntax tree. That corrects `~` with floats, the escapes in literals, `+` beside a filter that marks a string safe, the truth of an empty `select`, a dictionary's method that is not called, and `%` on a literal. `\N` is an error. Each of the 220 templates that the package `trl` ships gave the same results before and after, for a plain chat and one with tools.
 
-**Cost, and what is left.** It uses minijinja's unstable interface. Still open: `loop.revindex` over a string, and `+` on a safe string that is in a variable, give other text. `%` on a variable, `varargs`, `cycler` with several arguments, `is callable` and `pprint` fail with an error. A few constructs succeed where Jinja2 fails.
+That first fix judged from the source whether a string was marked safe, and so missed one in a variable. Now, in a template that marks any string, `+`, `*`, subscripts, methods and filters look at the mark as they run. `%` always does, and a loop over a string counts its characters.
 
-**Test.** 21 more recorded cases in `methods_filters_and_line_ends_give_what_they_do_in_jinja2`. `what_is_added_to_a_safe_variable_is_escaped` is expected to fail.
+**Cost.** It uses minijinja's unstable interface. `varargs`, `cycler` with several arguments, `is callable` and `pprint` are refused with an error, as the manual says. A few constructs succeed where Jinja2 fails.
+
+**Test.** `methods_filters_and_line_ends_give_what_they_do_in_jinja2`, in which 30 recorded cases failed before the second fix.

@@ -8,8 +8,8 @@
 
 **Fix.** A conversion records every token that the tokenizer names, with the defaults of its class, and the template gets exactly those. See [the design](../publishers-libraries.md).
 
-**Cost, and what is left.** Standard GGUF files and earlier conversions are as before.
+A standard GGUF file's template gets the seven tokens that such a file can name, and none that it does not name. The fingerprint's samples still get the two that they had, so no fingerprint changes.
 
-**Test.** `a_template_gets_exactly_the_tokens_that_the_tokenizer_names`, in `hub`.
+**Cost.** A conversion by 0.2.0 recorded no other tokens. It gets them when the operator converts it again, which the changelog asks for.
 
-**Still open.** A standard GGUF file's template gets only `bos_token` and `eos_token`. `a_template_gets_the_padding_token_that_a_standard_file_names` shows it, and is expected to fail.
+**Tests.** `a_template_gets_exactly_the_tokens_that_the_tokenizer_names` and `a_template_gets_the_padding_token_that_a_standard_file_names`, in `hub`.

@@ -8,8 +8,8 @@
 
 **Fix.** A conversion records the pairs, and the `tokenizers` library, which `transformers` itself uses, merges them. Refusing a vocabulary with unreachable tokens was the alternative, but padded vocabularies have those. The refusal of merges that are out of order is gone, since they now work.
 
-**Cost, and what is left.** Standard GGUF files and earlier conversions are as before.
+A standard byte-level GGUF file lists its pairs too, as a conversion by 0.2.0 does, and they are now followed. A prompt is tokenized once, so old and new anchors can finish each other's replies.
 
-**Test.** `only_the_listed_pairs_are_merged_and_in_their_order`, in `hub`.
+**Cost.** Such a file loads a second tokenizer, which only the fingerprint's samples use. A SentencePiece conversion by 0.2.0 has no pairs, and is merged by score until it is converted again.
 
-**Still open.** A standard GGUF file's tokenizer merges pairs that the file does not list. `only_the_pairs_that_a_standard_file_lists_are_merged` shows it, and is expected to fail.
+**Tests.** `only_the_listed_pairs_are_merged_and_in_their_order` and `only_the_pairs_that_a_standard_file_lists_are_merged`, in `hub`.

@@ -8,6 +8,8 @@
 
 **Fix.** After a second refusal, empty replies are left out, and an empty turn of the user's goes before a greeting. After a third, the user's empty turns become `...`. Joining the greeting to the question would bring back bug 666.
 
-**Cost, and what is left.** Up to two more renderings of a refused chat. A template that refuses every plain turn of the assistant's, as K2 Horizon's does, still gives 400, where the previous release made one question of the chat.
+K2 Horizon's template refuses any turn of the assistant's that has no field for its reasoning. So each shape that is refused is tried again with an empty `reasoning_content`, which is true of a chat whose reasoning was dropped.
 
-**Test.** `greetings_and_empty_turns_are_served_by_a_template_that_refuses_both`, in `chat-template`. The test of bug 666 expected the refusal, and now expects the exact prompt.
+**Cost.** A refused chat is rendered up to ten times.
+
+**Test.** `greetings_and_empty_turns_are_served_by_a_template_that_refuses_both` and `a_template_that_demands_a_replys_reasoning_is_given_an_empty_one`, in `chat-template`. The test of bug 666 expected the refusal, and now expects the exact prompt.

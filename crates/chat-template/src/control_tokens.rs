@@ -27,6 +27,8 @@ const ROLES: [&str; 4] = ["system", "user", "assistant", "tool"];
 pub struct ControlTokens {
     /// The variables that spell a token, such as `bos_token`, and their values.
     pub named: Vec<(String, String)>,
+    /// Those that a fingerprint's samples get. See [`model::PromptOptions::is_sample`].
+    pub named_in_samples: Vec<(String, String)>,
     /// Every control token. No spelling is empty.
     pub all: Vec<(Token, String)>,
 }

@@ -32,11 +32,10 @@ const QUICK_PROMPT_BYTES: usize = 128 << 10;
 /// written to the log.
 const MAX_REASON_BYTES: usize = 200;
 
-/// A template's source, and the values that are the same for every chat.
+/// A template's source, with its control tokens marked.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Program {
     pub(crate) source: String,
-    pub(crate) named_tokens: Vec<(String, String)>,
 }
 
 /// What a template is to render.
@@ -151,8 +150,7 @@ impl Service for Renderer {
 
 impl Program {
     fn marked_by(&self, spare: SpareMarks) -> Self {
-        let named = self.named_tokens.iter().map(|(name, it)| (name.clone(), spare.swap(it)));
-        Self { source: spare.swap(&self.source), named_tokens: named.collect() }
+        Self { source: spare.swap(&self.source) }
     }
 }
 
@@ -165,9 +163,6 @@ fn environment(program: &Program) -> Result<Environment<'static>, Failure> {
     environment.add_function("raise_exception", |reason: &Value| {
         Err::<(), _>(invalid("it raised an exception").with_source(Raised(reason.to_string())))
     });
-    for (name, spelling) in &program.named_tokens {
-        environment.add_global(name.clone(), spelling.as_str());
-    }
     // Jinja2 reads every kind of line end as a line feed.
     let source = program.source.replace("\r\n", "\n").replace('\r', "\n");
     let source = without_generation_tags(&source);

@@ -55,6 +55,9 @@ impl From<Error> for Unservable {
 pub struct ChatTemplate {
     jinja: Jinja,
     marks: Marks,
+    /// These two are as in [`ControlTokens`], but marked.
+    named_tokens: Vec<(String, String)>,
+    named_in_samples: Vec<(String, String)>,
     call_format: Result<CallFormat, NoCallFormat>,
     needs_short_ids: bool,
     /// The model may reason before it answers.
@@ -91,10 +94,11 @@ impl ChatTemplate {
 
     fn marked(source: &str, controls: &ControlTokens, marks_roles: bool) -> Result<Self, Error> {
         let marks = Marks::new(controls, marks_roles)?;
-        let named = controls.named.iter().map(|(name, it)| (name.clone(), marks.mark(it)));
-        let program = Program { source: marks.mark(source), named_tokens: named.collect() };
+        let mark = |(name, spelling): &(String, String)| (name.clone(), marks.mark(spelling));
         Ok(Self {
-            jinja: Jinja::new(program),
+            jinja: Jinja::new(Program { source: marks.mark(source) }),
+            named_tokens: controls.named.iter().map(mark).collect(),
+            named_in_samples: controls.named_in_samples.iter().map(mark).collect(),
             marks,
             call_format: Err(NoCallFormat::ToolsIgnored),
             needs_short_ids: false,
@@ -225,9 +229,23 @@ impl ChatTemplate {
         options: &PromptOptions,
         add_generation_prompt: bool,
     ) -> Result<Vec<Piece>, Error> {
-        let rendering = self.rendering(messages, options, add_generation_prompt)?;
-        let prompt = self.jinja.render(&rendering, options.must_be_quick)?;
-        Ok(self.marks.split(prompt, rendering.spare_marks))
+        let render = |has_reasoning| {
+            let rendering =
+                self.rendering(messages, options, add_generation_prompt, has_reasoning)?;
+            let prompt = self.jinja.render(&rendering, options.must_be_quick)?;
+            Ok(self.marks.split(prompt, rendering.spare_marks))
+        };
+        let has_replies = messages.iter().any(|message| message.role == Role::Assistant);
+        match render(false) {
+            // Earlier reasoning is dropped from every chat, but some templates insist on the field.
+            refusal @ Err(Error::Refused(_)) if has_replies && !options.is_sample => {
+                match render(true) {
+                    Err(Error::Refused(_) | Error::Broken(_)) => refusal,
+                    rendered => rendered,
+                }
+            }
+            rendered => rendered,
+        }
     }
 }
 

@@ -4,6 +4,8 @@
 mod arguments;
 mod filters;
 mod json;
+mod markup;
+mod operators;
 mod printing;
 mod rewriting;
 mod strings;
@@ -23,6 +25,8 @@ pub(crate) fn imitate(environment: &mut Environment) {
     environment.add_filter("tojson", json::tojson);
     environment.add_filter("string", printing::str);
     filters::add_to(environment);
+    markup::add_to(environment);
+    operators::add_to(environment);
     rewriting::add_to(environment);
     // minijinja's own tests take `none` to be iterable, and a string or a dictionary not to be a
     // sequence.
@@ -36,13 +40,27 @@ pub(crate) fn imitate(environment: &mut Environment) {
 
 /// Calls a method of a string, a list or a dictionary. As in `transformers`, none changes its value.
 fn method(state: &mut State, value: &Value, name: &str, given: &[Value]) -> Result<Value, Error> {
+    match name {
+        "_attribute" => rewriting::attribute(value, from_args::<(&str,)>(given)?.0),
+        "_before_subscript" => Ok(markup::before_subscript(state, value)),
+        "_after_subscript" => Ok(markup::after_subscript(state, value)),
+        _ => markup::keep_mark(value, name, given, |given| own_method(state, value, name, given)),
+    }
+}
+
+/// A method that Python has, as opposed to one that only a rewritten source calls.
+fn own_method(
+    state: &mut State,
+    value: &Value,
+    name: &str,
+    given: &[Value],
+) -> Result<Value, Error> {
     if let Some(text) = value.as_str()
         && let Some(result) = strings::method(text, name, given)?
     {
         return Ok(result);
     }
     match (value.kind(), name) {
-        (_, "_attribute") => rewriting::attribute(value, from_args::<(&str,)>(given)?.0),
         (ValueKind::Seq | ValueKind::Map, "copy") => Ok(value.clone()),
         (ValueKind::Seq, "index") => {
             let (wanted,): (&Value,) = from_args(given)?;

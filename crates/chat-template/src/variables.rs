@@ -16,12 +16,13 @@ const MAX_ARGUMENT_VALUES: usize = 32 << 10;
 
 impl ChatTemplate {
     /// A rendering with the variables that `transformers` sets. Nothing in them can become a control
-    /// token.
+    /// token. With `has_reasoning`, each turn of the assistant's has an empty `reasoning_content`.
     pub(crate) fn rendering(
         &self,
         messages: &[Message],
         options: &PromptOptions,
         add_generation_prompt: bool,
+        has_reasoning: bool,
     ) -> Result<Rendering, Error> {
         check_arguments(messages)?;
         let mut numbers = LongNumbers::new(messages, options.tools);
@@ -37,10 +38,19 @@ impl ChatTemplate {
             variables["enable_thinking"] = (effort != "none").into();
         }
         let spare_marks = SpareMarks::for_chat(&variables.to_string())?;
+        let marked = |text: &str| spare_marks.map_or_else(|| text.into(), |it| it.swap(text));
         for (index, message) in messages.iter().enumerate() {
-            let role = self.marks.role(role(message.role));
-            let role = spare_marks.map(|spare| spare.swap(&role)).unwrap_or(role);
-            variables["messages"][index]["role"] = role.into();
+            let turn = &mut variables["messages"][index];
+            turn["role"] = marked(&self.marks.role(role(message.role))).into();
+            if has_reasoning && message.role == Role::Assistant {
+                turn["reasoning_content"] = "".into();
+            }
+        }
+        let named = if options.is_sample { &self.named_in_samples } else { &self.named_tokens };
+        for (name, spelling) in named {
+            if variables.get(name).is_none() {
+                variables[name] = marked(spelling).into();
+            }
         }
         Ok(Rendering {
             variables: variables.to_string(),

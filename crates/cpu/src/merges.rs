@@ -15,12 +15,15 @@ use crate::Error;
 use crate::gguf::{Gguf, count};
 use crate::vocabulary::{Kind, SPACE_MARK, Scheme, Vocabulary, byte_level_text};
 
+/// The pre-tokenizers of the families that take a word whole if it is a token, whatever the pairs say.
+/// A standard GGUF file has no key for that.
+const WHOLE_WORDS_FIRST: [&str; 4] = ["llama3", "llama-v3", "llama-bpe", "tekken"];
+
 pub(crate) enum Merges {
-    /// For a standard GGUF file. Any two neighbours that make a token are merged, beginning with the
-    /// earliest or best-scored token.
+    /// For a file that lists no pairs. Any two neighbours that make a token are merged, beginning with
+    /// the earliest or best-scored token.
     ByToken(Box<Kitoken>),
-    /// For a conversion. Only the pairs that its checkpoint lists are merged, by the library that
-    /// `transformers` uses.
+    /// Only the pairs that the file lists are merged, by the library that `transformers` uses.
     ByPair {
         steps: Configuration,
         pairs: Box<BPE>,
@@ -30,8 +33,13 @@ pub(crate) enum Merges {
 }
 
 impl Merges {
-    /// `pre` is the name of the file's pre-tokenizer.
-    pub(crate) fn read(file: &Gguf, vocabulary: &Vocabulary, pre: &str) -> Result<Self, Error> {
+    /// `pre` is the name of the file's pre-tokenizer. Also returns the merges for a fingerprint's
+    /// samples, if those need others. See [`model::PromptOptions::is_sample`].
+    pub(crate) fn read(
+        file: &Gguf,
+        vocabulary: &Vocabulary,
+        pre: &str,
+    ) -> Result<(Self, Option<Self>), Error> {
         let is_byte_level = vocabulary.scheme == Scheme::ByteLevel;
         let mut steps =
             Configuration { fallback: vec![Fallback::Bytes, Fallback::Skip], ..Default::default() };
@@ -42,14 +50,27 @@ impl Merges {
         if is_byte_level {
             steps.split = word_splits(pre)?;
         }
-        Ok(match file.own_flag("ignores_merges") {
-            None => Self::ByToken(by_token(file, vocabulary, steps)?.into()),
-            Some(ignores_merges) => Self::ByPair {
-                steps,
-                pairs: by_pair(file, vocabulary, ignores_merges)?.into(),
+        let spellings = file.array("tokenizer.ggml.tokens", MetadataValue::as_str)?;
+        let listed = |pairs, ignores_merges| {
+            by_pair(vocabulary, &spellings, pairs, ignores_merges).map(|pairs| Self::ByPair {
+                steps: steps.clone(),
+                pairs: pairs.into(),
                 letters: is_byte_level.then(byte_level_letters),
-            },
-        })
+            })
+        };
+        if let Some(ignores_merges) = file.own_flag("ignores_merges") {
+            let side = |key| file.array(key, |id| spellings.get(count(id)?).copied());
+            let pairs =
+                side("draftmesh.merges.left")?.into_iter().zip(side("draftmesh.merges.right")?);
+            return Ok((listed(pairs.collect(), ignores_merges)?, None));
+        }
+        let unlisted = Self::ByToken(by_token(file, vocabulary, steps.clone())?.into());
+        match file.array("tokenizer.ggml.merges", |pair| pair.as_str()?.split_once(' ')) {
+            Ok(pairs) if is_byte_level && !pairs.is_empty() => {
+                Ok((listed(pairs, WHOLE_WORDS_FIRST.contains(&pre))?, Some(unlisted)))
+            }
+            _ => Ok((unlisted, None)),
+        }
     }
 
     /// Appends the tokens of `text`.
@@ -95,19 +116,24 @@ fn by_token(file: &Gguf, vocabulary: &Vocabulary, steps: Configuration) -> Resul
         .map_err(|it| Error::Damaged(it.to_string()))
 }
 
-fn by_pair(file: &Gguf, vocabulary: &Vocabulary, ignores_merges: bool) -> Result<BPE, Error> {
-    let spellings = file.array("tokenizer.ggml.tokens", MetadataValue::as_str)?;
+fn by_pair(
+    vocabulary: &Vocabulary,
+    spellings: &[&str],
+    pairs: Vec<(&str, &str)>,
+    ignores_merges: bool,
+) -> Result<BPE, Error> {
     // Control tokens are left out, with the merges that lead to them, so that no text can yield one.
     let ordinary = vocabulary.of_kinds(&[Kind::Normal, Kind::Byte]);
     let ids: Vocab =
         ordinary.map(|(Token(id), _)| (spellings[id as usize].to_owned(), id)).collect();
-    let side = |key| file.array(key, |id| spellings.get(count(id)?).copied());
-    let pairs = side("draftmesh.merges.left")?.into_iter().zip(side("draftmesh.merges.right")?);
     let is_ordinary = |&(left, right): &(&str, &str)| {
         [left, right, &[left, right].concat()].iter().all(|&token| ids.contains_key(token))
     };
-    let pairs =
-        pairs.filter(is_ordinary).map(|(left, right)| (left.into(), right.into())).collect();
+    let pairs = pairs
+        .into_iter()
+        .filter(is_ordinary)
+        .map(|(left, right)| (left.into(), right.into()))
+        .collect();
     let builder = BPE::builder()
         .vocab_and_merges(ids, pairs)
         .ignore_merges(ignores_merges)

@@ -19,9 +19,22 @@ use crate::vocabulary::{Kind, SPACE_MARK, Scheme, Vocabulary};
 /// A text is encoded in pieces of this size, since the regex engine gives up on a much longer word.
 const PIECE_BYTES: usize = 256 << 10;
 
+/// A template's name for each token that a standard GGUF file can name, and GGUF's own spelling of it.
+const STANDARD_NAMED_TOKENS: [(&str, &str); 7] = [
+    ("bos_token", "bos"),
+    ("eos_token", "eos"),
+    ("unk_token", "unknown"),
+    ("sep_token", "seperator"),
+    ("pad_token", "padding"),
+    ("cls_token", "cls"),
+    ("mask_token", "mask"),
+];
+
 pub(crate) struct ChatTokenizer {
     vocabulary: Arc<Vocabulary>,
     merges: Merges,
+    /// Those for a fingerprint's samples, if they differ.
+    sample_merges: Option<Merges>,
     alphabet: Alphabet,
     /// The tokens that are matched whole in a text before any merging.
     user_defined: Verbatim,
@@ -54,9 +67,11 @@ impl ChatTokenizer {
         let pre = file.get("tokenizer.ggml.pre", MetadataValue::as_str).unwrap_or("default");
         let adds_bos =
             flag("add_bos_token").unwrap_or(is_sentence_piece || pre.starts_with("llama"));
+        let (merges, sample_merges) = Merges::read(file, &vocabulary, pre)?;
         Ok(Self {
             template: read_template(file, &vocabulary, template)?,
-            merges: Merges::read(file, &vocabulary, pre)?,
+            merges,
+            sample_merges,
             alphabet: Alphabet::of(&vocabulary),
             user_defined: Verbatim::new(&vocabulary, &[Kind::UserDefined]),
             special: Verbatim::new(&vocabulary, &[Kind::UserDefined, Kind::Control]),
@@ -70,12 +85,18 @@ impl ChatTokenizer {
     }
 
     /// The only control tokens that a piece of text can yield are those among the `verbatim`.
-    fn encode(&self, pieces: &[Piece], verbatim: &Verbatim, adds_bos: bool) -> Vec<Token> {
+    fn encode(
+        &self,
+        pieces: &[Piece],
+        verbatim: &Verbatim,
+        merges: &Merges,
+        adds_bos: bool,
+    ) -> Vec<Token> {
         let mut tokens = Vec::new();
         for piece in pieces {
             match piece {
                 Piece::Control(token, _) => tokens.push(*token),
-                Piece::Text(text) => self.encode_piece(text, verbatim, &mut tokens),
+                Piece::Text(text) => self.encode_piece(text, verbatim, merges, &mut tokens),
             }
         }
         // Add the beginning-of-text token if the text is empty, or if the model expects one and the
@@ -86,17 +107,23 @@ impl ChatTokenizer {
         tokens
     }
 
-    fn encode_piece(&self, text: &str, verbatim: &Verbatim, tokens: &mut Vec<Token>) {
+    fn encode_piece(
+        &self,
+        text: &str,
+        verbatim: &Verbatim,
+        merges: &Merges,
+        tokens: &mut Vec<Token>,
+    ) {
         let mut done = 0;
         for found in verbatim.finder.find_iter(text) {
-            self.merge(&text[done..found.start()], tokens);
+            self.merge(&text[done..found.start()], merges, tokens);
             tokens.push(verbatim.tokens[found.pattern()]);
             done = found.end();
         }
-        self.merge(&text[done..], tokens);
+        self.merge(&text[done..], merges, tokens);
     }
 
-    fn merge(&self, text: &str, tokens: &mut Vec<Token>) {
+    fn merge(&self, text: &str, merges: &Merges, tokens: &mut Vec<Token>) {
         let text = match self.vocabulary.scheme {
             Scheme::ByteLevel => text.to_owned(),
             Scheme::SentencePiece => {
@@ -111,7 +138,7 @@ impl ChatTokenizer {
         while !rest.is_empty() {
             let piece;
             (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
-            self.merges.encode(piece, tokens);
+            merges.encode(piece, tokens);
         }
     }
 }
@@ -146,11 +173,13 @@ impl Tokenizer for ChatTokenizer {
                 self.check_characters(text)?;
             }
         }
-        Ok((self.encode(&pieces, &self.user_defined, self.adds_bos_to_chats), format))
+        let merges =
+            self.sample_merges.as_ref().filter(|_| options.is_sample).unwrap_or(&self.merges);
+        Ok((self.encode(&pieces, &self.user_defined, merges, self.adds_bos_to_chats), format))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
-        self.encode(&[Piece::Text(text.into())], &self.special, self.adds_bos)
+        self.encode(&[Piece::Text(text.into())], &self.special, &self.merges, self.adds_bos)
     }
 
     fn check_characters(&self, text: &str) -> Result<(), Unservable> {
@@ -173,17 +202,24 @@ pub(crate) fn read_template(
 ) -> Result<ChatTemplate, Error> {
     let spell =
         |token: Token| String::from_utf8_lossy(&vocabulary.entries[token.0 as usize].bytes).into();
-    let named = match file.array("draftmesh.named_tokens", MetadataValue::as_str) {
+    let (named, named_in_samples) = match file
+        .array("draftmesh.named_tokens", MetadataValue::as_str)
+    {
         Ok(texts) => {
-            texts.as_chunks().0.iter().map(|&[name, it]| (name.into(), it.into())).collect()
+            let named = texts.as_chunks().0.iter().map(|&[name, it]| (name.into(), it.into()));
+            (named.clone().collect(), named.collect())
         }
-        Err(_) => vec![
-            ("bos_token".into(), spell(bos(file, vocabulary))),
-            ("eos_token".into(), spell(vocabulary.end_of_reply())),
-        ],
+        Err(_) => {
+            let named = STANDARD_NAMED_TOKENS.into_iter().filter_map(|(name, key)| {
+                Some((name.into(), spell(named_token(file, vocabulary, key)?)))
+            });
+            let in_samples =
+                [("bos_token", bos(file, vocabulary)), ("eos_token", vocabulary.end_of_reply())];
+            (named.collect(), in_samples.map(|(name, token)| (name.into(), spell(token))).into())
+        }
     };
     let all = vocabulary.of_kinds(&[Kind::Control]).map(|(token, _)| (token, spell(token)));
-    let controls = ControlTokens { named, all: all.collect() };
+    let controls = ControlTokens { named, named_in_samples, all: all.collect() };
     let own = |name| file.get(&format!("tokenizer.chat_template{name}"), MetadataValue::as_str);
     let source = match (replacement, own(""), own(".tool_use")) {
         (None, Some(usual), Some(for_tools)) => &with_template_for_tools(usual, for_tools),
@@ -193,8 +229,12 @@ pub(crate) fn read_template(
 }
 
 fn bos(file: &Gguf, vocabulary: &Vocabulary) -> Token {
-    let id = file.get("tokenizer.ggml.bos_token_id", count).filter(|&id| id < vocabulary.size());
-    id.map_or(vocabulary.end_of_reply(), |id| Token(id as u32))
+    named_token(file, vocabulary, "bos").unwrap_or(vocabulary.end_of_reply())
+}
+
+fn named_token(file: &Gguf, vocabulary: &Vocabulary, key: &str) -> Option<Token> {
+    let id = file.get(&format!("tokenizer.ggml.{key}_token_id"), count)?;
+    (id < vocabulary.size()).then_some(Token(id as u32))
 }
 
 impl Verbatim {

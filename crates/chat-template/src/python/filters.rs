@@ -19,8 +19,6 @@ pub(super) fn add_to(environment: &mut Environment) {
     });
     environment.add_filter("join", join);
     environment.add_filter("indent", indent);
-    environment.add_filter("escape", escape);
-    environment.add_filter("e", escape);
     // Its layout is not Python's, so a template that uses it must fail.
     environment.remove_filter("pprint");
     environment.add_filter("truncate", |state: &mut State, value: &Value, given: Given| {
@@ -78,14 +76,4 @@ fn indent(value: &Value, given: Given) -> Result<String, Error> {
         [if is_indented { &*indentation } else { "" }, line].concat()
     });
     Ok(lines.collect::<Vec<_>>().join("\n"))
-}
-
-fn escape(value: &Value) -> Value {
-    const ENTITIES: [(char, &str); 5] =
-        [('&', "&amp;"), ('<', "&lt;"), ('>', "&gt;"), ('"', "&#34;"), ('\'', "&#39;")];
-    if value.is_safe() {
-        return value.clone();
-    }
-    let escaped = ENTITIES.iter().fold(str(value), |text, (it, entity)| text.replace(*it, entity));
-    Value::from_safe_string(escaped)
 }

@@ -8,10 +8,10 @@ use minijinja::machinery::ast::{BinOp, BinOpKind, Expr};
 use minijinja::machinery::{Span, Token, parse, tokenize};
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Enumerator, Object, ObjectRepr, ValueKind};
-use minijinja::{Environment, Error, ErrorKind, State, Value};
+use minijinja::{Environment, Error, ErrorKind, Value};
 use regex::Regex;
 
-use super::printing::str;
+use super::markup;
 use super::syntax_tree::walk;
 
 /// In Jinja2 these filters give a generator, which is true even if it has no items.
@@ -23,9 +23,12 @@ const METHODS: [&str; 5] = ["items", "keys", "values", "get", "copy"];
 /// A source that minijinja renders as Jinja2 renders `source`.
 pub(crate) fn rewrite(source: &str, name: &str, syntax: &SyntaxConfig) -> Result<String, Error> {
     let tree = parse(source, name, syntax.clone())?;
-    let tokens = tokenize(source, false, syntax.clone()).collect::<Result<_, _>>()?;
-    let mut editor = Editor { tokens, edits: Vec::new() };
+    let tokens: Vec<_> = tokenize(source, false, syntax.clone()).collect::<Result<_, _>>()?;
+    let has_markup = filters_among(&tokens, &markup::MARKING).next().is_some();
+    let mut editor = Editor { tokens, has_markup, edits: Vec::new() };
     editor.correct_escapes(source)?;
+    editor.correct_loops();
+    editor.keep_marks_in_filters();
     walk(&tree, &mut |expression, is_called| editor.correct(expression, is_called));
     Ok(editor.apply(source))
 }
@@ -35,7 +38,10 @@ pub(super) fn add_to(environment: &mut Environment) {
     environment.add_filter("_generator", |items: &Value| {
         items.try_iter().map(|items| Value::from_object(Generator(items.collect())))
     });
-    environment.add_filter("_percent", percent);
+    environment.add_filter("_counted", |items: &Value| match items.as_str() {
+        Some(text) => text.chars().collect(),
+        None => items.clone(),
+    });
 }
 
 /// What `value.NAME` gives in Jinja2, if `NAME` is among the [`METHODS`].
@@ -50,6 +56,8 @@ pub(super) fn attribute(value: &Value, name: &str) -> Result<Value, Error> {
 
 struct Editor<'a> {
     tokens: Vec<(Token<'a>, Span)>,
+    /// Whether the template marks any string as safe. If not, it needs no correction for that.
+    has_markup: bool,
     /// Each replaces a part of the source. Those of an expression precede those of its operands.
     edits: Vec<(Range<usize>, String)>,
 }
@@ -78,6 +86,43 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// minijinja does not count a string's characters, so `loop.last` and the like would be wrong.
+    fn correct_loops(&mut self) {
+        let mut places = Vec::new();
+        for tag in self.tokens.split(|it| matches!(it.0, Token::BlockStart | Token::BlockEnd)) {
+            let [(Token::Ident("for"), _), ..] = tag else { continue };
+            let items = tag.iter().skip_while(|it| !matches!(it.0, Token::Ident("in"))).skip(1);
+            let (mut depth, mut may_end, mut spans) = (0, false, Vec::new());
+            for (token, span) in items {
+                if may_end && matches!(token, Token::Ident("if" | "recursive")) {
+                    break;
+                }
+                depth += nesting(token);
+                may_end = depth == 0 && !matches!(token, Token::Dot);
+                spans.push(range(*span));
+            }
+            places.extend(spans.first().zip(spans.last()).map(|(a, b)| a.start..b.end));
+        }
+        for place in places {
+            self.insert(place.start, "(");
+            self.insert(place.end, ")|_counted ");
+        }
+    }
+
+    fn keep_marks_in_filters(&mut self) {
+        let names = filters_among(&self.tokens, &markup::KEEPING).filter(|_| self.has_markup);
+        self.edits.extend(names.map(|start| (start..start, markup::KEEPING_PREFIX.into())));
+    }
+
+    fn keep_mark_in_subscript(&mut self, whole: Range<usize>) {
+        let end = self.tokens.partition_point(|it| range(it.1).start < whole.end);
+        if matches!(self.tokens[end - 1].0, Token::BracketClose) {
+            let bracket = self.operator_in(&whole, &Token::BracketOpen);
+            self.edits.push((bracket, "._before_subscript()[".into()));
+            self.insert(whole.end, "._after_subscript()");
+        }
+    }
+
     fn correct(&mut self, expression: &Expr, is_called: bool) {
         match expression {
             Expr::BinOp(it) => self.correct_operation(it, range(it.span())),
@@ -88,27 +133,37 @@ impl Editor<'_> {
                 let end = range(it.span()).end;
                 self.edits.push((end - it.name.len()..end, format!("_attribute('{}')", it.name)));
             }
+            Expr::GetItem(it) if self.has_markup => self.keep_mark_in_subscript(range(it.span())),
+            Expr::Slice(it) if self.has_markup => self.keep_mark_in_subscript(range(it.span())),
             _ => {}
         }
     }
 
     fn correct_operation(&mut self, operation: &BinOp, whole: Range<usize>) {
-        let operands = [&operation.left, &operation.right];
-        let (is_ready, filter): (fn(&Expr) -> bool, _) = match operation.op {
-            BinOpKind::Concat => (is_text, ")|string"),
-            BinOpKind::Add if operands.into_iter().any(is_markup) => (is_markup, ")|escape"),
-            BinOpKind::Rem if is_text(&operation.left) => {
-                self.edits.push((self.operator_in(&whole, &Token::Mod), "|_percent(".into()));
-                return self.insert(whole.end, ")");
-            }
+        let (sign, filter) = match operation.op {
+            BinOpKind::Add if self.has_markup => (Token::Plus, "|_plus("),
+            BinOpKind::Mul if self.has_markup => (Token::Mul, "|_times("),
+            BinOpKind::Rem => (Token::Mod, "|_percent("),
+            BinOpKind::Concat => return self.correct_concatenation(operation, whole),
             _ => return,
         };
-        let sign = if matches!(operation.op, BinOpKind::Add) { Token::Plus } else { Token::Tilde };
         let operator = self.operator_in(&whole, &sign);
+        // A long sum becomes a chain of filters, since the parser limits how deeply brackets nest.
+        let is_chained =
+            matches!(&operation.left, Expr::BinOp(it) if matches!(it.op, BinOpKind::Add));
+        let (open, close) = if is_chained { ("", "") } else { ("(", ")") };
+        self.insert(whole.start, open);
+        self.edits.push((operator, [close, filter].concat()));
+        self.insert(whole.end, ")");
+    }
+
+    fn correct_concatenation(&mut self, operation: &BinOp, whole: Range<usize>) {
+        let operator = self.operator_in(&whole, &Token::Tilde);
         let places = [whole.start..operator.start, operator.end..whole.end];
-        for (_, place) in operands.into_iter().zip(places).filter(|it| !is_ready(it.0)) {
+        let operands = [&operation.left, &operation.right].into_iter().zip(places);
+        for (_, place) in operands.filter(|it| !is_text(it.0)) {
             self.insert(place.start, "(");
-            self.insert(place.end, filter);
+            self.insert(place.end, ")|string");
         }
     }
 
@@ -118,11 +173,7 @@ impl Editor<'_> {
         let end = self.tokens.partition_point(|it| range(it.1).start < operation.end);
         let mut depth = 0;
         let found = self.tokens[..end].iter().rev().find(|(token, _)| {
-            match token {
-                Token::ParenClose | Token::BracketClose | Token::BraceClose => depth += 1,
-                Token::ParenOpen | Token::BracketOpen | Token::BraceOpen => depth -= 1,
-                _ => {}
-            }
+            depth += nesting(token);
             depth == 0 && std::mem::discriminant(token) == std::mem::discriminant(sign)
         });
         range(found.expect("the parser has seen it").1)
@@ -145,6 +196,28 @@ impl Editor<'_> {
     }
 }
 
+/// Where each filter with one of these `names` has its name.
+fn filters_among<'a>(
+    tokens: &'a [(Token, Span)],
+    names: &'a [&str],
+) -> impl Iterator<Item = usize> + 'a {
+    tokens.windows(2).filter_map(|pair| match pair {
+        [(Token::Pipe, _), (Token::Ident(name), span)] if names.contains(name) => {
+            Some(range(*span).start)
+        }
+        _ => None,
+    })
+}
+
+/// By how much a token changes the number of open brackets.
+fn nesting(token: &Token) -> i32 {
+    match token {
+        Token::ParenOpen | Token::BracketOpen | Token::BraceOpen => 1,
+        Token::ParenClose | Token::BracketClose | Token::BraceClose => -1,
+        _ => 0,
+    }
+}
+
 fn range(span: Span) -> Range<usize> {
     span.start_offset as usize..span.end_offset as usize
 }
@@ -161,29 +234,6 @@ fn is_text(expression: &Expr) -> bool {
         Expr::BinOp(it) => matches!(it.op, BinOpKind::Concat),
         _ => false,
     }
-}
-
-/// Whether an expression is sure to give a string that is marked safe. Python escapes whatever is
-/// added to one.
-fn is_markup(expression: &Expr) -> bool {
-    match expression {
-        Expr::Filter(it) => ["safe", "escape", "e"].contains(&it.name),
-        Expr::BinOp(it) if matches!(it.op, BinOpKind::Add) => {
-            is_markup(&it.right) || is_markup(&it.left)
-        }
-        _ => false,
-    }
-}
-
-/// Python's `format % values`.
-fn percent(state: &mut State, format: &Value, values: &Value) -> Result<Value, Error> {
-    let values =
-        if values.is_tuple() { values.try_iter()?.collect() } else { vec![values.clone()] };
-    let printable = values.into_iter().map(|value| match value.kind() {
-        ValueKind::Number | ValueKind::Bool => value,
-        _ => str(&value).into(),
-    });
-    state.apply_filter("format", &Vec::from_iter([format.clone()].into_iter().chain(printable)))
 }
 
 #[derive(Debug)]

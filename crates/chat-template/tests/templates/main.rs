@@ -35,7 +35,7 @@ const CONTROLS: [&str; 9] = [
 fn controls() -> ControlTokens {
     let all = (256..).map(Token).zip(CONTROLS.map(String::from)).collect();
     let named = vec![("bos_token".into(), "<s>".into()), ("eos_token".into(), "</s>".into())];
-    ControlTokens { named, all }
+    ControlTokens { named_in_samples: Vec::clone(&named), named, all }
 }
 
 fn template(source: &str) -> ChatTemplate {

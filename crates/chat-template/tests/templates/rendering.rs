@@ -131,6 +131,19 @@ fn greetings_and_empty_turns_are_served_by_a_template_that_refuses_both() {
 }
 
 #[test]
+fn a_template_that_demands_a_replys_reasoning_is_given_an_empty_one() {
+    let template = template(&format!(
+        "{{% for it in messages if it.role == 'assistant' and it.reasoning_content != '' %}}\
+         {{{{ raise_exception('no reasoning') }}}}{{% endfor %}}{PLAIN}"
+    ));
+    let turns = [(Role::System, "a"), (Role::User, "b"), (Role::Assistant, "c"), (Role::User, "d")];
+    assert_eq!(
+        prompt(&template, &turns.map(|(role, text)| Message::new(role, text)), &Default::default()),
+        "<s>system:a</s><s>user:b</s><s>assistant:c</s><s>user:d</s><s>assistant:"
+    );
+}
+
+#[test]
 fn a_chat_that_is_refused_in_every_shape_gets_the_templates_reason() {
     let template = template(&format!(
         "{{% for it in messages if it.role == 'assistant' %}}\
@@ -228,7 +241,6 @@ fn a_number_in_an_earlier_call_is_shown_with_all_its_digits() {
 }
 
 #[test]
-#[should_panic(expected = "Jinja2 escapes it")]
 fn what_is_added_to_a_safe_variable_is_escaped() {
     let template = template("{% set start = 'a' | safe %}{{ start + messages[0].content }}");
     assert_eq!(

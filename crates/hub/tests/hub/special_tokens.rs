@@ -141,7 +141,6 @@ fn standard_model(files: &Files, key: &str, value: &[u8]) -> CpuTarget {
 }
 
 #[test]
-#[should_panic(expected = "the template got no padding token")]
 fn a_template_gets_the_padding_token_that_a_standard_file_names() {
     let (halt, x) = (Token(FIRST_ADDED + 3), Token(b'x'.into()));
     let mut files = with(llama(), "tokenizer_config.json", "pad_token", json!("<halt>"));
@@ -154,7 +153,6 @@ fn a_template_gets_the_padding_token_that_a_standard_file_names() {
 }
 
 #[test]
-#[should_panic(expected = "a pair that is not listed was merged")]
 fn only_the_pairs_that_a_standard_file_lists_are_merged() {
     let ([xy, yz, xyz], merges) = ([337u32, 338, 339], ["y z", "x y", "xy z"]);
     let mut vocab = tokenizer_file()["model"]["vocab"].take();
