@@ -65,10 +65,12 @@ pub(crate) async fn create(
     }
     check_model(&gateway, &request, key.is_some()).await?;
     let name = ResponseId::new(&gateway.service, caller.id, key);
-    let seal = (!label.store).then(|| match secret(&headers).zip(key) {
-        Some((secret, key)) => label.seal(secret, key),
-        None => gateway.service.fresh_seal(),
-    });
+    let seals = match secret(&headers).zip(key) {
+        _ if label.store => Vec::new(),
+        Some((secret, key)) => label.seals(secret, key),
+        None => vec![gateway.service.fresh_seal()],
+    };
+    let seal = seals.first().copied();
     let model = request.model.clone().filter(|name| name != ANY_MODEL);
     let started = match history::resolve(&gateway, &caller, inputs).await {
         Ok(conversation) => {
@@ -89,7 +91,7 @@ pub(crate) async fn create(
         // first request was answered. So compare the requests as they were sent.
         Err(error) if key.is_some() => {
             let earlier = StoredResponse::new(&gateway, name, &caller);
-            earlier.repeat(&label, seal, model, streamed).await?.ok_or(error)?
+            earlier.repeat(&label, &seals, model, streamed).await?.ok_or(error)?
         }
         Err(error) => return Err(error),
     };

@@ -115,13 +115,19 @@ async fn a_response_is_not_sent_again_from_its_start_to_a_client_that_asks_for_t
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the ledger would take them for two requests")]
 async fn a_repeat_may_list_its_metadata_in_another_order() {
-    let mut labels = Vec::new();
-    for metadata in [json!({"a": "1", "b": "2"}), json!({"b": "2", "a": "1"})] {
+    for store in [true, false] {
         let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
-        ledger.call(&mut rig, RESPONSES, &[KEY], &with(RESPONSES, "metadata", metadata)).await;
-        labels.push(ledger.latest.unwrap().label);
+        for (metadata, status) in [
+            (json!({"b": "2", "a": "1", "c": "3"}), 200),
+            (json!({"a": "1", "b": "2", "c": "3"}), 200),
+            (json!({"c": "3", "b": "2", "a": "1"}), 200),
+            (json!({"c": "1", "b": "2", "a": "3"}), 422),
+        ] {
+            let mut body = with(RESPONSES, "metadata", metadata);
+            body["store"] = store.into();
+            let answer = ledger.call(&mut rig, RESPONSES, &[KEY], &body).await;
+            assert_eq!(answer.status, status, "{body}");
+        }
     }
-    assert!(labels[0] == labels[1], "the ledger would take them for two requests");
 }

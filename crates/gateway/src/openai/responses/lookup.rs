@@ -74,15 +74,23 @@ impl StoredResponse {
     pub(super) async fn repeat(
         &self,
         request: &StoredSettings,
-        seal: Option<SealKey>,
+        seals: &[SealKey],
         model: Option<String>,
         streamed: bool,
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
-        let Some(opened) = self.fetch(StreamAction::Find, seal).await? else { return Ok(None) };
+        let mut head = None;
+        for seal in seals.iter().copied().map(Some).chain(seals.is_empty().then_some(None)) {
+            let Some(opened) = self.fetch(StreamAction::Find, seal).await? else { return Ok(None) };
+            head = self.head(opened)?;
+            if head.is_some() {
+                break;
+            }
+        }
         let is_same = |head: &ResponseHead| {
-            head.label.digest == request.digest && model.is_none_or(|it| it == head.opened.model)
+            request.digests().any(|it| it == head.label.digest)
+                && model.is_none_or(|it| it == head.opened.model)
         };
-        let head = self.head(opened)?.filter(is_same).ok_or(Refusal::Conflict)?;
+        let head = head.filter(is_same).ok_or(Refusal::Conflict)?;
         Ok(Some((self.reread(&head, whole_copies(streamed)).await?, head)))
     }
 

@@ -227,7 +227,10 @@ impl ResponseParams {
             self.instructions.iter().map(|text| Message::new(Role::System, text)).collect();
         let mut request = ChatRequest::new(body, system, NAMES)?;
         request.start_only_if(refuse(body, WITHOUT_CHOICES));
-        let (echo, chat) = (self.echo(body).to_string(), &mut request.chat);
+        let (mut echo, chat) = (self.echo(body), &mut request.chat);
+        let unsorted_echo = echo.to_string();
+        echo["metadata"].sort_all_objects();
+        let echo = echo.to_string();
         chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
         let format = self.text.and_then(|text| text.format);
         chat.json_schema = format.map_or(Ok(None), |format| format.json_schema("text.format"))?;
@@ -236,9 +239,14 @@ impl ResponseParams {
         let included = self.include.iter().any(|it| it == "message.output_text.logprobs");
         chat.logprobs = (included || top > 0).then_some(top);
         let (stop, privacy) = (chat.stop.clone(), request.privacy);
-        let digest = blake3::hash(&protocol::encode(&(&*chat, &echo, privacy, inputs))).into();
+        let hash = |echo| blake3::hash(&protocol::encode(&(&*chat, echo, privacy, inputs))).into();
+        let digest = hash(&echo);
+        let unsorted_digest = (unsorted_echo != echo).then(|| hash(&unsorted_echo));
         let (size, input) = (ReplySize::of(chat), Vec::new());
-        Ok((request, StoredSettings { echo, digest, size, background, store, stop, input }))
+        Ok((
+            request,
+            StoredSettings { echo, digest, unsorted_digest, size, background, store, stop, input },
+        ))
     }
 
     /// The settings that a response repeats, with OpenAI's defaults.

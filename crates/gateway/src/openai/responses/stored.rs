@@ -10,9 +10,13 @@ use crate::openai::memory_estimate::ReplySize;
 pub(crate) struct StoredSettings {
     /// A JSON object of the settings that the response repeats.
     pub(super) echo: String,
-    /// A digest of the request as it was sent. It covers the ids of the responses that the request
-    /// refers to, and not their text.
+    /// A digest of the request, with its `metadata` sorted. It covers the ids of the responses that
+    /// the request refers to, and not their text.
     pub(super) digest: [u8; 32],
+    /// The digest with the `metadata` in the order sent, if that differs. A response that release
+    /// 0.2.0 stored has this one.
+    #[serde(skip)]
+    pub(super) unsorted_digest: Option<[u8; 32]>,
     pub(super) size: ReplySize,
     pub(super) background: bool,
     pub(super) store: bool,
@@ -25,10 +29,15 @@ pub(crate) struct StoredSettings {
 }
 
 impl StoredSettings {
-    /// The key that seals this response if it is not to be stored. Only a repeat of the request can
-    /// derive it again, since no disk has the API key's `secret` or the `idempotency_key`.
-    pub(super) fn seal(&self, secret: &str, idempotency_key: &[u8]) -> SealKey {
-        let material = protocol::encode(&(secret, idempotency_key, self.digest));
-        SealKey(blake3::derive_key("draftmesh sealed response", &material))
+    /// The digests that a response to this request may have. A new one gets the first.
+    pub(super) fn digests(&self) -> impl Iterator<Item = [u8; 32]> {
+        [self.digest].into_iter().chain(self.unsorted_digest)
+    }
+
+    /// For each of those, the key that seals the response if it is not to be stored. Only a repeat of
+    /// the request can derive it again, since no disk has the API key's `secret` or the `idempotency_key`.
+    pub(super) fn seals(&self, secret: &str, idempotency_key: &[u8]) -> Vec<SealKey> {
+        let materials = self.digests().map(|it| protocol::encode(&(secret, idempotency_key, it)));
+        materials.map(|it| SealKey(blake3::derive_key("draftmesh sealed response", &it))).collect()
     }
 }
