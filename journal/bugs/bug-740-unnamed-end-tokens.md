@@ -10,4 +10,6 @@
 
 **Cost, and what is left.** A standard GGUF file is still judged by spelling. llama.cpp's logs, in its pull request 21760, show it overriding the same token. Changing that would change the file's fingerprint, and strand running replies at the upgrade. A newly converted Gemma has another vocabulary fingerprint than such a file, so its draft model must be converted too.
 
+Two other designs were weighed for standard files, and not built. Keeping the old fingerprints while changing the text would let old and new gateways spell one committed token in two ways. Choosing the reading by the ledger's recorded fingerprint fails for an empty anchor and for every terminal, since they load the model before they can ask.
+
 **Test.** `a_token_that_ends_another_familys_replies_does_not_end_this_models`, in `hub`. `a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens` is expected to fail.
