@@ -7,10 +7,10 @@
 
 use std::any::Any;
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
 use std::panic::panic_any;
 
+use imbl::OrdMap;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -68,7 +68,7 @@ impl Flavor for Hasher {
 
 /// A value and its checksum. Dereferencing it does not verify it, since it may
 /// be large, so call [`Self::verified`] before acting on it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checked<T> {
     value: T,
     checksum: u64,
@@ -214,20 +214,21 @@ impl<T: Serialize> FromIterator<T> for CheckedVec<T> {
 }
 
 /// A map that verifies whatever is read from it. The checksums are in a second map, with its own
-/// copy of each key, so that an entry which damage has hidden is noticed too.
+/// copy of each key, so that an entry which damage has hidden is noticed too. Clones share their
+/// entries, so changing one of them does not copy the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct CheckedMap<K, V> {
-    values: BTreeMap<K, V>,
-    checksums: BTreeMap<K, u64>,
+pub(crate) struct CheckedMap<K: Ord, V> {
+    values: OrdMap<K, V>,
+    checksums: OrdMap<K, u64>,
 }
 
-impl<K, V> Default for CheckedMap<K, V> {
+impl<K: Ord, V> Default for CheckedMap<K, V> {
     fn default() -> Self {
-        Self { values: BTreeMap::new(), checksums: BTreeMap::new() }
+        Self { values: OrdMap::new(), checksums: OrdMap::new() }
     }
 }
 
-impl<K: Ord + Clone, V: Serialize> CheckedMap<K, V> {
+impl<K: Ord + Clone, V: Clone + Serialize> CheckedMap<K, V> {
     pub(crate) fn insert(&mut self, key: K, value: V) {
         self.checksums.insert(key.clone(), checksum(&value));
         self.values.insert(key, value);
@@ -252,7 +253,7 @@ impl<K: Ord + Clone, V: Serialize> CheckedMap<K, V> {
 
     /// Lets a test change the entries and not their checksums, as faulty memory would.
     #[cfg(test)]
-    pub(crate) fn damage(&mut self) -> &mut BTreeMap<K, V> {
+    pub(crate) fn damage(&mut self) -> &mut OrdMap<K, V> {
         &mut self.values
     }
 }

@@ -3,6 +3,7 @@
 //! Only the ledger changes them. Within one ledger a grant is never removed and a revocation is never
 //! undone, so copies of its [`Grants`] can be merged in any order.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::num::NonZeroU32;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeId;
 use crate::cluster::names;
-use crate::integrity::CheckedMap;
+use crate::integrity::{Checked, CheckedMap};
 use crate::{AccountId, CallerId, CellId, JoinTokenId, Privacy};
 
 const MAX_NAME_CHARACTERS: usize = 64;
@@ -174,6 +175,10 @@ pub struct Grants {
     by_digest: CheckedMap<String, Grant>,
     /// The digest of each account's key.
     digests: CheckedMap<AccountId, String>,
+    /// The digests of the grants in force, by name, and of the operator keys among them. With these, a
+    /// change takes no longer among thousands of keys, while every stream waits for the ledger.
+    by_name: CheckedMap<String, BTreeSet<String>>,
+    operators: Checked<BTreeSet<String>>,
 }
 
 impl Grants {
@@ -182,12 +187,28 @@ impl Grants {
         let mut has_changed = false;
         for grant in grants {
             if !self.covers(&grant) {
+                self.index(&grant);
                 self.digests.insert(grant.caller().into(), grant.digest.clone());
                 self.by_digest.insert(grant.digest.clone(), grant);
                 has_changed = true;
             }
         }
         has_changed
+    }
+
+    /// Brings the indexes of the grants in force up to date with one that is new or newly revoked.
+    fn index(&mut self, grant: &Grant) {
+        let update = |digests: &mut BTreeSet<String>| match grant.is_in_force() {
+            true => digests.insert(grant.digest.clone()),
+            false => digests.remove(&grant.digest),
+        };
+        let Grant { name, kind, .. } = self.latest(grant).unwrap_or(grant).clone();
+        let mut namesakes = self.by_name.get(&name).cloned().unwrap_or_default();
+        update(&mut namesakes);
+        self.by_name.insert(name, namesakes);
+        if kind == Kind::OperatorKey {
+            self.operators.edit(update);
+        }
     }
 
     /// Makes a change, either whole or not at all.
@@ -225,7 +246,7 @@ impl Grants {
     }
 
     fn operators(&self) -> impl Iterator<Item = &Grant> {
-        self.iter().filter(|grant| grant.is_in_force() && grant.kind == Kind::OperatorKey)
+        self.operators.verified().iter().filter_map(|digest| self.by_digest.get(digest))
     }
 
     /// Whether this has `grant`, and its revocation if it is revoked.
@@ -279,7 +300,7 @@ impl Grants {
     /// The grants in force that have this name. There can be two only if a founding imported
     /// folders that had each given the name to another key.
     pub fn named(&self, name: &str) -> impl Iterator<Item = &Grant> {
-        self.iter().filter(move |grant| grant.is_in_force() && grant.name == name)
+        self.by_name.get(name).into_iter().flatten().filter_map(|digest| self.by_digest.get(digest))
     }
 }
 
@@ -340,7 +361,7 @@ mod tests {
     #[test]
     fn a_key_or_a_revocation_that_has_gone_bad_is_neither_acted_on_nor_passed_on() {
         fn only(keys: &mut Grants) -> &mut Grant {
-            keys.by_digest.damage().values_mut().next().unwrap()
+            keys.by_digest.damage().get_mut(&digest("app")).unwrap()
         }
         let revoked = Grant::new("app", Kind::ApiKey, KeyLimits::default(), "app").revoked();
         let account = revoked.caller().into();
@@ -351,7 +372,8 @@ mod tests {
             |keys| only(keys).kind = Kind::OperatorKey,
             |keys| only(keys).limits.trusted = true,
             |keys| {
-                let (digest, grant) = keys.by_digest.damage().pop_first().unwrap();
+                let (digest, grant) =
+                    keys.by_digest.damage().remove_with_key(&digest("app")).unwrap();
                 keys.by_digest.damage().insert(digest.to_uppercase(), grant);
             },
         ];
@@ -364,7 +386,7 @@ mod tests {
             assert!(stops(&|| _ = crate::encode(&keys)));
         }
         let mut keys = sound.clone();
-        let (_, digest) = keys.digests.damage().pop_first().unwrap();
+        let digest = keys.digests.damage().remove(&account).unwrap();
         keys.digests.damage().insert(AccountId::default(), digest);
         assert!(sound.is_revoked(account) && stops(&|| _ = keys.is_revoked(account)));
     }

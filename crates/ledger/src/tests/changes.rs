@@ -107,7 +107,6 @@ fn a_late_copy_of_a_servers_revocation_spares_the_key_that_has_the_name_by_now()
 /// Every token waits while a change is applied. The quickest of many revocations is compared, since
 /// a busy machine does not interrupt them all.
 #[test]
-#[should_panic(expected = "a revocation takes longer the more keys there are")]
 fn a_revocation_takes_about_as_long_among_thousands_of_keys_as_among_a_few() {
     let quickest_among = |keys: u32| {
         let name = |number| format!("key {number}");
