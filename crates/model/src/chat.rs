@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, Sampler, Sampling, Token,
-    Tokenizer, ToolChoice, Tools, grammar, noise,
+    LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, Role, Sampler, Sampling,
+    Token, Tokenizer, ToolChoice, Tools, grammar, noise,
 };
 
 /// The longest reply to a chat that sets no limit of its own.
@@ -113,7 +113,7 @@ impl Chat {
     ) -> Result<Request, Unservable> {
         self.check_settings(tokenizer)?;
         let (prompt, format) = self.prompt(tokenizer)?;
-        let max_tokens = self.reply_limit(prompt.len(), context_tokens)?;
+        let max_tokens = self.reply_limit(tokenizer, prompt.len(), context_tokens)?;
         let seed = self.seed.unwrap_or(fallback_seed);
         let sampling = Sampling {
             key: noise_key(seed),
@@ -196,18 +196,36 @@ impl Chat {
         Err(Unservable::new(field, message))
     }
 
-    fn reply_limit(&self, prompt_tokens: usize, context_tokens: usize) -> Result<u32, Unservable> {
+    fn reply_limit(
+        &self,
+        tokenizer: &dyn Tokenizer,
+        prompt_tokens: usize,
+        context_tokens: usize,
+    ) -> Result<u32, Unservable> {
         let room = u32::try_from(context_tokens.saturating_sub(prompt_tokens)).unwrap_or(u32::MAX);
         if room > 0 {
             return Ok(room.min(self.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)));
         }
+        let advice = match self.system_prompt_tokens(tokenizer) >= Some(context_tokens) {
+            true => "The system prompt alone leaves no room for a reply.",
+            false => "Shorten them to leave room for a reply.",
+        };
         // Begin the message with OpenAI's words, since client libraries recognise the error by
         // them.
         let message = format!(
             "This model's maximum context length is {context_tokens} tokens, and the messages take \
-             {prompt_tokens}. Shorten them to leave room for a reply."
+             {prompt_tokens}. {advice}"
         );
         Err(Unservable { exceeds_context: true, ..Unservable::new("messages", message) })
+    }
+
+    /// The length of the prompt if it had only the system prompt and the shortest of questions.
+    fn system_prompt_tokens(&self, tokenizer: &dyn Tokenizer) -> Option<usize> {
+        let system = self.messages.first().filter(|it| it.role == Role::System)?;
+        let messages = vec![system.clone(), Message::new(Role::User, "?")];
+        let shortest =
+            Self { must_be_quick: self.must_be_quick, date: self.date, ..Self::new(messages) };
+        Some(shortest.prompt(tokenizer).ok()?.0.len())
     }
 }
 

@@ -168,15 +168,13 @@ test("a patron is not blamed for the operator's settings, and the operator sees 
   await patron.page.locator(".note").getByText("The service could not answer this").waitFor();
 });
 
-test("expected to fail: a longer question is not blamed for an overlong system prompt", async (t) => {
+test("a longer question is not blamed for an overlong system prompt", async (t) => {
   await cluster.setPage({ system_prompt: TOO_LONG });
   t.after(() => cluster.setPage({ system_prompt: "" }));
   const patron = await arrive(t, 10);
   await patron.ask("When do you open on Sundays? ".repeat(4));
   const note = patron.page.getByText(/question is too long|could not answer/).first();
-  const advice = await note.textContent();
-  const check = () => assert.doesNotMatch(advice, /question is too long/, "the patron was blamed");
-  assert.throws(check, /the patron was blamed/);
+  assert.doesNotMatch(await note.textContent(), /question is too long/);
 });
 
 test("Continue in a full chat says so, and puts no words in the box", async (t) => {

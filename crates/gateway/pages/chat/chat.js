@@ -20,8 +20,6 @@ import {
 
 /** How often an empty chat asks whether the cluster has peers by now. */
 const SETTINGS_EVERY_MS = 60_000;
-/** If a first question of this many characters does not fit, the system prompt is to blame. */
-const SHORT_QUESTION = 100;
 
 let question = byId("question");
 const spoken = byId("spoken");
@@ -123,7 +121,7 @@ async function write(turn, { isNew = false } = {}) {
   } catch (error) {
     if (signal.aborted) return;
     if (error.status === 401) askForKey();
-    if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(turn));
+    if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(turn, error));
     else giveUp(turn, "refused");
   }
 }
@@ -132,11 +130,10 @@ const isTooLong = ({ status, code, param }) =>
   status === 413 || (code === "context_length_exceeded" && param === "messages");
 
 /** Asks the patron to shorten a question only if that could help. */
-function adviceOnLength(turn) {
+function adviceOnLength(turn, { message }) {
   const isFirst = turn === chat.turns[0];
-  if (isFirst && (turn.origin === "button" || turn.question.length <= SHORT_QUESTION))
-    return "refused";
-  if (turn.origin === "button") return "chat_full";
+  if (message.includes("The system prompt alone")) return "refused";
+  if (turn.origin === "button") return isFirst ? "refused" : "chat_full";
   return isFirst ? "question_too_long" : "chat_too_long";
 }
 
