@@ -216,7 +216,8 @@ pub struct ListRow {
 pub enum Presence {
     /// It is not.
     Gone,
-    /// It is running, but is not in the pool. Its [`Absence`] says why.
+    /// It is running, but is not in the pool. Its [`Absence`] says why. If that is unknown, the anchor has
+    /// only just started, and has yet to hear from it.
     Waiting,
     /// This many peers with its name are in the pool. These are the figures of the least trusted.
     Joined(u32, PeerStats),

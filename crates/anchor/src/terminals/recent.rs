@@ -14,12 +14,14 @@ use protocol::terminals::{
 };
 use speculation::PeerId;
 
-use super::entry::Entry;
+use super::entry::{Entry, REFRESH_MS};
 
 /// Peers leave an anchor that has been silent for this long.
 const STALL_MS: u64 = 3_000;
 /// A peer's last draft tokens may be accepted this long after it has left, if passes are slow.
 const LAST_TOKENS_MS: u64 = 30_000;
+/// A terminal that has not joined checks in once a minute.
+const CHECK_IN_MS: u64 = 70_000;
 /// A terminal that has not been seen for this long is taken to have been retired.
 pub(super) const RETIRE_AFTER: Duration = Duration::from_secs(90 * 24 * 3_600);
 /// How many of the ledger's rows are looked at for each batch.
@@ -56,6 +58,7 @@ pub(super) struct Recent {
     terminal_of: BTreeMap<PeerId, TerminalId>,
     /// When each of those connections was last in the pool.
     pooled_ms: BTreeMap<PeerId, u64>,
+    first_sampled_ms: Option<u64>,
     sampled_ms: Option<u64>,
     /// When a sample last came after a gap, which shows that this anchor had stalled.
     stall_ended_ms: Option<u64>,
@@ -110,6 +113,7 @@ impl Recent {
         name_of: impl Fn(DrafterId) -> String,
         now_ms: u64,
     ) {
+        self.first_sampled_ms.get_or_insert(now_ms);
         if self.sampled_ms.replace(now_ms).is_some_and(|ms| now_ms.abs_diff(ms) > STALL_MS) {
             self.stall_ended_ms = Some(now_ms);
         }
@@ -189,7 +193,28 @@ impl Recent {
 
     pub(super) fn page(&self, after: Option<TerminalId>, now_ms: u64) -> Vec<ListRow> {
         let entries = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded));
-        entries.take(PAGE_ROWS).map(|(&id, entry)| entry.to_row(id, now_ms)).collect()
+        let heard = entries.take(PAGE_ROWS).map(|(&id, entry)| entry.to_row(id, now_ms));
+        let mut rows = Vec::from_iter(heard);
+        if self.first_sampled_ms.is_none_or(|ms| now_ms.abs_diff(ms) < CHECK_IN_MS) {
+            rows.extend(self.awaited(after, now_ms).take(PAGE_ROWS));
+            rows.sort_by_key(|row| row.id);
+            rows.truncate(PAGE_ROWS);
+        }
+        rows
+    }
+
+    /// The terminals that may have been paused when this anchor started. No disk records a pause, so it
+    /// cannot tell them from missing ones until they have had time to check in.
+    fn awaited(&self, after: Option<TerminalId>, now_ms: u64) -> impl Iterator<Item = ListRow> {
+        let may_be_paused = self.saved.after(after).filter(move |(id, saved, _)| {
+            let is_recent = now_ms.abs_diff(saved.last_seen_ms) < 2 * REFRESH_MS;
+            is_recent && saved.absence == Absence::Unknown && !self.entries.contains_key(id)
+        });
+        may_be_paused.map(|(id, saved, _)| ListRow {
+            id,
+            terminal: Terminal { tokens: 0, ..saved.clone() },
+            presence: Presence::Waiting,
+        })
     }
 
     pub(super) fn forget(&mut self, retirements: &[Retirement], now_ms: u64) {

@@ -275,8 +275,7 @@ fn a_busy_anchors_crash_loses_no_count_that_the_list_has_shown() {
 }
 
 #[test]
-#[should_panic(expected = "the paused terminal is listed as missing")]
-fn a_paused_terminal_is_still_listed_as_paused_after_its_anchor_restarts() {
+fn a_paused_terminal_is_not_listed_as_missing_after_its_anchor_restarts() {
     let mut cluster = Cluster::default();
     // A gateway lists a saved terminal as missing unless some anchor says that it is present.
     let is_waiting = |it: &Cluster| {
@@ -291,4 +290,6 @@ fn a_paused_terminal_is_still_listed_as_paused_after_its_anchor_restarts() {
     cluster.run(20);
     assert!(cluster.list.get(peer(1, "desk").id).is_some());
     assert!(is_waiting(&cluster), "the paused terminal is listed as missing");
+    cluster.run(60);
+    assert!(!is_waiting(&cluster), "one that does not check in is awaited for ever");
 }

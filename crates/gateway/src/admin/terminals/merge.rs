@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use protocol::keys::{Grant, Grants};
-use protocol::terminals::{self, ListRow, Presence, Retirement, TerminalId, max_names};
+use protocol::terminals::{self, Absence, ListRow, Presence, Retirement, TerminalId, max_names};
 use protocol::{AnchorId, CellId, JoinTokenId};
 
 use super::list::{Filter, List, State, Terminal};
@@ -151,9 +151,17 @@ impl News {
             (Presence::Joined(_, own), Presence::Joined(_, others)) => own.status < others.status,
             (Presence::Joined(..), _) => true,
             (_, Presence::Joined(..)) => false,
-            _ if own.last_seen_ms == others.last_seen_ms => self.anchor.is_some(),
+            _ if own.last_seen_ms == others.last_seen_ms => self.knowledge() > other.knowledge(),
             _ => own.supersedes(others, now_ms),
         }
+    }
+
+    /// An anchor knows more than a ledger, and one that has heard from a terminal more than one that
+    /// only awaits it.
+    fn knowledge(&self) -> (bool, bool) {
+        let is_awaited =
+            (self.row.presence, self.row.terminal.absence) == (Presence::Waiting, Absence::Unknown);
+        (self.anchor.is_some(), !is_awaited)
     }
 
     fn into_row(self, branch: &str, is_revoked: bool) -> (Terminal, Vec<Retirement>) {

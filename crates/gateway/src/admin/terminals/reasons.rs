@@ -16,6 +16,9 @@ pub(super) fn explain(presence: Presence, absence: Absence, is_revoked: bool) ->
             (state.into(), reason)
         }
         _ if is_revoked => (State::Missing, "Its join token has been revoked".into()),
+        (Presence::Waiting, _) if absence == Absence::Unknown => {
+            (State::Starting, "Not known yet: an anchor has just started, and awaits it".into())
+        }
         (Presence::Gone, (state, reason)) if state != State::Missing => {
             (State::Missing, format!("No longer heard from. Before that: {reason}"))
         }
