@@ -9,7 +9,7 @@ It was a known issue of version 0.2.
 ## Fix
 `doctor` asks for each model by name, if there are several. A silent cell's anchors are taken from the layout, and count as spread evenly over its sites.
 
-Still open: two gateways with one host name and port count as one. Their reports have no other identity, and the totals of their counters are kept by that name.
+Two gateways with one host name and port also counted as one. Each process now has a random number, which an anchor passes on for as long as it has that gateway's link. So a second process of one name is a namesake if the first is still linked, and otherwise its successor. Putting an address into the name would have shown every upgraded gateway as lost.
 
 ## Test
-`a_silent_cell_still_counts_at_its_site` and `doctor_asks_each_model_of_a_service_for_a_reply`. `two_gateways_with_one_name_are_both_listed` is expected to fail.
+`a_silent_cell_still_counts_at_its_site` and `doctor_asks_each_model_of_a_service_for_a_reply`. For the namesakes, `two_gateways_with_one_name_are_both_listed_and_counted_through_a_restart`.

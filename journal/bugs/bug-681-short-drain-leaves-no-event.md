@@ -1,7 +1,11 @@
-# Bug 681 (open): a short drain leaves no event
+# Bug 681: a short drain left no event
 
-The dashboard shows no event for an anchor that is drained and resumed within five seconds. It was listed as a known issue of 0.2.
+**Found by** a review of the dashboard before release 0.2.
 
-Events are the differences between reports that are five seconds apart, and a report has only the present state. Sampling more often would only narrow the gap. The cure is a count of drains in the ledger and in a new message, which was not built.
+**Cause.** Events are the differences between reports that are five seconds apart, and a report had only the present state. Sampling more often would only narrow the gap.
 
-**Test.** `every_drain_is_marked_however_soon_its_anchor_is_resumed` is expected to fail.
+**Fix.** Each anchor counts its own drains, and sends the count with its report on links of version 15. A gateway marks those that the two reports do not show. A count in the ledger would have needed a new ledger version, and tells no more.
+
+**Cost.** One small message with each report.
+
+**Test.** `every_drain_is_marked_however_soon_its_anchor_is_resumed`.

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use protocol::AnchorId;
-use protocol::report::Report;
+use protocol::report::{Report, Supplement};
 use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -95,6 +95,8 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         say_working: Instant::now(),
         answers: JoinSet::new(),
         reports: JoinSet::new(),
+        link_version: version,
+        process: None,
     };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
@@ -116,7 +118,10 @@ struct Connection {
     working: BTreeSet<u64>,
     say_working: Instant,
     answers: JoinSet<ToGateway>,
-    reports: JoinSet<Option<ToGateway>>,
+    reports: JoinSet<Option<(u64, Report)>>,
+    link_version: u8,
+    /// The gateway's process is named in the reports for as long as this is kept.
+    process: Option<Arc<u64>>,
 }
 
 impl Connection {
@@ -154,8 +159,11 @@ impl Connection {
                     self.send(ToGateway::Working(self.working.iter().copied().collect())).await?;
                 }
                 Some(report) = next_result(&mut self.reports) => {
-                    if let Some(report) = report {
-                        self.send(report).await?;
+                    if let Some((request_id, report)) = report {
+                        if self.link_version >= Supplement::FIRST_LINK_VERSION {
+                            self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
+                        }
+                        self.send(ToGateway::Report { request_id, report: report.into() }).await?;
                     }
                 }
                 message = receiver.recv() => self.on_message(message?).await?,
@@ -235,7 +243,10 @@ impl Connection {
             FromGateway::GetReport { request_id, named } => {
                 self.reports.spawn(report(self.service.clone(), request_id, named));
             }
-            FromGateway::Publish(report) => self.service.status_client.publish(report),
+            FromGateway::Process(process) => _ = self.process.get_or_insert(process.into()),
+            FromGateway::Publish(report) => {
+                self.service.status_client.publish(report, self.process.as_ref())
+            }
             FromGateway::ChangeKeys { request_id, change } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
@@ -363,12 +374,12 @@ async fn report(
     service: Arc<GatewayService>,
     request_id: u64,
     named: Option<String>,
-) -> Option<ToGateway> {
+) -> Option<(u64, Report)> {
     let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
     let (ledger, instructions) = (service.ledger.report(), service.instructions.clone());
     let report = Report { anchor: service.anchor, serving, ledger, instructions, ..report };
-    Some(ToGateway::Report { request_id, report: Box::new(report) })
+    Some((request_id, report))
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::IntoResponse;
+use protocol::integrity::checksum;
 use protocol::report::GatewayReport;
 use serde::Deserialize;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -78,7 +79,7 @@ pub(crate) async fn history(
 pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
     let (started, mut ticks) = (Instant::now(), interval(SAMPLE_EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let metrics = gateway.service.metrics();
+    let (metrics, process) = (gateway.service.metrics(), checksum(&gateway.service.fresh_id()));
     // Wait for a link to an anchor first, or the first sample would show every anchor as down.
     gateway.service.models().await.ok();
     sleep(Duration::from_secs(1)).await;
@@ -87,6 +88,7 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
         ticks.tick().await;
         let own = GatewayReport {
             name: name.clone(),
+            process: Some(process),
             uptime: started.elapsed(),
             connections: metrics.connections.get() as u32,
             streams: metrics.followed.get() as u32,

@@ -255,6 +255,7 @@ impl Ledger {
             kept_streams: state.streams().ended().len() as u32,
             reserved_tokens,
             capacity_tokens,
+            drains: self.local.drains.load(Ordering::Relaxed),
         }
     }
 

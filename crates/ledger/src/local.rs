@@ -1,7 +1,7 @@
 //! This anchor's copy of the state, shared between the replica that writes it and those who read.
 
 use std::io::{self, Write};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use model::Fingerprint;
@@ -34,6 +34,8 @@ pub(crate) struct Local {
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
+    /// See [`LedgerReport::drains`](protocol::report::LedgerReport::drains).
+    pub drains: AtomicU32,
     /// See [`Ledger::full`](crate::Ledger::full).
     pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
@@ -78,6 +80,7 @@ impl Local {
             outbox,
             metrics,
             draining,
+            drains: AtomicU32::default(),
             full: watch::Sender::default(),
             grants: watch::Sender::default(),
             page: watch::Sender::default(),
@@ -137,6 +140,9 @@ impl Local {
         let mut state = self.unverified_state();
         let result = change(&mut state);
         let (anchors, anchor) = (state.anchors(), self.anchor);
+        if anchors.is_draining(anchor) && !*self.draining.borrow() && *self.has_joined.borrow() {
+            self.drains.fetch_add(1, Ordering::Relaxed);
+        }
         announce(&self.draining, anchors.is_draining(anchor));
         announce(&self.revision, (anchors.session(anchor), anchors.revision(anchor)));
         let (grants, page) = (state.settings().grants(), state.settings().page());

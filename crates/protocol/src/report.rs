@@ -40,11 +40,42 @@ pub struct Report {
     pub unread_cells: Vec<CellId>,
 }
 
+/// The parts of a [`Report`] that a link can carry only from [`Self::FIRST_LINK_VERSION`] on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Supplement {
+    drains: u32,
+    /// One for each of the report's gateways.
+    processes: Vec<Option<u64>>,
+}
+
+impl Supplement {
+    /// The first link version that has it.
+    pub const FIRST_LINK_VERSION: u8 = 15;
+
+    /// What encoding `report` would lose.
+    pub fn of(report: &Report) -> Self {
+        let processes = report.gateways.iter().map(|(_, gateway)| gateway.process).collect();
+        Self { drains: report.ledger.drains, processes }
+    }
+
+    /// Puts that back.
+    pub fn add_to(self, report: &mut Report) {
+        report.ledger.drains = self.drains;
+        for ((_, gateway), process) in report.gateways.iter_mut().zip(self.processes) {
+            gateway.process = process;
+        }
+    }
+}
+
 /// One gateway's status report, which anchors pass on to the other gateways.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GatewayReport {
     /// Its host and port.
     pub name: String,
+    /// A random number that tells its process from others of that name. It travels apart from the rest,
+    /// and is known only while the gateway has a link of version 15 to the anchor that passes this on.
+    #[serde(skip)]
+    pub process: Option<u64>,
     /// How long it has run.
     pub uptime: Duration,
     /// Clients that are connected.
@@ -89,6 +120,9 @@ pub struct LedgerReport {
     pub reserved_tokens: u64,
     /// The most that they may reserve.
     pub capacity_tokens: u64,
+    /// How often this anchor has been drained since it joined. It travels in the [`Supplement`].
+    #[serde(skip)]
+    pub drains: u32,
 }
 
 /// An anchor, as the ledger lists it.

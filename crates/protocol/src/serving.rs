@@ -27,7 +27,7 @@ use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::history::History;
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
-use crate::report::{GatewayReport, Report};
+use crate::report::{GatewayReport, Report, Supplement};
 use crate::terminals::{ListRequest, ListRow, ListSource};
 use crate::{
     AccountId, Address, AnchorId, CallerId, ChatTurn, Epoch, Position, Privacy, Site, StreamId,
@@ -183,6 +183,8 @@ pub enum FromGateway {
         /// The digest of its files.
         digest: [u8; 32],
     },
+    /// The [`GatewayReport::process`] of the `Publish` that follows. From link version 15.
+    Process(u64),
 }
 
 /// Work for an anchor's tokenizer.
@@ -414,6 +416,8 @@ pub enum ToGateway {
         /// The digest that the ledger has for that name, or `None` while its version keeps no such record.
         outcome: Result<Option<[u8; 32]>, Refusal>,
     },
+    /// Belongs to the `Report` that follows.
+    Supplement(Supplement),
 }
 
 /// How an anchor is doing.

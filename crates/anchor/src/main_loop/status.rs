@@ -1,7 +1,7 @@
 //! The pass loop's part of an anchor's status report. It is put together only when a gateway asks.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use protocol::Privacy;
@@ -37,8 +37,21 @@ pub struct StatusClient {
     questions: mpsc::Sender<Question>,
     started: Instant,
     privacy: Privacy,
-    /// Each gateway's latest report, and when it came.
-    gateways: Arc<Mutex<Vec<(Instant, GatewayReport)>>>,
+    gateways: Arc<Mutex<Vec<Published>>>,
+}
+
+/// A gateway's latest report.
+struct Published {
+    report: GatewayReport,
+    came: Instant,
+    /// Its link holds this. Once that has ended, another process of its name may be its successor.
+    process: Weak<u64>,
+}
+
+impl Published {
+    fn process(&self) -> Option<u64> {
+        self.process.upgrade().as_deref().copied()
+    }
 }
 
 impl StatusClient {
@@ -58,9 +71,11 @@ impl StatusClient {
         self.questions.try_send(Question::Report(named, answer)).ok()?;
         let work = work.await.ok()?;
         let mut gateways = self.gateways.lock().expect("no holder panics");
-        gateways.retain(|(came, _)| came.elapsed() < GATEWAY_REPORT_LIFE);
-        let gateways =
-            gateways.iter().map(|(came, report)| (came.elapsed(), report.clone())).collect();
+        gateways.retain(|it| it.came.elapsed() < GATEWAY_REPORT_LIFE);
+        let relayed = |it: &Published| {
+            (it.came.elapsed(), GatewayReport { process: it.process(), ..it.report.clone() })
+        };
+        let gateways = gateways.iter().map(relayed).collect();
         Some(Report {
             work,
             uptime: self.started.elapsed(),
@@ -78,14 +93,19 @@ impl StatusClient {
     }
 
     /// Keeps a gateway's report for the other gateways.
-    pub(crate) fn publish(&self, report: GatewayReport) {
+    pub(crate) fn publish(&self, report: GatewayReport, process: Option<&Arc<u64>>) {
         let mut gateways = self.gateways.lock().expect("no holder panics");
         // Two gateways may have one name, and each must still learn of the other's embedding model.
-        let is_replaced = |it: &GatewayReport| {
-            it.name == report.name && it.embedding_model == report.embedding_model
+        let is_replaced = |it: &Published| {
+            let is_another =
+                it.process().is_some_and(|other| Some(other) != process.map(|it| **it));
+            it.report.name == report.name
+                && it.report.embedding_model == report.embedding_model
+                && !is_another
         };
-        gateways.retain(|(came, it)| !is_replaced(it) && came.elapsed() < GATEWAY_REPORT_LIFE);
-        gateways.push((Instant::now(), report));
+        gateways.retain(|it| !is_replaced(it) && it.came.elapsed() < GATEWAY_REPORT_LIFE);
+        let process = process.map(Arc::downgrade).unwrap_or_default();
+        gateways.push(Published { report, came: Instant::now(), process });
     }
 }
 

@@ -32,7 +32,6 @@ async fn drains_marked_after_one_of(time: Duration) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "a short drain left no event")]
 fn every_drain_is_marked_however_soon_its_anchor_is_resumed() {
     let mut service = Service::apart_with(with_operator);
     service.cut_power(nodes(1).start..nodes(DIRECTORY).end);

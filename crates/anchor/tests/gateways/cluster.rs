@@ -413,6 +413,7 @@ impl Gateway {
             | ToGateway::Load(_)
             | ToGateway::PageChanged { .. }
             | ToGateway::Report { .. }
+            | ToGateway::Supplement(_)
             | ToGateway::Tokenized { .. } => {
                 panic!("it was not asked for")
             }

@@ -174,7 +174,23 @@ fn anchors(before: &Cluster, after: &Cluster) -> Vec<(Kind, String)> {
         };
         Some((kind, format!("{id} {what}.")))
     };
-    ids.into_iter().filter_map(event).collect()
+    let unseen = after.anchors.iter().flat_map(|anchor| unseen_drains(before, anchor));
+    ids.into_iter().filter_map(event).chain(unseen).collect()
+}
+
+/// The drains since `before` that a comparison of the anchor's roles does not show, with their resumes.
+fn unseen_drains(before: &Cluster, anchor: &Anchor) -> Vec<(Kind, String)> {
+    let Some(was) = before.anchors.iter().find(|it| it.id == anchor.id) else { return Vec::new() };
+    let activities = was.activity.as_ref().zip(anchor.activity.as_ref());
+    let drains = activities.map_or(0, |(then, now)| now.drains.saturating_sub(then.drains));
+    let is_drained = anchor.role == Role::Drained;
+    let seen = u32::from(is_drained && was.role != Role::Drained);
+    let mut pair = [(Kind::Change, "is drained"), (Kind::Recovery, "is serving")];
+    pair.rotate_left(is_drained.into());
+    (seen..drains)
+        .flat_map(|_| pair)
+        .map(|(kind, what)| (kind, format!("{} {what}.", anchor.id)))
+        .collect()
 }
 
 #[cfg(test)]

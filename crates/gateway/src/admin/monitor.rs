@@ -3,7 +3,7 @@
 //! Gateways do not know of each other. Each sends its own report to the anchors, which pass on
 //! all that they have, so every gateway keeps the same history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use protocol::report::{Count, Counts, GatewayReport};
@@ -38,7 +38,7 @@ pub(crate) struct Monitor {
     last_speed: Option<PastSpeed>,
     /// Each node's uptime and counters, by its name, as it last reported them.
     counters: BTreeMap<String, (Duration, Counts)>,
-    /// Each gateway's latest report, and when that report was first seen.
+    /// Each gateway's latest report, and when that report was first seen, by [its name in the list](Self::listed_name).
     gateways: BTreeMap<String, (GatewayReport, u64)>,
     key_events: KeyEvents,
     previous: Option<Overview>,
@@ -59,20 +59,21 @@ impl Monitor {
         survey: &Survey,
         now: u64,
     ) -> Overview {
-        let listed = |(report, heard): &(GatewayReport, u64)| overview::Gateway {
-            name: overview::printable(&report.name),
-            answering: now.saturating_sub(*heard) <= SILENT_AFTER_S,
-            uptime_s: report.uptime.as_secs(),
-            connections: report.connections,
-            streams: report.streams,
-        };
+        let listed =
+            |(name, (report, heard)): (&String, &(GatewayReport, u64))| overview::Gateway {
+                name: overview::printable(name),
+                answering: now.saturating_sub(*heard) <= SILENT_AFTER_S,
+                uptime_s: report.uptime.as_secs(),
+                connections: report.connections,
+                streams: report.streams,
+            };
         let reports = Vec::from_iter(survey.reports());
         let began = if self.previous.is_some() { self.began } else { now };
         Overview {
             model: service.known_model(),
             last_speed: self.last_speed,
             traffic: Traffic::of(&self.history.last_minute(now)),
-            gateways: self.gateways.values().map(listed).collect(),
+            gateways: self.gateways.iter().map(listed).collect(),
             keys: use_by_key::list(&keys.grants(), &self.history.last_day(), &reports),
             keys_counted_since: (now < began + DAY_S).then_some(began),
             ..survey.overview()
@@ -105,14 +106,24 @@ impl Monitor {
         let mut relayed: Vec<_> =
             survey.reports().flat_map(|report| report.gateways.clone()).collect();
         relayed.push((Duration::ZERO, own));
-        relayed.sort_by(|a, b| (&a.1.name, a.0).cmp(&(&b.1.name, b.0)));
-        relayed.dedup_by(|a, b| a.1.name == b.1.name);
+        let linked = BTreeSet::from_iter(
+            relayed.iter().filter_map(|(_, it)| Some((it.name.clone(), it.process?))),
+        );
+        relayed.retain(|(_, it)| {
+            it.process.is_some() || linked.iter().all(|(name, _)| *name != it.name)
+        });
+        relayed.sort_by_cached_key(|(age, it)| (it.name.clone(), it.process, *age));
+        relayed.dedup_by(|(_, a), (_, b)| (&a.name, a.process) == (&b.name, b.process));
         for (age, mut report) in relayed {
+            let Some(name) = self.listed_name(&report, &linked) else { continue };
             let heard = now.saturating_sub(age.as_secs());
-            if self.gateways.get(&report.name).is_none_or(|&(_, last)| heard > last + 1) {
+            let is_news = |(earlier, last): &(GatewayReport, u64)| {
+                heard > last + 1 || report.process.is_some() && report.process != earlier.process
+            };
+            if self.gateways.get(&name).is_none_or(is_news) {
                 let counts = std::mem::take(&mut report.counts);
-                self.take_counts(&report.name, report.uptime, counts, &mut growth, now);
-                self.gateways.insert(report.name.clone(), (report, heard));
+                self.take_counts(&name, report.uptime, counts, &mut growth, now);
+                self.gateways.insert(name, (report, heard));
             }
         }
         for (name, _) in self.gateways.extract_if(.., |_, (_, heard)| now > *heard + FORGET_AFTER_S)
@@ -120,6 +131,28 @@ impl Monitor {
             self.counters.remove(&name);
         }
         growth
+    }
+
+    /// A gateway is listed under its own name, with a number if another that is `linked` to an anchor has
+    /// that too. `None` if it is not known which of several has sent this report.
+    fn listed_name(
+        &self,
+        report: &GatewayReport,
+        linked: &BTreeSet<(String, u64)>,
+    ) -> Option<String> {
+        let GatewayReport { name, process, .. } = report;
+        let namesakes = self.gateways.iter().filter(|(_, (it, _))| it.name == *name);
+        let mut namesakes = namesakes.map(|(listed, (it, _))| (listed.clone(), it.process));
+        if process.is_none() && namesakes.clone().count() > 1 {
+            return None;
+        }
+        let has_ended = |it: Option<u64>| it.is_none_or(|it| !linked.contains(&(name.clone(), it)));
+        let own = namesakes.clone().find(|(_, it)| it == process);
+        if let Some((listed, _)) = own.or_else(|| namesakes.find(|&(_, it)| has_ended(it))) {
+            return Some(listed);
+        }
+        let numbered = (2..).map(|number| format!("{name} ({number})"));
+        [name.clone()].into_iter().chain(numbered).find(|it| !self.gateways.contains_key(it))
     }
 
     /// An anchor gets a longer name when its cluster becomes the first cell, and its counters go with it.
@@ -213,11 +246,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "they count as one")]
-    fn two_gateways_with_one_name_are_both_listed() {
+    fn two_gateways_with_one_name_are_both_listed_and_counted_through_a_restart() {
         let monitor = &mut Monitor::default();
-        sample(monitor, 100, &[(1, gateway("twin", 900, 70)), (1, gateway("twin", 30, 5))]);
-        assert_eq!(monitor.gateways.len(), 3, "they count as one");
+        let twin = |process, uptime_s, requests| GatewayReport {
+            process,
+            ..gateway("twin", uptime_s, requests)
+        };
+        sample(monitor, 100, &[(1, twin(Some(7), 900, 70)), (1, twin(Some(8), 900, 5))]);
+        let copies =
+            [(1, twin(Some(7), 905, 73)), (1, twin(Some(8), 905, 6)), (0, twin(None, 905, 6))];
+        assert_eq!(sample(monitor, 105, &copies), 4);
+        assert_eq!(
+            sample(monitor, 110, &[(1, twin(Some(7), 910, 73)), (1, twin(Some(1), 2, 2))]),
+            2
+        );
+        assert!(monitor.gateways.keys().eq(["own", "twin", "twin (2)"]));
+        assert_eq!(monitor.history.since(0, 110).events[0].text, "twin (2) restarted.");
     }
 
     #[test]

@@ -8,6 +8,7 @@ use protocol::cells::Layout;
 use protocol::cluster::Awaited;
 use protocol::history::History;
 use protocol::keys::{Grant, Grants};
+use protocol::report::Supplement;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId, Site};
 use tokio::sync::{mpsc, watch};
@@ -38,6 +39,8 @@ pub(super) struct AnchorConnection {
     pub(super) disowned: Option<Status>,
     /// The keys, as its anchor has them.
     pub(super) keys: Option<Grants>,
+    /// For the report that comes next.
+    pub(super) supplement: Supplement,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<KnownPage>,
     /// The service's layout, as its anchor has it.
@@ -177,6 +180,7 @@ async fn pump(
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let records_embedding_models = link.version() >= 15;
+    let tells_process = link.version() >= Supplement::FIRST_LINK_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -227,7 +231,15 @@ async fn pump(
                 upstream.router().handle(connection, answer);
                 continue;
             }
-            let sent = upstream.shared.delays.timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
+            let send = async {
+                if let FromGateway::Publish(report) = &message
+                    && let Some(process) = report.process.filter(|_| tells_process)
+                {
+                    sender.send(&FromGateway::Process(process)).await?;
+                }
+                sender.send(&message).await
+            };
+            let sent = upstream.shared.delays.timeout(SEND_TIME_LIMIT, send).await;
             if let Err(failure) = sent.unwrap_or(Err(Error::Silent)) {
                 return failure;
             }

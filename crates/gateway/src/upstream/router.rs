@@ -269,7 +269,11 @@ impl AnchorRouter {
                 self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
                 self.review_losses();
             }
+            ToGateway::Supplement(supplement) => {
+                self.connections[connection.0].supplement = supplement
+            }
             ToGateway::Report { request_id, mut report } => {
+                std::mem::take(&mut self.connections[connection.0].supplement).add_to(&mut report);
                 if self.connections[connection.0].has_lost_writes {
                     (report.serving, report.ledger.awaited) = (false, Some(Awaited::Loss));
                 }

@@ -79,6 +79,9 @@ pub enum Role {
 /// What an anchor is doing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
+    /// How often it has been drained since it joined.
+    #[serde(skip)]
+    pub drains: u32,
     /// The ledger's term, as it has it.
     pub term: u64,
     /// Streams in its cache.
@@ -129,6 +132,7 @@ pub(super) fn anchor(
         Some(_) => Role::Follower,
     };
     let activity = report.map(|report @ Report { ledger, work, .. }| Activity {
+        drains: ledger.drains,
         term: ledger.term,
         running_streams: work.running_streams,
         waiting_streams: work.waiting_streams,

@@ -124,6 +124,7 @@ impl Ledger {
             | FromGateway::ChangePage { .. }
             | FromGateway::GetReport { .. }
             | FromGateway::Usage { .. }
+            | FromGateway::Process(_)
             | FromGateway::Publish(_) => {
                 panic!("no operator is here")
             }
