@@ -140,7 +140,7 @@ impl Incoming {
                         let connection = self.pending.enter(from);
                         let (identity, delays) = (self.identity.clone(), self.delays.clone());
                         self.handshakes.spawn(greet(io, identity, delays, connection));
-                        self.pending.trim(MAX_HANDSHAKES);
+                        self.pending.trim(max_handshakes());
                     }
                     Err(error) => {
                         tracing::warn!(%error, "could not accept a link");
@@ -150,6 +150,15 @@ impl Incoming {
             }
         }
     }
+}
+
+/// Anyone can begin a handshake, so together they get only a small share of the limit on open files.
+fn max_handshakes() -> usize {
+    #[cfg(target_os = "linux")]
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    #[cfg(not(target_os = "linux"))]
+    let limit: Option<u64> = None;
+    limit.map_or(MAX_HANDSHAKES, |limit| (limit as usize / 32).clamp(8, MAX_HANDSHAKES))
 }
 
 async fn greet(

@@ -4,6 +4,7 @@
 //! one consistent state to the next. Every snapshot starts a fresh log file, and the old files are
 //! deleted: that way erased data does not linger in a database's free pages.
 
+mod descriptors;
 pub(crate) mod disk;
 mod former;
 mod incoming;

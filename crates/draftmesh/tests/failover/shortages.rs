@@ -40,7 +40,6 @@ fn run(program: &str, arguments: &[&str]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it exited for want of a descriptor")]
 async fn an_anchor_with_no_file_descriptors_left_outlasts_its_snapshots() {
     // With this retention, a snapshot is due every few seconds.
     let (cluster, _folder) = start(None, &["--retention=20s"]).await;

@@ -12,6 +12,8 @@ use redb::backends::FileBackend;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
+use super::descriptors::Descriptors;
+
 const OWNER_ONLY: u32 = 0o600;
 const CHUNK_BYTES: usize = 1 << 20;
 /// A read that passes the cache by must be aligned to this.
@@ -94,19 +96,20 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
-    lock: Mutex<Option<File>>,
+    lock: Mutex<Option<Arc<File>>>,
+    descriptors: Descriptors,
 }
 
 impl Folder {
     /// The folder at `path`.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), lock: Mutex::default() }
+        Self { path: path.into(), lock: Mutex::default(), descriptors: Descriptors::default() }
     }
 
     /// Waits a little for the lock, since a process that was just killed may still hold it.
     fn claim(&self) -> io::Result<File> {
         fs::create_dir_all(&self.path)?;
-        let folder = File::open(&self.path)?;
+        let folder = self.descriptors.obtain(|| File::open(&self.path))?;
         // This also hides the files of an earlier release. It fails if the folder is another user's.
         folder.set_permissions(Permissions::from_mode(0o700)).ok();
         for _ in 0..100 {
@@ -119,8 +122,13 @@ impl Folder {
         Err(io::ErrorKind::ResourceBusy.into())
     }
 
+    /// The log's writer calls this, and must not wait for a descriptor. So it uses the one that holds the lock.
     fn sync_names(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()
+        let claimed = crate::lock(&self.lock).clone();
+        match claimed {
+            Some(folder) => folder.sync_all(),
+            None => self.descriptors.obtain(|| File::open(&self.path))?.sync_all(),
+        }
     }
 }
 
@@ -128,7 +136,7 @@ impl Disk for Folder {
     fn open(&self, name: &str) -> io::Result<Box<dyn StorageBackend>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(OWNER_ONLY);
-        let file = options.open(self.path.join(name))?;
+        let file = self.descriptors.obtain(|| options.open(self.path.join(name)))?;
         // An earlier release may have made the file. Some file systems have no permissions to set.
         file.set_permissions(Permissions::from_mode(OWNER_ONLY)).ok();
         self.sync_names()?;
@@ -137,7 +145,8 @@ impl Disk for Folder {
 
     fn write_back(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        let file = OpenOptions::new().read(true).write(true).open(&path)?;
+        let file =
+            self.descriptors.obtain(|| OpenOptions::new().read(true).write(true).open(&path))?;
         // This takes any error that an earlier run left behind.
         file.sync_data().ok();
         rewrite_differences(&file, open_uncached(&path).as_ref())?;
@@ -151,9 +160,11 @@ impl Disk for Folder {
 
     fn list(&self) -> io::Result<Vec<String>> {
         if let lock @ None = &mut *crate::lock(&self.lock) {
-            *lock = Some(self.claim()?);
+            *lock = Some(Arc::new(self.claim()?));
         }
-        let names = fs::read_dir(&self.path)?;
+        // The folder is listed at the start, and after each snapshot has closed the files that it replaces.
+        self.descriptors.reserve(&self.path);
+        let names = self.descriptors.obtain(|| fs::read_dir(&self.path))?;
         names.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
