@@ -10,6 +10,7 @@
 //! In any other meeting of two ledgers, both are kept until an operator chooses.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use protocol::cluster::LedgerId;
 use protocol::{AnchorId, ClusterId};
@@ -17,8 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft::{Ballot, LogId, Members};
 
-/// A log of a ledger that has dropped out of the list waits for an operator.
-const MAX_ANCESTORS: usize = 64;
+/// This is enough for a pilot that starts every day for eleven years, and takes about 70 KB of a report. A log
+/// of a ledger that has dropped out of the list waits for an operator.
+const MAX_ANCESTORS: usize = 4096;
 
 /// A ledger's id, and the ledgers that it was founded from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +29,7 @@ pub(crate) struct Ancestry {
     /// The last entry that the ledger was founded with. A shorter log is an unfinished copy.
     pub(crate) start: LogId,
     /// The oldest come first.
-    pub(crate) ancestors: Vec<Ancestor>,
+    pub(crate) ancestors: Arc<Vec<Ancestor>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ impl Ancestry {
         let inputs = protocol::encode(&(boot_id, parent.map(|parent| parent.id), start));
         let digest = *blake3::hash(&inputs).as_bytes().first_chunk().expect("a digest is longer");
         let id = LedgerId { cluster, generation: u64::from_le_bytes(digest) };
-        Self { id, start, ancestors: parent.map_or(Vec::new(), |it| it.ancestors.clone()) }
+        Self { id, start, ancestors: parent.map(|it| it.ancestors.clone()).unwrap_or_default() }
     }
 
     /// The ledger that a lone replica founds when it starts on a log that ends with `last`. It has no
@@ -75,8 +77,11 @@ impl Ancestry {
     /// Does nothing if that ledger is listed already.
     pub(crate) fn add(&mut self, ancestor: Ancestor) {
         if !self.includes(ancestor.generation) {
-            self.ancestors.drain(..self.ancestors.len().saturating_sub(MAX_ANCESTORS - 1));
-            self.ancestors.push(ancestor);
+            let ancestors = Arc::make_mut(&mut self.ancestors);
+            if ancestors.len() >= MAX_ANCESTORS {
+                ancestors.remove(least_needed(ancestors));
+            }
+            ancestors.push(ancestor);
         }
     }
 
@@ -104,6 +109,14 @@ impl Ancestry {
         let found = self.ancestors.iter().find(|it| it.generation == ledger.generation);
         found.filter(|_| ledger.cluster == self.id.cluster)
     }
+}
+
+/// The place of the lone replica's run that logged fewest entries, since that is the least likely to have been
+/// copied. A pilot that crashes again and again therefore forgets only those runs, and no order.
+fn least_needed(ancestors: &[Ancestor]) -> usize {
+    let end = |place: usize| ancestors[place].kept.map_or(0, |it| it.index);
+    let runs = (1..ancestors.len()).filter(|place| ancestors[*place].order.is_none());
+    runs.min_by_key(|place| end(*place).saturating_sub(end(place - 1))).unwrap_or(0)
 }
 
 /// A summary of a log, including what is not yet durable.
@@ -199,5 +212,31 @@ impl LogSummary {
             self.is_rival_of(other) || self.follows(other)
         };
         self.is_of_lone(id) && other.has_grown() && is_ahead
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_number_of_short_runs_makes_a_pilot_forget_a_long_one_or_an_order() {
+        let entry = |index| LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, index);
+        let mut ancestry = Ancestry::new(ClusterId(1), None, 0, entry(0));
+        let order = Some(Replacement { survivors: [AnchorId(0)].into(), term: 1 });
+        ancestry.add(Ancestor { generation: 7, kept: None, order });
+        let (mut end, mut images) = (0, Vec::new());
+        for start in 1..MAX_ANCESTORS as u64 + 1_000 {
+            let is_long = start % 10 == 1;
+            end += if is_long { 1_000 } else { 5 };
+            if is_long {
+                let own = Some(Ancestry { ancestors: Arc::default(), ..ancestry });
+                images.push(LogSummary { ancestry: own, last: Some(entry(end)), ..<_>::default() });
+            }
+            ancestry = ancestry.restarted(start, entry(end));
+        }
+        assert!(images.iter().all(|image| image.gives_way_to(&ancestry)));
+        assert!(ancestry.replaced().eq([7]));
+        assert!(protocol::encode(&ancestry).len() < 80_000);
     }
 }

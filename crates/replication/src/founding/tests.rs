@@ -306,7 +306,9 @@ impl Rules {
         let survivors = plan::survivors(&Vec::from_iter(&reports)).ok()?;
         let mut ancestry = plan::recovery(&survivors, None).ancestry;
         if self.bug == Some(Bug::LeftOutQuorumGivesWay) {
-            let orders = ancestry.ancestors.iter_mut().flat_map(|it| &mut it.order);
+            let orders = std::sync::Arc::make_mut(&mut ancestry.ancestors)
+                .iter_mut()
+                .flat_map(|it| &mut it.order);
             orders.for_each(|order| order.survivors.extend(ALL.map(id)));
         }
         let is_held =

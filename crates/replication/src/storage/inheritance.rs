@@ -81,7 +81,7 @@ impl Inheritance {
         let start = self.last.log_id();
         let meta = SnapshotMeta { last_log_id: Some(start), last_membership };
         let header = Header {
-            ancestry: Some(Ancestry { id: self.ledger, start, ancestors: Vec::new() }),
+            ancestry: Some(Ancestry { id: self.ledger, start, ancestors: Default::default() }),
             ballot: Some(Ballot { term: self.term.max(self.last.term), ..start.leader_id }),
             snapshot: Some(SnapshotFile::of(meta, &self.state)),
             is_cut_back: self.is_cut_back,

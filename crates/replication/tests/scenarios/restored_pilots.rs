@@ -221,7 +221,6 @@ fn erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator() {
 }
 
 #[test]
-#[should_panic(expected = "it needs an operator")]
 fn an_image_from_before_many_starts_of_the_pilot_rejoins_by_itself() {
     let mut cluster = founded(1, 2, 9);
     cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
