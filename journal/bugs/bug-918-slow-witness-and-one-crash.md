@@ -14,5 +14,10 @@ Longer timeouts were not built: a first token would take several seconds, and an
 ## Test
 `a_dead_anchor_loses_its_vote_if_commits_would_otherwise_crawl_at_the_pace_of_the_witness` and `a_witness_whose_disk_hangs_beside_a_dead_anchor_can_still_be_restarted`.
 
+## The first 15 s
+Requests were still refused until the anchor had been silent for 10 s and the slow commit that unlocks the voters had ended. Now two slow commits are enough if they have lasted 2.5 s with no break.
+The leader then takes the vote of any voter that has not answered it for 2 s. It does not ask the others, since commits crawl whoever else hears that voter.
+The tests are `commits_are_prompt_within_10_s_of_the_loss_of_an_anchor_beside_a_slow_witness`, which took 11.0 s in its mildest case before, and `a_dead_anchor_keeps_its_vote_through_one_stall_of_the_witnesss_disk`.
+
 ## Cost
-Requests can still be refused for the first 10 s and the slow commit that unlocks the voters. Until the anchor returns, a power cut needs the remaining three back.
+Until the anchor returns, a power cut needs the remaining three back. If the leader is the one lost, the election, the evidence and the unlocking wait for four syncs of the witness, so syncs of over 2.4 s still take longer than 10 s.

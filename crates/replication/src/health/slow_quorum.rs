@@ -13,6 +13,11 @@ const SLOW_AFTER: Duration = Duration::from_millis(800);
 /// therefore does not count, since no change of the voters could be committed beside it.
 const LONGEST_GAP: Duration = Duration::from_secs(5);
 const SLOW_COMMITS: u32 = 5;
+/// Two are enough if commits have waited for this long with no break. The change of the voters takes up to two
+/// more, and service must be back within 10 s.
+const CRAWL_FOR: Duration = Duration::from_millis(2_500);
+/// Under load the next commit begins to wait sooner than this after the last has ended.
+const SHORTEST_BREAK: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct SlowQuorum {
@@ -21,6 +26,8 @@ pub(super) struct SlowQuorum {
     one_short_since: Option<Instant>,
     /// How many commits have lately been slow, and when the last of them ended.
     slow: Option<(u32, Instant)>,
+    /// When the first began of the slow commits that have followed one another with no break.
+    crawling_since: Option<Instant>,
 }
 
 impl SlowQuorum {
@@ -28,14 +35,23 @@ impl SlowQuorum {
     /// quorum is slow.
     pub(super) fn observe(&mut self, committed: u64, stored: &[u64], now: Instant) -> bool {
         self.slow.take_if(|(_, last)| now > *last + LONGEST_GAP);
-        let count = self.slow.map_or(0, |(count, _)| count);
+        let is_slow = |since: &Instant| now > *since + SLOW_AFTER;
         if std::mem::replace(&mut self.committed, committed) < committed
-            && self.one_short_since.take().is_some_and(|since| now > since + SLOW_AFTER)
+            && let Some(since) = self.one_short_since.take().filter(is_slow)
         {
-            self.slow = Some((count + 1, now));
+            self.slow = Some((self.slow.map_or(1, |(count, _)| count + 1), now));
+            self.crawling_since.get_or_insert(since);
         }
         let is_one_short = 2 * stored.iter().filter(|it| **it > committed).count() == stored.len();
         self.one_short_since = is_one_short.then(|| self.one_short_since.unwrap_or(now));
-        count >= SLOW_COMMITS
+        let resumed = self.one_short_since.unwrap_or(now);
+        self.crawling_since.take_if(|_| self.slow.is_none_or(|it| resumed > it.1 + SHORTEST_BREAK));
+        let Some((count, _)) = &mut self.slow else { return false };
+        if self.one_short_since.as_ref().is_some_and(is_slow)
+            && self.crawling_since.is_some_and(|since| now > since + CRAWL_FOR)
+        {
+            *count = SLOW_COMMITS;
+        }
+        *count >= SLOW_COMMITS
     }
 }

@@ -86,7 +86,7 @@ pub struct Listing {
 /// How a replica is doing, as the leader has found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
-    /// A voter that is lost or away, while commits wait for a slow one in its place.
+    /// A voter that does not answer the leader, while commits wait for a slow one in its place.
     Missed,
     /// Silent for so long that it may never return, or a voter whose process has ended.
     Lost,

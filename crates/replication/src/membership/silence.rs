@@ -37,7 +37,7 @@ fn attempt_time(settings: &Settings) -> Duration {
     settings.replace_after / 10
 }
 
-pub(super) fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
+pub(crate) fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
     let members = node.members.borrow();
     let others = members.voter_ids().filter(|id| *id != node.settings.id);
     others.filter_map(|id| Some((id, members.get_node(&id)?.clone()))).collect()
@@ -152,9 +152,26 @@ pub(crate) async fn prepare_to_stop(node: &Node) {
     }
 }
 
-/// The voters that are [`Health::Lost`] or [`Health::Away`]. It takes about a second if any voter is
-/// in doubt.
+/// The voters that do not answer this leader, if commits wait for a slow one in their place. The others are
+/// not asked, since requests are being refused, whoever else may hear those voters.
+fn missed_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
+    if !node.has_slow_quorum.load(Ordering::Relaxed) {
+        return BTreeMap::new();
+    }
+    let is_recent = |at| node.delays().is_within(2 * attempt_time(&node.settings), at);
+    let answers =
+        |id| node.last_answer(&raft.metrics().borrow_watched(), id).is_some_and(is_recent);
+    let missed = other_voters(node).into_iter().filter(|(id, it)| !it.leaving && !answers(*id));
+    missed.map(|(id, _)| (id, Health::Missed)).collect()
+}
+
+/// The voters that are [`Health::Missed`], [`Health::Lost`] or [`Health::Away`]. It takes about a second if
+/// any voter is in doubt.
 pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
+    let missed = missed_voters(node, raft);
+    if !missed.is_empty() {
+        return missed;
+    }
     let mut doubted = other_voters(node);
     doubted.retain(|&id, member| {
         let follows = node.is_followed_by(&raft.metrics().borrow_watched(), id);
@@ -188,9 +205,6 @@ async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
     let longest = silences.iter().map(|silence| silence.time).max()?;
     if 2 * silences.len() <= voters.len() || longest < node.settings.replace_after {
         return None;
-    }
-    if node.has_slow_quorum.load(Ordering::Relaxed) {
-        return Some(Health::Missed);
     }
     let is_stopped = longest < LONGEST_STOP && silences.iter().any(|it| it.is_listening);
     let is_restart_coming = silences.iter().any(|it| it.is_stopping);

@@ -194,6 +194,43 @@ fn a_dead_anchor_loses_its_vote_if_commits_would_otherwise_crawl_at_the_pace_of_
 }
 
 #[test]
+fn commits_are_prompt_within_10_s_of_the_loss_of_an_anchor_beside_a_slow_witness() {
+    for (sync_ms, place, is_silent) in [1_000, 1_700, 2_000]
+        .into_iter()
+        .flat_map(|sync_ms| (0..4).map(move |case| (sync_ms, case / 2, case % 2 == 1)))
+    {
+        let mut cluster = serving(sync_ms);
+        let lost = (cluster.roles::<1>()[0] + place) % 3;
+        cluster.disk(WITNESS).set_delay(ms(sync_ms));
+        cluster.run(ms(3_000));
+        if is_silent {
+            cluster.isolate(lost);
+        }
+        cluster.kill(lost);
+        let start = cluster.now();
+        let took = cluster.until(|it| {
+            it.acknowledged_since(start).iter().any(|ack| ack.answered < ack.asked + ms(100))
+        });
+        println!("RES {took:?} {sync_ms} {place} {is_silent}");
+        assert!(took < ms(10_000), "{took:?} with syncs of {sync_ms} ms, {place}, {is_silent}");
+    }
+}
+
+#[test]
+fn a_dead_anchor_keeps_its_vote_through_one_stall_of_the_witnesss_disk() {
+    let mut cluster = serving(8);
+    let [leader] = cluster.roles();
+    cluster.kill((leader + 1) % 3);
+    cluster.run(ms(12_000));
+    for stall_ms in [1_000, 2_500, 4_000] {
+        cluster.disk(WITNESS).set_delay(ms(stall_ms));
+        cluster.run(ms(100));
+        cluster.disk(WITNESS).set_delay(ms(2));
+        cluster.always(ms(stall_ms + 7_000), |it| it.members(leader)[0].len() == 4);
+    }
+}
+
+#[test]
 fn a_witness_whose_disk_hangs_beside_a_dead_anchor_can_still_be_restarted() {
     let mut cluster = serving(7);
     let dead = (cluster.roles::<1>()[0] + 1) % 3;
