@@ -1,6 +1,6 @@
 //! The model of `membership.rs`, with four voters that are locked, so that a survey may leave one out.
 
-use crate::membership::{PROMOTION, Rule};
+use crate::membership::{Copies, PROMOTION, Rule};
 use crate::search::{is_caught, is_safe};
 
 /// Each is the voters, and the members that are consulted.
@@ -44,6 +44,19 @@ const fn with_two_restarts(rule: Rule) -> Rule {
 fn hearing_two_of_three_others_loses_nothing_while_one_disk_at_a_time_is_old() {
     is_safe(STEADY);
     is_safe(Rule { campaigns: 1, restarts: 3, ..STEADY });
+}
+
+#[test]
+fn nor_does_it_if_voters_copy_later_logs_from_one_another() {
+    is_safe(Rule { copies: Copies::WithALaterLastEntry, campaigns: 1, ..STEADY });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn copying_also_loses_nothing_over_two_campaigns_or_two_restarts() {
+    let copies = Copies::WithALaterLastEntry;
+    is_safe(Rule { copies, ..STEADY });
+    is_safe(Rule { copies, ..with_two_restarts(REMOVAL) });
 }
 
 #[test]

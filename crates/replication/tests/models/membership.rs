@@ -83,15 +83,32 @@ pub(crate) struct Cluster {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Event {
     Campaign(usize),
-    Vote { by: usize, candidate: usize },
+    Vote {
+        by: usize,
+        candidate: usize,
+    },
     Win(usize),
     Sync(usize),
-    Append { leader: usize, to: usize },
+    Append {
+        leader: usize,
+        to: usize,
+    },
+    /// With no leader's help, a replica takes the start of a log that is ahead of its own.
+    Copy {
+        by: usize,
+        from: usize,
+        log: Log,
+    },
     Commit(usize),
     ChangeMembers(usize),
     Restart(usize),
     RestartOnOldDisk(usize, Log),
-    TakePart { replica: usize, ballot: Ballot, floor: Entry, is_partial: bool },
+    TakePart {
+        replica: usize,
+        ballot: Ballot,
+        floor: Entry,
+        is_partial: bool,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -115,8 +132,17 @@ pub(crate) struct Rule {
     pub(crate) leaders_resign: bool,
     /// Whether a voter that has the entry that demotes it may still campaign, as in openraft.
     pub(crate) demoted_campaign: bool,
+    pub(crate) copies: Copies,
     pub(crate) campaigns: u8,
     pub(crate) restarts: u8,
+}
+
+/// Which logs a voter may copy from another: see `src/elections/longer_logs.rs`.
+#[derive(Clone, Copy)]
+pub(crate) enum Copies {
+    None,
+    WithALaterLastEntry,
+    WithAsManyEntries,
 }
 
 pub(crate) const PROMOTION: Rule = Rule {
@@ -129,6 +155,7 @@ pub(crate) const PROMOTION: Rule = Rule {
     learners_register: true,
     leaders_resign: true,
     demoted_campaign: false,
+    copies: Copies::None,
     campaigns: 2,
     restarts: 1,
 };
@@ -202,6 +229,23 @@ impl Rule {
                 events.extend(self.is_quorum(synced, own.log).then_some(Event::Commit(me)));
                 events.extend((more && !own.unsynced).then_some(Event::ChangeMembers(me)));
             }
+        }
+    }
+
+    /// A copy may break off after any entry.
+    fn copy_events(&self, cluster: &Cluster, by: usize, events: &mut Vec<Event>) {
+        let own = cluster.replicas[by];
+        let sources = those(cluster, |it| match self.copies {
+            _ if it.role == Role::Starting || own.role == Role::Starting => false,
+            Copies::None => false,
+            Copies::WithALaterLastEntry => it.log.last() > own.log.last(),
+            Copies::WithAsManyEntries => it.log.0.count_ones() >= own.log.0.count_ones(),
+        });
+        for from in (0..self.replicas).filter(|from| has(sources, *from)) {
+            let whole = cluster.replicas[from].log;
+            let starts = std::iter::successors(Some(whole), |it| Some(it.shortened()));
+            let news = starts.take_while(|it| it.0 & !own.log.0 != 0);
+            events.extend(news.map(|log| Event::Copy { by, from, log }));
         }
     }
 
@@ -310,6 +354,7 @@ impl Model for Rule {
     fn actions(&self, cluster: &Cluster, events: &mut Vec<Event>) {
         for (me, own) in cluster.replicas[..self.replicas].iter().enumerate() {
             self.raft_events(cluster, me, events);
+            self.copy_events(cluster, me, events);
             if own.role == Role::Starting || own.floor > 0 {
                 self.survey_events(cluster, me, events);
             }
@@ -350,6 +395,11 @@ impl Model for Rule {
                 new[to].follow(old[leader].ballot);
                 new[to].log = old[leader].log;
                 new[leader].count(to);
+            }
+            // The real ballot is higher still, which only makes the replica refuse more.
+            Event::Copy { by, from, log } => {
+                new[by].follow(old[by].ballot.max(old[from].log.ballot()));
+                new[by].log = log;
             }
             Event::Commit(me) => {
                 new[me].role = Role::Leader { synced: 0b1111, committed: true };
@@ -469,4 +519,24 @@ fn a_leader_that_demotes_itself_loses_a_commit() {
 #[test]
 fn a_demoted_voter_that_campaigns_loses_a_commit() {
     is_caught(Rule { demoted_campaign: true, campaigns: 1, ..DEMOTION });
+}
+
+#[test]
+fn copying_a_log_with_a_later_last_entry_loses_nothing() {
+    let copies = Copies::WithALaterLastEntry;
+    is_safe(Rule { copies, ..DEAD_AND_BACK });
+    is_safe(Rule { copies, campaigns: 1, restarts: 2, ..DEAD_AND_BACK });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_does_it_among_four_replicas() {
+    for rule in [PROMOTION, DEMOTION, REPLACEMENT] {
+        is_safe(Rule { copies: Copies::WithALaterLastEntry, campaigns: 1, restarts: 2, ..rule });
+    }
+}
+
+#[test]
+fn copying_a_log_that_only_has_as_many_entries_loses_a_commit() {
+    is_caught(Rule { copies: Copies::WithAsManyEntries, restarts: 0, ..PROMOTION });
 }
