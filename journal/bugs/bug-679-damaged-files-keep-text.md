@@ -12,5 +12,10 @@ They are also deleted once the anchor has had a leader for one interval of compa
 ## Test
 `a_replica_that_serves_as_the_only_voter_deletes_its_damaged_files_within_the_retention`.
 
+## An anchor with no leader
+The time also counts while the anchor hears another say that it serves, as when its own port is blocked. `erased_text_leaves_the_damaged_files_of_a_replica_that_cannot_follow_but_hears_the_others_serve` shows that.
+
 ## Still open
-The files stay for as long as their anchor has no leader, even after the others have erased the text. `erased_text_leaves_the_damaged_files_of_a_replica_that_has_no_leader` shows it, and is expected to fail.
+An anchor that hears no one keeps the files. `erased_text_leaves_the_damaged_files_of_a_replica_that_has_no_leader` shows it, and is expected to fail.
+That anchor receives exactly what it receives in `a_corrupt_disk_is_kept_until_its_replica_has_caught_up`, where the others have lost power and its files may be the only copy. A timer that lay between the lengths of the two tests
+would pass both, and would delete that copy in any longer outage. A sound anchor that is cut off keeps the same text in its log, for the same reason.

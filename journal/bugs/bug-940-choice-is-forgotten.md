@@ -12,7 +12,14 @@ With the choice forgotten, the image won because a recovery had founded it.
 A replica takes over the choices in every report from a holder of its own ledger, so an empty one has them before it takes part. During an upgrade, and once after it, each replica asks all the others for reports.
 That costs two small calls a second for each pair while the upgrade lasts. Putting choices in the log would have needed a new command, and would not have covered the earlier ones.
 
-**What is left.** If every anchor that lost a choice under the previous release loses its disk before it is upgraded, no log header records that choice, and the image still wins.
+That left a choice under the previous release whose losers had all lost their disks, so that no log header records it. Two cures were rejected. Asking whether the ledger's version has been raised, or whether the
+recovery's survivors have been seen in the chosen ledger, both fail if the loser is still down during the upgrade, which is the likeliest case.
+
+Instead a ledger now records that it has served under this release, and which orders were given under it. An older order has no claim against a ledger that has served since. If the recovered ledger has served since too, both wait for the operator.
+
+## Cost
+A quorum that was left out under the previous release, and is then upgraded and serves out of reach, now stops the recovered ledger as well as itself.
+An image that also brings back the previous release's program obeys none of this. If no choice is on record, the other ledger then stops, so that the two never both confirm writes.
 
 ## Test
-`a_choice_outlasts_the_disks_of_the_anchors_that_were_told_of_it`. The exhaustive search of meetings now copies choices too. No test in the tree covers the upgrade.
+`a_choice_outlasts_the_disks_of_the_anchors_that_were_told_of_it`, and the scenarios in `old_choices.rs`. The exhaustive search of meetings copies choices, and starts with and without ledgers that have served since the upgrade.

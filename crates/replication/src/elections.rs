@@ -11,6 +11,8 @@
 //! is set very long, and is ended early by pretending that the leader has handed over to someone
 //! else. That is safe, because no read relies on a lease.
 
+pub(crate) mod longer_logs;
+
 use std::convert::Infallible;
 use std::mem::replace;
 use std::time::Duration;

@@ -246,6 +246,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
             continue;
         }
         confirm(node, asked);
+        node.log.change_rivalry(|rivalry| rivalry.has_served = true);
         node.change_status(|old| Status { serving: old.leader.is_some(), ..old });
     }
 }

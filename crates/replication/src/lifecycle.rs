@@ -106,6 +106,7 @@ pub(crate) async fn start(
         stalled: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),
+        served_elsewhere: Default::default(),
         former: Default::default(),
         awaited: Default::default(),
         rivals: Default::default(),
@@ -180,6 +181,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         restart = orders::await_restart(node, &mut ordered) => restart,
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
+        never = elections::longer_logs::copy_when_stranded(node, raft) => Ok(never),
         never = versions::raise::run(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
@@ -214,14 +216,19 @@ async fn rejoin_and_restore(
 }
 
 /// Deletes the files in quarantine once this replica has caught up from the others. No erasure reaches them,
-/// so they also go once the ledger has run for an interval of compaction. An outage does not count, since
-/// nothing is erased or expires in one.
+/// so they also go once the ledger has run for an interval of compaction, with this replica or without it. An
+/// outage does not count, since nothing is erased or expires in one.
 async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
     let has_others = || node.members.borrow().voter_ids().count() > 1;
     let (mut serving, mut led) = (node.status.subscribe(), node.status.subscribe());
+    let mut served_elsewhere = node.served_elsewhere.subscribe();
     let overdue = async {
         for _ in 0..QUARANTINE_STEPS {
-            _ = led.wait_for(|status| status.leader.is_some()).await;
+            tokio::select! {
+                biased;
+                () = led.wait_for(|status| status.leader.is_some()).map(drop) => {}
+                () = served_elsewhere.wait_for(|is_served| *is_served).map(drop) => {}
+            }
             sleep(node.settings.compact_every / QUARANTINE_STEPS).await;
         }
     };

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ancestry::LogSummary;
 use crate::applier::{Applier, Raft};
+use crate::elections::longer_logs::is_for_copying;
 use crate::error::FatalError;
 use crate::membership::deputy::Appointment;
 use crate::membership::floor::Floor;
@@ -76,6 +77,8 @@ pub(crate) struct Node {
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
+    /// Whether the latest survey found a replica that serves. One is made whenever there is no leader.
+    pub(crate) served_elsewhere: watch::Sender<bool>,
     /// The log that was set aside in this run, until its files have been deleted.
     pub(crate) former: Mutex<Option<LogSummary>>,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
@@ -187,7 +190,8 @@ impl Node {
     /// When the present leader was last known to lead: from its quorum, or from its own messages.
     pub(crate) fn contact(&self, metrics: &RaftMetrics<Types>) -> Option<Instant> {
         if !metrics.state.is_leader() {
-            return metrics.last_leader_contact.as_deref().map(instant);
+            let heard = metrics.last_leader_contact.as_deref().map(instant);
+            return heard.filter(|_| !is_for_copying(&metrics.vote));
         }
         let others = metrics.membership_config.voter_ids().filter(|id| *id != metrics.id);
         let Some(longest) = others.map(|id| self.connections.round_trip(id)).max() else {

@@ -25,6 +25,11 @@ const EXTENSION: u32 = 20;
 pub(crate) struct Rivalry {
     /// The generations that an operator has given up for this replica's ledger.
     pub(crate) given_up: BTreeSet<u64>,
+    /// This ledger has served under a release later than 0.2.
+    pub(crate) has_served: bool,
+    /// The generations that this ledger has replaced by orders given under such a release. Release 0.2 did
+    /// not tell a ledger that it had been chosen, so any earlier order may have been undone without a trace.
+    pub(crate) lately_replaced: BTreeSet<u64>,
     obstacles: Vec<Obstacle>,
     /// The voters of each rival that a recovery founded to replace this ledger, as they were met.
     replacements: BTreeMap<u64, BTreeSet<AnchorId>>,
@@ -51,6 +56,14 @@ impl Rivalry {
         extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or_default()
     }
 
+    /// A replica of release 0.2 stops for no rival, so its ledger counts as one that serves.
+    fn reported_by(other: &Report) -> Self {
+        match other.extensions.0.contains_key(&EXTENSION) {
+            true => Self::read(&other.extensions),
+            false => Self { has_served: true, ..Self::default() },
+        }
+    }
+
     pub(crate) fn added_to(&self, mut extensions: Extensions) -> Extensions {
         extensions.0.insert(EXTENSION, protocol::encode(self));
         extensions
@@ -68,7 +81,7 @@ impl Rivalry {
     /// Takes in another replica's report. `log` is the newest that is known of this replica's ledger.
     pub(crate) fn hear(&mut self, log: &LogSummary, is_served: bool, other: &Report) {
         let Some(own) = log.ledger().filter(|_| log.is_whole()) else { return };
-        let (its, known) = (&other.summary, Self::read(&other.extensions));
+        let (its, known) = (&other.summary, Self::reported_by(other));
         let (id, address) = (other.id, other.address().clone());
         self.obstacles.retain(|it| it.stopped == own && (it.id, &it.address) != (id, &address));
         let Some(ledger) = its.ledger() else { return };
@@ -86,7 +99,7 @@ impl Rivalry {
             self.give_up(ledger.generation);
             None
         } else {
-            let goes_on = prevails((log, &self.given_up), (its, &known.given_up));
+            let goes_on = prevails((log, self), (its, &known));
             (is_rival && !goes_on).then_some((ledger.generation, id))
         };
         let is_relayed = ledger == own;
@@ -96,12 +109,20 @@ impl Rivalry {
             .sort_by(|one, other| (one.id, &one.address).cmp(&(other.id, &other.address)));
     }
 
-    /// Takes over the choices that another holder of the ledger `own` knows of. They belong to the ledger,
-    /// and must outlast the disks of those that the operator told.
+    /// Takes over the choices and orders that another holder of the ledger `own` knows of. They belong to the
+    /// ledger, and must outlast the disks of those that the operator told.
     pub(crate) fn copy_choices(&mut self, own: Option<LedgerId>, other: &Report) {
         if own.is_some() && other.summary.ledger() == own {
-            Self::read(&other.extensions).given_up.into_iter().for_each(|it| self.give_up(it));
+            let known = Self::read(&other.extensions);
+            known.given_up.into_iter().for_each(|it| self.give_up(it));
+            self.has_served |= known.has_served;
+            self.lately_replaced.extend(known.lately_replaced);
         }
+    }
+
+    /// Undoes [`Self::copy_choices`], for an empty replica that will follow another ledger after all.
+    pub(crate) fn forget_choices(&mut self) {
+        (self.given_up, self.has_served, self.lately_replaced) = Default::default();
     }
 
     /// Notes who votes in `other`, if that is a rival which was founded to replace `log`.
@@ -134,19 +155,33 @@ impl Rivalry {
     }
 }
 
-/// A replica's log, and the generations that it knows to have been given up for it.
-type Side<'a> = (&'a LogSummary, &'a BTreeSet<u64>);
+/// A replica's log, and what it knows of other ledgers.
+type Side<'a> = (&'a LogSummary, &'a Rivalry);
 
 /// Whether `own` goes on beside `other`. The first claim that only one of them has decides, and if there is
 /// none then neither goes on.
 fn prevails(own: Side, other: Side) -> bool {
-    let claims = |(log, given_up): Side, (rival, _): Side| {
-        let was_chosen = rival.ledger().is_some_and(|it| given_up.contains(&it.generation));
-        (was_chosen, rival.is_replaced_by(log), log.has_grown(), has_most_voters(log, rival))
+    let claims = |(log, _): Side, (rival, _): Side| {
+        (rival.is_replaced_by(log), log.has_grown(), has_most_voters(log, rival))
     };
-    let (own, other) = (claims(own, other), claims(other, own));
-    // If each was chosen over the other, nothing says which choice came last.
-    own > other && !other.0
+    match () {
+        // If each was chosen over the other, nothing says which choice came last.
+        () if was_chosen(other, own) => false,
+        () if was_chosen(own, other) => true,
+        () if may_have_been_chosen(other, own) => false,
+        () if may_have_been_chosen(own, other) => !other.1.has_served,
+        () => claims(own, other) > claims(other, own),
+    }
+}
+
+fn was_chosen((_, known): Side, (rival, _): Side) -> bool {
+    rival.ledger().is_some_and(|it| known.given_up.contains(&it.generation))
+}
+
+/// Whether a ledger was replaced under release 0.2, and yet the operator has upgraded it and had it serve.
+fn may_have_been_chosen((log, known): Side, (rival, its): Side) -> bool {
+    let is_order_old = log.ledger().is_some_and(|it| !its.lately_replaced.contains(&it.generation));
+    known.has_served && log.is_replaced_by(rival) && is_order_old
 }
 
 /// Whether the voters of `log` are most of those that either log lists as ever having voted. Counting only

@@ -202,7 +202,7 @@ impl<'a> Survey<'a> {
             (self.best, self.rivals) = (next.summary.clone(), BTreeSet::new());
             if own.summary.last.is_none() {
                 // It may have copied the choices of a ledger that it was about to follow.
-                node.log.change_rivalry(|rivalry| rivalry.given_up.clear());
+                node.log.change_rivalry(Rivalry::forget_choices);
             }
         }
         let ours = self.best.ledger().or(node.log.ledger());
@@ -224,6 +224,7 @@ impl<'a> Survey<'a> {
         node.metrics.rivals.set(self.rivals.len() as i64);
         self.is_served =
             answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
+        node.served_elsewhere.send_replace(self.is_served);
         node.log.change_rivalry(|rivalry| {
             for answer in answers {
                 rivalry.copy_choices(own.summary.ledger().or(ours), answer);

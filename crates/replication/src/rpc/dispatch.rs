@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
+use crate::elections::longer_logs;
 use crate::membership::{deputy, handover, requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
@@ -57,7 +58,7 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
     }
     let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
     let connection = node.connections.get(id, members.get_node(&id)?);
-    let is_bulk = matches!(request, Request::Propose(_) | Request::Ping);
+    let is_bulk = matches!(request, Request::Propose(_) | Request::Ping | Request::Fetch(_));
     if is_bulk { connection.bulk } else { connection.control }.call(request).await.ok()
 }
 
@@ -121,6 +122,10 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
             Reply::LeaderTransferred(raft.handle_transfer_leader(request).await.ok()?)
         }
         Request::PreVote(_) | Request::Vote(_) | Request::TransferLeader(_) => return None,
+        Request::LogEnd => Reply::LogEnd(longer_logs::own_end(node)?),
+        Request::Fetch(fetch) => {
+            Reply::Fetched(Box::new(longer_logs::supply(node, raft, fetch).boxed().await?))
+        }
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }

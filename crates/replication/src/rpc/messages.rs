@@ -92,6 +92,9 @@ pub(crate) enum Request {
     CouldLead,
     /// Asks a witness that leads to make this anchor, which has this model, its deputy.
     Deputize(AnchorId, Fingerprint),
+    /// Is answered only by a replica that has no leader.
+    LogEnd,
+    Fetch(Fetch),
 }
 
 impl Request {
@@ -100,7 +103,7 @@ impl Request {
         match self {
             // A replica of an earlier release can only show that it takes part.
             Self::CouldLead if version < 15 => Some(Self::Probe),
-            Self::Deputize(..) if version < 15 => None,
+            Self::Deputize(..) | Self::LogEnd | Self::Fetch(_) if version < 15 => None,
             request => Some(request),
         }
     }
@@ -128,6 +131,27 @@ pub(crate) enum Reply {
         index: u64,
         outcome: Bytes,
     },
+    LogEnd(LogEnd),
+    Fetched(Box<AppendEntriesRequest<Types>>),
+}
+
+/// What a replica that has no leader tells a voter that might copy its log.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    pub(crate) ballot: Option<Ballot>,
+    pub(crate) last: Option<LogId>,
+    /// It is still writing that ballot to its disk, so an election may be about to succeed.
+    pub(crate) is_voting: bool,
+}
+
+/// Asks for the entries that the voter `by` lacks, as a leader with this `vote` would send them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub(crate) by: AnchorId,
+    pub(crate) vote: Vote,
+    pub(crate) last: Option<LogId>,
+    /// Its entries before this index are committed, or have just been fetched.
+    pub(crate) from: u64,
 }
 
 /// What a replica says of itself.

@@ -7,7 +7,7 @@ use super::memory_disk::{DiskCopy, MemoryDisk};
 use super::unread::Unread;
 use super::{read, take_back_if_unfinished};
 use crate::machine::{Encoded, ErasedMachine};
-use crate::{Error, Machine, versions};
+use crate::{Error, Extensions, Machine, versions};
 
 /// What a log says of its cluster.
 #[derive(Clone, Debug)]
@@ -60,5 +60,15 @@ impl DiskCopy {
         let last = last.map(|id| (id.leader_id.term, id.index));
         let ancestry = contents.header.ancestry.as_ref().filter(|_| !memberships.is_empty());
         Ok(ancestry.map(|ancestry| Replayed { cluster: ancestry.id.cluster.0, last, voters }))
+    }
+}
+
+impl MemoryDisk {
+    /// Leaves the log as release 0.2 would have written it, with no extensions in its header. No replica may
+    /// be using the disk.
+    pub fn remove_extensions(&self) {
+        let Ok(Some((mut file, mut contents, _))) = read(self) else { panic!("it has no log") };
+        contents.header.extensions = Extensions::default();
+        file.commit(self, Some(&contents.header), None).expect("the disk works");
     }
 }

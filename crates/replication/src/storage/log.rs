@@ -5,6 +5,7 @@
 
 mod committed;
 mod compaction_wait;
+mod continuation;
 #[cfg(feature = "simulation")]
 mod damage;
 mod ledger;
@@ -27,9 +28,6 @@ use super::snapshot_file::SnapshotFile;
 use crate::ancestry::LogSummary;
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
-
-/// The size of one message of entries. The last entry may take it past this size.
-const MESSAGE_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Shared>);
@@ -337,15 +335,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        let mut bytes = 0;
-        let fits = |entry: &&Entry| {
-            let room = bytes < MESSAGE_BYTES;
-            if let EntryPayload::Normal(command) = &entry.payload {
-                bytes += command.bytes.len();
-            }
-            room
-        };
-        Ok(lock(&self.0.memory).between(start, end).take_while(fits).cloned().collect())
+        Ok(lock(&self.0.memory).message(start, end))
     }
 
     /// The stored ballot, always as one that has not won. So no replica starts up believing that it

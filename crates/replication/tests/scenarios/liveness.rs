@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use crate::cluster::{Action, Cluster, ms};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::random_faults::for_seeds;
 
 /// The manual's limits for an anchor that fails in part, and for a cluster with a witness that starts again.
@@ -166,12 +166,15 @@ impl Case {
         }
     }
 
+    fn limit(&self) -> Duration {
+        if self.event == Event::Nothing { PAUSE_AFTER_A_CUT } else { PAUSE_AFTER_A_START }
+    }
+
     /// Returns the cluster, with the cuts still in place.
     fn check(&self, seed: u64) -> Cluster {
         let mut cluster = self.start(seed);
         self.strike(&mut cluster);
-        let limit =
-            if self.event == Event::Nothing { PAUSE_AFTER_A_CUT } else { PAUSE_AFTER_A_START };
+        let limit = self.limit();
         // The manual sets no limit for a distant member, so this one only tells a pause from an outage.
         let pause =
             self.time_to_serve(&mut cluster, limit * if self.distant.is_some() { 3 } else { 1 });
@@ -191,6 +194,28 @@ fn check_drawn_case(seed: u64) {
 #[test]
 fn a_connected_quorum_serves_through_random_cuts_restarts_and_distances() {
     for_seeds("0..40", check_drawn_case);
+}
+
+/// The links fail one after another, so that the members' logs and ballots differ by the end.
+#[test]
+fn a_voter_that_is_left_with_the_only_links_to_a_quorum_leads_it_whatever_failed_first() {
+    for_seeds("0..20", |seed| {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let size = random.random_range(4..=5);
+        let case = Case { size, has_witness: size == 4, ..Case::default() };
+        let (mut cluster, hub) = (case.start(seed), random.random_range(1..size));
+        let pairs = (0..size).flat_map(|one| (0..one).map(move |other| (one, other)));
+        let mut pairs = Vec::from_iter(pairs.filter(|(one, other)| *one != hub && *other != hub));
+        pairs.shuffle(&mut random);
+        for (one, other) in [(0, hub)].into_iter().chain(pairs) {
+            cluster.run(ms(random.random_range(0..400)));
+            cluster.cut(one, other);
+            cluster.cut(other, one);
+        }
+        case.time_to_serve(&mut cluster, PAUSE_AFTER_A_CUT);
+        cluster.heal();
+        cluster.recovers();
+    });
 }
 
 #[test]
@@ -255,7 +280,6 @@ fn a_vetoed_leader_does_not_keep_out_an_anchor_that_has_lost_its_vote() {
 }
 
 #[test]
-#[should_panic(expected = "no service")]
 fn the_only_voter_that_reaches_a_quorum_is_elected_although_its_log_is_behind() {
     let cuts = both_ways(&[(0, 1), (0, 2), (0, 3), (2, 3)]);
     let case = Case { cuts, cuts_packets: true, ..Case::with_witness() };
@@ -266,4 +290,45 @@ fn the_only_voter_that_reaches_a_quorum_is_elected_although_its_log_is_behind() 
     assert!(cluster.applied(1) < cluster.applied(2));
     case.strike(&mut cluster);
     case.time_to_serve(&mut cluster, 6 * PAUSE_AFTER_A_CUT);
+}
+
+#[test]
+fn it_is_also_elected_if_it_lacks_many_entries_or_a_snapshot_or_has_restarted() {
+    let cuts = both_ways(&[(0, 1), (0, 2), (0, 3), (2, 3)]);
+    let lags = [(ms(100), 0), (ms(500), 20_000), (2 * COMPACT_EVERY, 0)];
+    for (seed, (behind_for, bulk_bytes)) in (0..).zip(lags) {
+        for event in [Event::Nothing, Event::Restart(1)] {
+            let case =
+                Case { cuts: cuts.clone(), cuts_packets: true, event, ..Case::with_witness() };
+            let mut cluster = case.start(seed);
+            cluster.cut(0, 1);
+            cluster.set_bulk(bulk_bytes);
+            cluster.run(behind_for);
+            cluster.set_bulk(0);
+            case.strike(&mut cluster);
+            case.time_to_serve(&mut cluster, case.limit());
+            cluster.recovers_on(&[1, 2]);
+            cluster.heal();
+            cluster.recovers();
+        }
+    }
+}
+
+/// Its own last entries were never committed, and its ballot is of an earlier term than the others' entries.
+#[test]
+fn it_is_also_elected_if_it_led_before_and_its_last_entries_conflict_with_theirs() {
+    let mut cluster = Case { size: 5, ..Case::default() }.start(0);
+    cluster.isolate(0);
+    cluster.run(ms(100));
+    cluster.commits_through(&[1, 2, 3, 4]);
+    let leader = cluster.status(1).leader.unwrap().0 as usize;
+    cluster.cut_power(leader);
+    cluster.heal();
+    let cuts = both_ways(&[(1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)]);
+    let case = Case { size: 5, cuts, cuts_packets: true, ..Case::default() };
+    case.strike(&mut cluster);
+    case.time_to_serve(&mut cluster, PAUSE_AFTER_A_CUT);
+    cluster.heal();
+    cluster.start(leader);
+    cluster.recovers();
 }

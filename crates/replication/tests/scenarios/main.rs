@@ -15,6 +15,7 @@ mod lone_anchors;
 mod long_logs;
 mod membership;
 mod notes;
+mod old_choices;
 mod old_orders;
 mod partial_failures;
 mod quarantine;

@@ -5,6 +5,7 @@ use draftmesh_replication::{Disk, Error, MemoryDisk};
 use crate::branches::{force_recovery, keep};
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
+use crate::sockets::Firewall;
 
 const TEXT: &str = "saved just now";
 
@@ -83,6 +84,22 @@ fn a_replica_that_serves_as_the_only_voter_deletes_its_damaged_files_within_the_
     assert!(has_quarantine(&cluster, 1));
     assert!(cluster.until(|cluster| !has_quarantine(cluster, 1)) < 2 * COMPACT_EVERY);
     cluster.take_restarts();
+}
+
+#[test]
+fn erased_text_leaves_the_damaged_files_of_a_replica_that_cannot_follow_but_hears_the_others_serve()
+{
+    let mut cluster = Cluster::serving(3, 0);
+    let [leader, damaged] = cluster.roles();
+    keep(&mut cluster, damaged, TEXT);
+    cluster.run(COMPACT_EVERY);
+    cluster.restart_after(damaged, spoil_snapshot);
+    cluster.run(ms(2));
+    cluster.set_firewall(damaged, Firewall::InboundPort);
+    cluster.until(|cluster| has_quarantine(cluster, damaged));
+    cluster.tell(leader, Action::Propose(Command::EraseKept));
+    cluster.always(2 * COMPACT_EVERY, |cluster| cluster.status(damaged).leader.is_none());
+    assert!(!cluster.disk(damaged).contains(TEXT.as_bytes()));
 }
 
 #[test]

@@ -112,7 +112,7 @@ fn voters_that_start_together_with_a_recovered_side_leave_it_to_serve() {
 }
 
 /// Anchor 0 is cut off and recovered alone, while the others go on.
-fn serve_apart(size: usize, seed: u64) -> Cluster {
+pub(crate) fn serve_apart(size: usize, seed: u64) -> Cluster {
     let mut cluster = Cluster::serving(size, seed);
     cluster.allow_splits();
     cluster.isolate(0);
@@ -124,12 +124,12 @@ fn serve_apart(size: usize, seed: u64) -> Cluster {
     cluster
 }
 
-fn only_anchor_0_serves(cluster: &Cluster) -> bool {
+pub(crate) fn only_anchor_0_serves(cluster: &Cluster) -> bool {
     cluster.anchors().all(|anchor| cluster.status(anchor).serving == (anchor == 0))
 }
 
 /// Checks that the replaced ledger soon stops confirming writes, and keeps what it has confirmed.
-fn the_others_stop(cluster: &mut Cluster) {
+pub(crate) fn the_others_stop(cluster: &mut Cluster) {
     let choice = Some(Awaited::Choice(vec![id(0)]));
     let took = cluster.until(|it| it.others(0).all(|anchor| it.awaited(anchor) == choice));
     assert!(took < ms(5_000), "{took:?}");
@@ -267,4 +267,27 @@ fn one_voter_that_was_left_out_rejoins_although_its_entries_are_of_a_term_that_n
     cluster.start(2);
     cluster.until(|it| it.status(2).serving || matches!(it.awaited(2), Some(Awaited::Choice(_))));
     assert!(cluster.status(2).serving, "it needs an operator");
+}
+
+/// Every disk ends as in the test above, but here no order has given up what only anchor 2 holds.
+#[test]
+fn one_voter_that_was_left_out_keeps_what_restored_survivors_committed_with_it_after_the_order() {
+    let mut cluster = Cluster::serving(3, 17);
+    cluster.allow_splits();
+    let take_images = |cluster: &Cluster| [0, 1].map(|anchor| cluster.disk(anchor).copy());
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    let before = take_images(&cluster);
+    (0..2).for_each(|anchor| cluster.start(anchor));
+    force_recovery(&mut cluster);
+    cluster.commits_through(&[0, 1]);
+    let after = take_images(&cluster);
+    (0..2).for_each(|anchor| cluster.restart_after(anchor, |disk| disk.roll_back(&before[anchor])));
+    cluster.start(2);
+    keep(&mut cluster, 2, "after the order");
+    cluster.run(ms(100));
+    (0..2).for_each(|anchor| cluster.restart_after(anchor, |disk| disk.roll_back(&after[anchor])));
+    cluster.restart_after(2, |_| {});
+    cluster.run(2 * COMPACT_EVERY);
+    assert_eq!(cluster.stored(2).kept, ["after the order"]);
+    cluster.take_restarts();
 }

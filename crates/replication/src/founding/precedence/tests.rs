@@ -108,7 +108,17 @@ impl Model for Meetings {
 
     fn init_states(&self) -> Vec<World> {
         let all = (0..125).map(|it| [it / 25, it / 5 % 5, it % 5]);
-        all.filter(|it| it.is_sorted()).map(World::of).collect()
+        let worlds = all.filter(|it| it.is_sorted()).map(World::of);
+        // The ledgers before `served` have served since the upgrade, and no order has been given since.
+        let upgraded = |mut world: World, served| {
+            world.replicas.iter_mut().for_each(|it| it.rivalry.has_served = it.ledger < served);
+            world
+        };
+        let variants = |world: World| {
+            let count = if world.replicas[0].ledger == ORIGINAL { 3 } else { 1 };
+            (0..count).map(move |served| upgraded(world.clone(), served))
+        };
+        worlds.flat_map(variants).collect()
     }
 
     fn actions(&self, world: &World, events: &mut Vec<Event>) {
@@ -190,5 +200,25 @@ fn an_order_decides_first_then_growth_then_most_voters_and_otherwise_both_wait()
     ] {
         let goes_on = Meetings(logs()).going_on(&World::of([one, other, other]), &PAIRS);
         assert_eq!(goes_on, [expected, false, false], "{one} beside {other}");
+    }
+}
+
+#[test]
+fn an_order_from_before_the_upgrade_holds_only_against_a_ledger_that_has_not_served_since() {
+    let meetings = Meetings(logs());
+    for (is_order_old, have_served, expected) in [
+        (true, [false, false], [false, true]),
+        (true, [false, true], [false, true]),
+        (true, [true, false], [true, false]),
+        (true, [true, true], [false, false]),
+        (false, [true, false], [false, true]),
+        (false, [true, true], [false, true]),
+    ] {
+        let mut world = World::of([ORIGINAL, RECOVERED_ON_ONE, RECOVERED_ON_ONE]);
+        (0..2).for_each(|it| world.replicas[it].rivalry.has_served = have_served[it]);
+        let replaced = meetings.0[ORIGINAL].ledger().filter(|_| !is_order_old);
+        world.replicas[1].rivalry.lately_replaced.extend(replaced.map(|it| it.generation));
+        let goes_on = meetings.going_on(&world, &PAIRS.repeat(2));
+        assert_eq!(goes_on, [expected[0], expected[1], expected[1]], "{world:?}");
     }
 }

@@ -25,6 +25,17 @@ impl Memory {
         rivalry
     }
 
+    fn set_rivalry(&mut self, rivalry: &Rivalry) {
+        self.header.extensions = rivalry.added_to(self.header.extensions.clone());
+        self.unwritten.header = true;
+    }
+
+    /// The generations that orders have replaced between this log's ledger and `next`.
+    fn replaced_up_to(&self, next: &Ancestry) -> Vec<u64> {
+        let earlier = Vec::from_iter(self.header.ancestry.iter().flat_map(Ancestry::replaced));
+        next.replaced().filter(|it| !earlier.contains(it)).collect()
+    }
+
     fn set_ancestry(&mut self, ancestry: Ancestry) {
         self.unwritten.header |= self.header.ancestry.as_ref() != Some(&ancestry);
         self.header.ancestry = Some(ancestry);
@@ -54,8 +65,7 @@ impl Log {
         let mut rivalry = memory.rivalry();
         change(&mut rivalry);
         if rivalry != memory.rivalry() {
-            memory.header.extensions = rivalry.added_to(memory.header.extensions.clone());
-            memory.unwritten.header = true;
+            memory.set_rivalry(&rivalry);
             self.0.changed.notify_one();
         }
     }
@@ -72,6 +82,9 @@ impl Log {
         entries: Vec<Entry>,
     ) -> io::Result<()> {
         let begin = |memory: &mut Memory| {
+            let mut rivalry = memory.rivalry();
+            rivalry.lately_replaced.extend(memory.replaced_up_to(&ancestry));
+            memory.set_rivalry(&rivalry);
             let header = &mut memory.header;
             (header.ballot, header.chosen) = (Some(ancestry.start.leader_id), None);
             memory.inherited = None;
@@ -107,6 +120,11 @@ impl Log {
             LogFile::create(disk)
         });
         let renew = |memory: &mut Memory| {
+            // During an upgrade, the source of an order may be too old to record it.
+            let mut rivalry = Rivalry::default();
+            if memory.rivalry().has_served {
+                rivalry.lately_replaced.extend(memory.replaced_up_to(&next));
+            }
             let Header {
                 ancestry,
                 lead,
@@ -134,6 +152,7 @@ impl Log {
                 (memory.purged, memory.entries) = Default::default();
             }
             (memory.header, memory.inherited) = (header, None);
+            memory.set_rivalry(&rivalry);
             memory.set_ancestry(next);
         };
         self.switch_file(fresh.await?, renew).await.map(drop)

@@ -1,0 +1,124 @@
+//! Lets a voter copy a longer log from another while there is no leader.
+//!
+//! The only voter that reaches a quorum may lack entries that the others have. They then refuse it their votes,
+//! and no leader will ever send it those entries. So it fetches them, and gives them to Raft under a ballot that
+//! belongs to no replica.
+//!
+//! That loses no commit, since a log with a later last entry has every commit that the earlier one has. The
+//! ballot is above all that the voter has seen, so no leader changes its log between the comparison and the copy.
+//! The models in `tests/models` check this.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::{join_all, pending};
+use openraft::async_runtime::WatchReceiver;
+use openraft::network::RPCOption;
+use openraft::raft::AppendEntriesRequest;
+use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use protocol::AnchorId;
+use tokio::time::sleep;
+
+use crate::applier::Raft;
+use crate::membership::silence::other_voters;
+use crate::node::Node;
+use crate::raft::{Ballot, LEASE, Types, Vote};
+use crate::rpc::dispatch::ask_member;
+use crate::rpc::messages::{Fetch, LogEnd, Reply, Request};
+
+/// The candidate in the ballots under which logs are copied.
+const NO_ONE: AnchorId = AnchorId(u32::MAX);
+/// A voter that could win an election has begun one by then.
+const STRANDED_AFTER: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Whether Raft follows this vote only in order to copy a log, and so has no leader.
+pub(crate) fn is_for_copying(vote: &Vote) -> bool {
+    vote.leader_id.node_id == NO_ONE
+}
+
+/// Copies the longest log of a quorum, whenever that has had neither a leader nor an election for a while.
+pub(crate) async fn copy_when_stranded(node: &Node, raft: &Raft) -> Infallible {
+    let mut status = node.status.subscribe();
+    loop {
+        _ = status.wait_for(|status| status.leader.is_none()).await;
+        let before = own_end(node);
+        sleep(STRANDED_AFTER + node.delays().allowance()).await;
+        let is_unchanged = |before: &LogEnd| !before.is_voting && own_end(node) == Some(*before);
+        if let Some(own) = before.filter(is_unchanged)
+            && let Some((source, highest)) = find_source(node, own).await
+            && is_unchanged(&own)
+        {
+            tracing::info!("no voter can be elected, so this one copies the log of {source}");
+            copy(node, raft, source, Vote::new_committed(highest.term + 1, NO_ONE)).await;
+        }
+    }
+}
+
+/// `None` if this replica has a leader.
+pub(crate) fn own_end(node: &Node) -> Option<LogEnd> {
+    let (log, is_voting) = (node.log.summary(), node.log.is_saving_ballot());
+    let end = LogEnd { ballot: log.ballot, last: log.last, is_voting };
+    node.status.borrow().leader.is_none().then_some(end)
+}
+
+/// The voter to copy from, and the highest ballot of the quorum. The new ballot would depose any leader, so
+/// there is no source unless a quorum says that it has none.
+async fn find_source(node: &Node, own: LogEnd) -> Option<(AnchorId, Ballot)> {
+    node.members.borrow().voter_ids().find(|id| *id == node.settings.id)?;
+    let others = other_voters(node);
+    let calls = others.keys().map(async |&id| {
+        let call = ask_member(node, id, Request::LogEnd);
+        match node.delays().timeout(ANSWER_TIMEOUT, call).await?? {
+            Reply::LogEnd(end) => Some((id, end)),
+            _ => None,
+        }
+    });
+    let ends = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+    let (source, longest) = ends.iter().max_by_key(|(_, end)| end.last)?;
+    let highest = ends.iter().map(|(_, end)| end.ballot).max()?.max(own.ballot)?;
+    let is_stranded = 2 * ends.len() >= others.len() && ends.iter().all(|(_, end)| !end.is_voting);
+    (is_stranded && longest.last > own.last).then_some((*source, highest))
+}
+
+/// Ends when the source has nothing more, or Raft has moved on to a later vote.
+async fn copy(node: &Node, raft: &Raft, source: AnchorId, vote: Vote) -> Option<Infallible> {
+    let mut append: AppendEntriesRequest<Types> =
+        AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+    loop {
+        let matched = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
+        raft.append_entries(append).await.ok()?.ok()?;
+        let (by, last) = (node.settings.id, node.log.summary().last);
+        let from = matched.next_index().max(node.applier.count());
+        append =
+            match ask_member(node, source, Request::Fetch(Fetch { by, vote, last, from })).await? {
+                Reply::Fetched(next) => *next,
+                _ => return None,
+            };
+    }
+}
+
+/// The next entries for a voter whose log is behind this one. If they have been compacted, this first sends it
+/// the snapshot.
+pub(crate) async fn supply(
+    node: &Node,
+    raft: &Raft,
+    Fetch { by, vote, last, from }: Fetch,
+) -> Option<AppendEntriesRequest<Types>> {
+    let applied = raft.metrics().borrow_watched().last_applied;
+    let (prev_log_id, entries) = node.log.continuation_of(last, from, vote.leader_id)?;
+    if prev_log_id == last || prev_log_id.next_index() <= from {
+        let leader_commit = applied.min(entries.last().map(|entry| entry.log_id));
+        return Some(AppendEntriesRequest { vote, prev_log_id, entries, leader_commit });
+    }
+    let (member, snapshot) = (other_voters(node).remove(&by)?, raft.get_snapshot().await.ok()??);
+    let end = snapshot.meta.last_log_id.filter(|end| Some(*end) >= prev_log_id)?;
+    let mut client = node.connections.clone().new_client(by, &member).await;
+    client.full_snapshot(vote, snapshot, pending(), RPCOption::new(LEASE)).await.ok()?;
+    Some(AppendEntriesRequest {
+        vote,
+        prev_log_id: Some(end),
+        entries: Vec::new(),
+        leader_commit: None,
+    })
+}

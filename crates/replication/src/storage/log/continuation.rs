@@ -1,0 +1,50 @@
+//! The entries that go into one message to another replica.
+
+use openraft::{EntryPayload, LogIdOptionExt};
+
+use super::{Log, Memory};
+use crate::lock;
+use crate::raft::{Ballot, Entry, LogId};
+
+/// The size of one message of entries. The last entry may take it past this size.
+const MESSAGE_BYTES: usize = 256 << 10;
+
+impl Memory {
+    pub(super) fn message(&self, start: u64, end: u64) -> Vec<Entry> {
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let room = bytes < MESSAGE_BYTES;
+            if let EntryPayload::Normal(command) = &entry.payload {
+                bytes += command.bytes.len();
+            }
+            room
+        };
+        self.between(start, end).take_while(fits).cloned().collect()
+    }
+
+    /// The id of the entry before `index`, or of the last that has been purged if that is later.
+    fn id_before(&self, index: u64) -> Option<LogId> {
+        let held = self.between(index.saturating_sub(1), index).next();
+        held.map(|entry| entry.log_id).or(self.purged)
+    }
+}
+
+impl Log {
+    /// The next entries for a log that ends with `last` and matches this one before the index `from`, and the id
+    /// of the entry before them. They begin later if this log has been compacted. `None` unless this log is
+    /// ahead of that one, and all of it is older than `ballot`.
+    pub(crate) fn continuation_of(
+        &self,
+        last: Option<LogId>,
+        from: u64,
+        ballot: Ballot,
+    ) -> Option<(Option<LogId>, Vec<Entry>)> {
+        let memory = lock(&self.0.memory);
+        memory
+            .last()
+            .filter(|own| Some(*own) > last && own.index >= from && own.leader_id < ballot)?;
+        let start =
+            if memory.id_before(last.next_index()) == last { last.next_index() } else { from };
+        Some((memory.id_before(start), memory.message(start, u64::MAX)))
+    }
+}
