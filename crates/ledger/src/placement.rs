@@ -20,6 +20,7 @@ mod prefix_index;
 mod private_chats;
 mod private_streams;
 mod round_timer;
+mod sharers;
 mod sites;
 mod slowness;
 mod standbys;
@@ -331,6 +332,7 @@ impl Plan<'_> {
                             self.prefixes.shared_tokens(owner),
                         );
                     }
+                    self.loads.always_shared = self.prefixes.always_shared(self.loads.survivors());
                     Decision::Admit { submission, to }
                 }
                 Err(refusal) => Decision::Refuse { submission, refusal },

@@ -27,6 +27,7 @@ mod records;
 mod revocation;
 mod routing;
 mod sealing;
+mod sharing;
 mod sites;
 mod slow_anchors;
 mod storage;

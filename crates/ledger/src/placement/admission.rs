@@ -70,6 +70,7 @@ impl Plan<'_> {
                     (to.placement.owner, self.loads.new_holding(request, self.state));
                 let shared =
                     self.loads.anchors[&owner].shared + self.tokens_at(owner, &prompt, &chosen).1;
+                self.loads.always_shared += self.always_shared(&prompt, &chosen);
                 self.loads.admit(request.account, holding, &to, shared);
             }
             chosen.push(to);
@@ -91,8 +92,8 @@ impl Plan<'_> {
     fn can_never_fit(&self, request: &StreamRequest) -> bool {
         let (loads, others) = (&self.loads, u64::from(request.choices) - 1);
         let each = request.reservation(loads.block_tokens);
-        let least = each
-            + others * (each - discount(request.prompt_tokens()))
+        let sharers = u64::from(request.choices).saturating_sub(loads.survivors() as u64);
+        let least = (1 + others) * each - sharers * discount(request.prompt_tokens())
             + loads.fragmentation_alone(each)
             + self.room_to_leave_beside(others * each);
         let is_idle = loads.reserved() == 0 && loads.queued.is_empty();
@@ -115,6 +116,11 @@ impl Plan<'_> {
         (self.prefixes.cached_tokens(anchor, prompt), self.prefixes.held_tokens(anchor, prompt))
     }
 
+    /// How much of its prompt the choice that follows the `earlier` ones would share after any failover.
+    fn always_shared(&self, prompt: &[Digest], earlier: &[Destination]) -> u64 {
+        self.prefixes.tokens_used_by(prompt, self.loads.survivors().saturating_sub(earlier.len()))
+    }
+
     /// Chooses the destination of the choice that follows the `earlier` ones.
     fn choose(
         &self,
@@ -133,6 +139,7 @@ impl Plan<'_> {
             + self.room_kept_from(request.account)
             + self.loads.fragmentation(reservation);
         let free = self.loads.capacity.saturating_add(room_to_come).saturating_sub(spoken_for);
+        let charge = reservation - discount(self.always_shared(prompt, earlier));
         let needed_free = self.room_to_leave(request.account);
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
         // If no anchor makes an offer, the refusal names the limit of the one that came closest.
@@ -140,8 +147,8 @@ impl Plan<'_> {
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let (cached, held) = self.tokens_at(id, prompt, earlier);
             let room = reservation - discount(held);
-            let fits = anchor.has_room(room) && free >= room + needed_free;
-            has_room |= anchor.has_room(room) && free >= room;
+            let fits = anchor.has_room(room) && free >= charge + needed_free;
+            has_room |= anchor.has_room(room) && free >= charge;
             is_within_share |= fits;
             let prefill = request.prompt_tokens() - cached;
             let all_prefill = anchor.recent_prefill() + prefill as f64;

@@ -27,6 +27,9 @@ pub(super) struct Loads {
     pub accounts: BTreeMap<AccountId, Sum>,
     /// The most tokens of KV cache that all running streams together may reserve.
     pub capacity: u64,
+    /// The KV cache that streams would save by sharing prefixes under any placement on the
+    /// [survivors](Self::survivors) of a failure.
+    pub always_shared: u64,
     /// What the requests that are waiting for room will reserve, for each group of accounts.
     pub queued: BTreeMap<AccountId, u64>,
     /// The median of the speeds that the anchors have reported.
@@ -122,12 +125,14 @@ impl Loads {
             anchors,
             accounts: totals.accounts.clone(),
             capacity: capacity(state),
+            always_shared: 0,
             queued: BTreeMap::new(),
             speeds: Speeds::of(state),
             block_tokens,
             clearance,
             largest: totals.largest_reservation(),
         };
+        loads.always_shared = prefixes.always_shared(loads.survivors());
         loads.leave_out_stranded(state);
         loads.compare_speeds();
         loads
@@ -170,10 +175,15 @@ impl Loads {
         Holding::of(Sum { streams: 1, context, reserved }, privacy > self.clearance)
     }
 
-    /// What all running streams reserve.
+    /// What all running streams reserve. It does not depend on where they run.
     pub(super) fn reserved(&self) -> u64 {
         let unshared: u64 = self.accounts.values().map(|holding| holding.reserved).sum();
-        unshared.saturating_sub(self.anchors.values().map(|anchor| discount(anchor.shared)).sum())
+        unshared.saturating_sub(discount(self.always_shared))
+    }
+
+    /// How many anchors must be able to hold all streams.
+    pub(super) fn survivors(&self) -> usize {
+        self.anchors.len() - unrelated_failures(self.anchors.len())
     }
 
     /// What an API key's streams reserve or, for a patron's account, what all patrons' do.
@@ -190,9 +200,7 @@ impl Loads {
 
     /// The same, if no stream were larger than `reservation`.
     pub(super) fn fragmentation_alone(&self, reservation: u64) -> u64 {
-        let anchors = self.available().count();
-        let spare = unrelated_failures(self.anchors.len());
-        let survivors = anchors.min(self.anchors.len() - spare) as u64;
+        let survivors = self.available().count().min(self.survivors()) as u64;
         survivors.saturating_sub(1) * (reservation - self.block_tokens.max(1))
     }
 
@@ -217,16 +225,25 @@ impl Loads {
         owner.shared = shared;
     }
 
-    pub(super) fn migrate(&mut self, stream: &Running, to: &Destination) {
+    /// Takes a stream off its owner, where it may have shared its whole prompt.
+    pub(super) fn release(&mut self, stream: &Running) {
+        let holding = self.holding(stream);
+        let from = self.anchor(stream.placement.owner);
+        from.holding.remove(holding);
+        from.shared = from.shared.saturating_sub(stream.request.prompt_tokens());
+        from.resuming = from.resuming.saturating_sub(resuming_tokens(stream));
+    }
+
+    /// `shared` is how much of its prompt the new owner's other streams use.
+    pub(super) fn migrate(&mut self, stream: &Running, to: &Destination, shared: u64) {
         let holding = self.holding(stream);
         if !stream.orphaned {
-            let from = self.anchor(stream.placement.owner);
-            from.holding.remove(holding);
-            from.resuming = from.resuming.saturating_sub(resuming_tokens(stream));
+            self.release(stream);
         }
         let owner = self.anchor(to.placement.owner);
         owner.receive(stream.request.account, holding, to);
         owner.resuming += to.prefill_tokens;
+        owner.shared += shared;
     }
 }
 

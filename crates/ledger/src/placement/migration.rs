@@ -13,7 +13,7 @@ use protocol::{AnchorId, StreamId};
 
 use super::Plan;
 use super::crashing_streams::distrust;
-use super::loads::resuming_tokens;
+use super::loads::{discount, resuming_tokens};
 use super::sites::{are_apart, is_on_failing_site};
 use crate::Placement;
 use crate::decision::Decision;
@@ -182,8 +182,7 @@ impl Plan<'_> {
     /// which may have part of a copy. A stream whose owner can still send its KV blocks stays on that
     /// site. An anchor or a site that keeps failing under the stream comes last.
     pub(super) fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
-        let room = self.loads.holding(stream).reserved;
-        let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
+        let able = self.loads.available().filter(|&(id, _)| self.fits_on(stream, id));
         let able = able.filter(|&(id, _)| self.may_try(stream, id));
         let best = able.min_by_key(|&(id, anchor)| {
             let is_standby = stream.placement.standby == Some(id);
@@ -203,6 +202,16 @@ impl Plan<'_> {
             )
         });
         best.map(|(id, _)| id)
+    }
+
+    pub(super) fn fits_on(&self, stream: &Running, anchor: AnchorId) -> bool {
+        let (load, room) = (&self.loads.anchors[&anchor], self.loads.holding(stream).reserved);
+        load.has_room(room) || load.has_room(room - discount(self.shared_on(stream, anchor)))
+    }
+
+    /// How much of a stream's prompt the streams on another anchor use.
+    fn shared_on(&self, stream: &Running, anchor: AnchorId) -> u64 {
+        self.prefixes.held_tokens(anchor, &self.prefixes.prompt_of(stream.request.stream))
     }
 
     fn has_time(&self, owner: AnchorId, stream: &Running) -> bool {
@@ -233,7 +242,8 @@ impl Plan<'_> {
             false => Some(stream.placement.owner),
         };
         to.cached_at = cached_at.filter(|&source| !are_apart(self.state, source, owner));
-        self.loads.migrate(stream, &to);
+        self.loads.migrate(stream, &to, self.shared_on(stream, owner));
+        self.prefixes.hold(&stream.request, owner);
         let (stream, epoch) = (stream.request.stream, stream.epoch);
         self.decisions.push(Decision::Migrate { stream, epoch, to });
     }

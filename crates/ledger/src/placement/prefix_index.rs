@@ -13,6 +13,7 @@ use model::{Request, Token};
 use protocol::{AnchorId, BlockDigest, CacheScope, Epoch, StreamId};
 
 use super::arrivals::{Arrival, Arrivals};
+use super::sharers::Sharers;
 use crate::StreamRequest;
 use crate::command::Session;
 use crate::state::State;
@@ -28,6 +29,9 @@ pub(super) type Digest = u64;
 pub(super) struct PrefixIndex {
     chunk_tokens: usize,
     caches: BTreeMap<AnchorId, Cache>,
+    sharers: Sharers,
+    /// The streams in `sharers` that have left their anchors. They have ended, moved, or become orphans.
+    departed: BTreeSet<StreamId>,
     pub arrivals: Arrivals,
     /// The completions that the latest round decided before they were pending.
     pub foreseen: BTreeSet<StreamId>,
@@ -50,7 +54,7 @@ struct Cache {
 struct Text {
     generation: Arc<Request>,
     scope: CacheScope,
-    prompt: Vec<Digest>,
+    prompt: Arc<[Digest]>,
 }
 
 #[derive(Default)]
@@ -63,8 +67,8 @@ impl PrefixIndex {
     /// Makes an empty index for anchors whose KV blocks hold `block_tokens` tokens each.
     pub(super) fn new(block_tokens: u64) -> Self {
         let chunk_tokens = CHUNK_TOKENS.next_multiple_of(block_tokens.max(1)) as usize;
-        let (caches, arrivals, foreseen) = Default::default();
-        Self { chunk_tokens, caches, arrivals, foreseen }
+        let (caches, sharers, departed, arrivals, foreseen) = Default::default();
+        Self { chunk_tokens, caches, sharers, departed, arrivals, foreseen }
     }
 
     pub(super) fn digests(&self, request: &StreamRequest) -> Vec<Digest> {
@@ -101,6 +105,22 @@ impl PrefixIndex {
         self.caches.get(&anchor).map_or(0, |cache| cache.shared * self.chunk_tokens as u64)
     }
 
+    /// The room that all running streams save by sharing prefixes, however they are spread over this many
+    /// anchors.
+    pub(super) fn always_shared(&self, anchors: usize) -> u64 {
+        self.sharers.saved_chunks(anchors) * self.chunk_tokens as u64
+    }
+
+    /// How much of a prompt at least this many running streams have too, on any anchors.
+    pub(super) fn tokens_used_by(&self, prompt: &[Digest], streams: usize) -> u64 {
+        self.sharers.chunks_used_by(prompt, streams) * self.chunk_tokens as u64
+    }
+
+    /// The digests of a running stream's prompt.
+    pub(super) fn prompt_of(&self, stream: StreamId) -> Arc<[Digest]> {
+        self.sharers.prompt(stream).unwrap_or_default()
+    }
+
     /// Notes a new stream, unless it is known already.
     pub(super) fn admit(
         &mut self,
@@ -117,13 +137,15 @@ impl PrefixIndex {
 
     /// Records that a stream's prompt is cached on `anchor`. Returns false if that was already
     /// known.
-    fn hold(&mut self, request: &StreamRequest, anchor: AnchorId) -> bool {
+    pub(super) fn hold(&mut self, request: &StreamRequest, anchor: AnchorId) -> bool {
         let Some(cache) = self.caches.get_mut(&anchor) else { return false };
         if cache.streams.contains_key(&request.stream) {
             return false;
         }
         let (generation, scope) = (request.generation.clone(), request.cache_scope);
-        let prompt = BlockDigest::hints(&generation.prompt, self.chunk_tokens, scope);
+        let prompt: Arc<[_]> =
+            BlockDigest::hints(&generation.prompt, self.chunk_tokens, scope).into();
+        self.sharers.add(request.stream, prompt.clone());
         prompt.iter().for_each(|&digest| cache.hold(digest));
         cache.streams.insert(request.stream, Text { generation, scope, prompt });
         cache.revision = None;
@@ -134,7 +156,9 @@ impl PrefixIndex {
     pub(super) fn sync(&mut self, state: &State) {
         let now = state.now();
         self.arrivals.advance(now);
-        self.caches.retain(|&id, cache| state.anchors().session(id) == Some(cache.session));
+        let lost =
+            self.caches.extract_if(.., |&id, it| state.anchors().session(id) != Some(it.session));
+        self.departed.extend(lost.flat_map(|(_, cache)| cache.streams.into_keys()));
         for anchor in state.anchors().iter().filter(|anchor| anchor.member.alive) {
             let (id, session) = (anchor.member.id, anchor.session);
             let cache = self.caches.entry(id).or_insert(Cache { session, ..Cache::default() });
@@ -151,6 +175,7 @@ impl PrefixIndex {
                 let text = cache.streams.remove(&stream).expect("it is known");
                 let reply = state.streams().reply(stream).unwrap_or_default();
                 cache.release(&text, reply, self.chunk_tokens, now);
+                self.departed.insert(stream);
             }
             let new =
                 anchor.streams.difference(&known).map(|stream| &state.streams().running()[stream]);
@@ -161,6 +186,24 @@ impl PrefixIndex {
                 }
             }
             self.caches.entry(id).and_modify(|cache| cache.revision = Some(anchor.revision));
+        }
+        self.sync_sharers(state);
+    }
+
+    /// A stream counts among the sharers for as long as it runs, with an owner or without.
+    fn sync_sharers(&mut self, state: &State) {
+        for stream in
+            std::mem::replace(&mut self.departed, state.streams().totals().orphans.clone())
+        {
+            let is_held = || self.caches.values().any(|it| it.streams.contains_key(&stream));
+            if !self.departed.contains(&stream) && !is_held() {
+                self.sharers.remove(stream);
+            }
+        }
+        for request in state.streams().orphans().map(|orphan| &orphan.request) {
+            if self.sharers.prompt(request.stream).is_none() {
+                self.sharers.add(request.stream, self.digests(request).into());
+            }
         }
     }
 }

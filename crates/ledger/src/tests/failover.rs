@@ -335,7 +335,6 @@ fn a_moved_reply_is_not_moved_again_because_of_a_prompt_that_will_be_served_afte
 }
 
 #[test]
-#[should_panic(expected = "admitted streams have no room after one crash")]
 fn streams_that_share_their_prompts_in_pairs_all_fit_on_the_survivors() {
     let waiting_after_a_crash = |choices| {
         let mut cluster = Cluster::new();
