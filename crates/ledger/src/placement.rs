@@ -325,12 +325,7 @@ impl Plan<'_> {
                         let owner = to.placement.owner;
                         self.prefixes.admit(&choice, owner, to.prefill_tokens, state.now());
                         let holding = self.loads.new_holding(request, state);
-                        self.loads.admit(
-                            request.account,
-                            holding,
-                            to,
-                            self.prefixes.shared_tokens(owner),
-                        );
+                        self.loads.admit(request, holding, to, self.prefixes.shared_tokens(owner));
                     }
                     self.loads.always_shared = self.prefixes.always_shared(self.loads.survivors());
                     Decision::Admit { submission, to }

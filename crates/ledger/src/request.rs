@@ -177,6 +177,11 @@ impl StreamRequest {
         self.generation.prompt.len() as u64
     }
 
+    /// How much of a prefill that ends with the `text_tokens` so far is not the operator's system prompt.
+    pub(crate) fn callers_part(&self, prefill_tokens: u64, text_tokens: u64) -> u64 {
+        prefill_tokens.min(text_tokens.saturating_sub(self.cache_scope.common_tokens.into()))
+    }
+
     /// The most KV cache that the stream can come to need, in whole blocks of `block_tokens`.
     pub(crate) fn reservation(&self, block_tokens: u64) -> u64 {
         let longest = self.prompt_tokens() + u64::from(self.generation.max_tokens);

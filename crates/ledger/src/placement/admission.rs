@@ -12,6 +12,7 @@ use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
 use super::arrivals::ARRIVAL_WINDOW;
+use super::least_speed::PROMISED_STREAMS;
 use super::loads::{AnchorLoad, Holding, discount};
 use super::prefix_index::Digest;
 use super::sites::are_apart;
@@ -26,6 +27,8 @@ const SHARE_OF_FREE_ROOM: u64 = 64;
 /// The same, for what an account holds beyond a third of the whole capacity. Such an account may be
 /// crowding others out. With this figure, one account alone can fill eight ninths.
 const EXCESS_SHARE_OF_FREE_ROOM: u64 = 5;
+/// What an ordinary request reserves: a prompt and a reply of a few hundred tokens each.
+const ORDINARY_TOKENS: u64 = 720;
 /// An ordinary reply uses about a third of the default `max_tokens`.
 const USUALLY_UNUSED_TOKENS: u64 = model::DEFAULT_MAX_TOKENS as u64 * 2 / 3;
 /// The size of the request with which the health check asks whether there is room: a question and
@@ -71,7 +74,7 @@ impl Plan<'_> {
                 let shared =
                     self.loads.anchors[&owner].shared + self.tokens_at(owner, &prompt, &chosen).1;
                 self.loads.always_shared += self.always_shared(&prompt, &chosen);
-                self.loads.admit(request.account, holding, &to, shared);
+                self.loads.admit(request, holding, &to, shared);
             }
             chosen.push(to);
             Ok(())
@@ -83,7 +86,27 @@ impl Plan<'_> {
             Err(Refusal::Full { limit: Limit::KvCache | Limit::KvShare, .. }) if self.can_never_fit(request) => {
                 Err(too_many_choices("These choices together need more KV cache than one key may have. Ask for fewer, or set a lower max_tokens.".into()))
             }
-            outcome => outcome.map(|()| chosen),
+            outcome => outcome.and(self.check_room_for_the_peak(request)).map(|()| chosen),
+        }
+    }
+
+    /// A key with a few very long streams could fill the cache while the cluster ran far fewer than it is
+    /// built for. So a key must leave room for as many ordinary streams as would make its own up to the
+    /// usual peak, which is two thirds of the promised streams.
+    fn check_room_for_the_peak(&self, request: &StreamRequest) -> Result<(), Refusal> {
+        let (loads, choices) = (&self.loads, u64::from(request.choices));
+        let promised = (loads.anchors.len() * PROMISED_STREAMS) as u64;
+        // An address has a smaller share anyway, and a small cache could not hold the peak in any case.
+        let applies = !request.account.is_address() && loads.capacity >= promised * ORDINARY_TOKENS;
+        let Some(own) = loads.accounts.get(&request.account).filter(|_| applies) else {
+            return Ok(());
+        };
+        let each = request.reservation(loads.block_tokens);
+        let held = own.reserved.min(loads.reserved()) + choices * each + loads.fragmentation(each);
+        let others = (promised * 2 / 3).saturating_sub(own.streams + choices);
+        match others == 0 || held + others * ORDINARY_TOKENS <= loads.capacity {
+            true => Ok(()),
+            false => Err(full(Limit::KvShare)),
         }
     }
 
@@ -255,7 +278,7 @@ impl Plan<'_> {
         }
         let holding = self.loads.accounts.get(&account).copied().unwrap_or_default();
         let own = demands().filter(|&(&it, _)| it == account);
-        let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.waiting)).sum();
+        let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.own_waiting)).sum();
         let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
         // Contexts keep growing after admission, and nothing stops a stream that no one reads. So all

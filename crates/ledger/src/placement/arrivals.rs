@@ -14,6 +14,8 @@ pub(super) struct Arrival {
     pub anchor: AnchorId,
     pub account: AccountId,
     pub tokens: u64,
+    /// The part that its account is charged for, which leaves out the operator's system prompt.
+    pub own_tokens: u64,
 }
 
 /// The arrivals within the window, with their sums kept up to date.
@@ -45,12 +47,12 @@ impl Arrivals {
     }
 
     pub(super) fn add(&mut self, arrival: Arrival) {
-        let Arrival { at, anchor, account, tokens } = arrival;
+        let Arrival { at, anchor, account, tokens, own_tokens } = arrival;
         self.streams += 1;
         self.latest.insert(anchor, self.streams);
         if tokens > 0 && at + ARRIVAL_WINDOW >= self.now {
             *self.fresh.entry(anchor).or_default() += tokens as f64 * decay(at, self.now);
-            *self.by_account.entry((anchor, account)).or_default() += tokens;
+            *self.by_account.entry((anchor, account)).or_default() += own_tokens;
             self.recent.push_back(arrival);
         }
     }
@@ -59,12 +61,12 @@ impl Arrivals {
     pub(super) fn advance(&mut self, now: Duration) {
         let factor = decay(std::mem::replace(&mut self.now, now), now);
         self.fresh.values_mut().for_each(|tokens| *tokens *= factor);
-        while let Some(Arrival { at, anchor, account, tokens }) =
+        while let Some(Arrival { at, anchor, account, tokens, own_tokens }) =
             self.recent.pop_front_if(|arrival| arrival.at + ARRIVAL_WINDOW < now)
         {
             let fresh = self.fresh.entry(anchor).or_default();
             *fresh = (*fresh - tokens as f64 * decay(at, now)).max(0.0);
-            let left = self.by_account.remove(&(anchor, account)).unwrap_or(0) - tokens;
+            let left = self.by_account.remove(&(anchor, account)).unwrap_or(0) - own_tokens;
             self.by_account.extend((left > 0).then_some(((anchor, account), left)));
         }
         if self.recent.is_empty() {
@@ -88,9 +90,9 @@ mod tests {
         let (mut arrivals, anchor, account) =
             (Arrivals::default(), AnchorId(1), AccountId::default());
         let [first, second, later] = [0, 3, 6].map(Duration::from_secs);
-        arrivals.add(Arrival { at: first, anchor, account, tokens: 100 });
+        arrivals.add(Arrival { at: first, anchor, account, tokens: 100, own_tokens: 100 });
         arrivals.advance(second);
-        arrivals.add(Arrival { at: second, anchor, account, tokens: 30 });
+        arrivals.add(Arrival { at: second, anchor, account, tokens: 30, own_tokens: 30 });
         assert_eq!(Vec::from_iter(arrivals.by_account()), [(anchor, account, 130)]);
         arrivals.advance(later);
         assert_eq!(Vec::from_iter(arrivals.by_account()), [(anchor, account, 30)]);

@@ -25,7 +25,7 @@ const LEAST_WORK: f64 = 50.0;
 /// No stream is refused for speed until the cluster runs this many for each anchor that it has. Three
 /// anchors are promised to admit 600, whatever costs a busy machine has made them measure. A model on
 /// a CPU therefore takes what its KV cache can hold, which is usually fewer.
-const PROMISED_STREAMS: usize = 200;
+pub(super) const PROMISED_STREAMS: usize = 200;
 /// An anchor that has come back is counted on only after this long. Until then, a rolling restart or
 /// a recurring fault is likely to take an anchor away again, and the streams that were admitted
 /// meanwhile would still be running.

@@ -97,7 +97,9 @@ pub(super) struct Holding {
 pub(super) struct Demand {
     /// The prompt tokens of the account's streams that have no token yet.
     pub waiting: u64,
-    /// The prompt tokens of the account's streams that arrived within
+    /// The same without the operator's system prompt, which is prefilled once for all patrons.
+    pub own_waiting: u64,
+    /// The account's own prompt tokens that arrived within
     /// [`ARRIVAL_WINDOW`](super::arrivals::ARRIVAL_WINDOW).
     pub arrived: u64,
 }
@@ -208,19 +210,20 @@ impl Loads {
     /// by sharing prefixes.
     pub(super) fn admit(
         &mut self,
-        account: AccountId,
+        request: &StreamRequest,
         holding: Holding,
         to: &Destination,
         shared: u64,
     ) {
         self.largest = self.largest.max(holding.reserved);
-        let sum = self.accounts.entry(account).or_default();
+        let sum = self.accounts.entry(request.account).or_default();
         sum.streams += 1;
         sum.context += holding.context;
         sum.reserved += holding.reserved;
         let owner = self.anchor(to.placement.owner);
-        owner.receive(account, holding, to);
-        owner.demands.entry(account).or_default().arrived += to.prefill_tokens;
+        owner.receive(request, holding, to);
+        owner.demands.entry(request.account).or_default().arrived +=
+            request.callers_part(to.prefill_tokens, holding.context);
         owner.fresh += to.prefill_tokens as f64;
         owner.shared = shared;
     }
@@ -241,7 +244,7 @@ impl Loads {
             self.release(stream);
         }
         let owner = self.anchor(to.placement.owner);
-        owner.receive(stream.request.account, holding, to);
+        owner.receive(&stream.request, holding, to);
         owner.resuming += to.prefill_tokens;
         owner.shared += shared;
     }
@@ -267,20 +270,26 @@ impl AnchorLoad {
         for stream in owned.waiting.iter().map(|id| &state.streams().running()[id]) {
             let wait = stream.wait.expect("it is listed as waiting");
             load.resuming += resuming_tokens(stream);
-            load.demands.entry(stream.request.account).or_default().waiting += wait.prefill_tokens;
+            load.add_waiting(&stream.request, wait.prefill_tokens, stream.text_tokens());
             load.unreported +=
                 if wait.revision > anchor.load.revision { wait.prefill_tokens } else { 0 };
         }
         load
     }
 
-    fn receive(&mut self, account: AccountId, holding: Holding, to: &Destination) {
+    fn add_waiting(&mut self, request: &StreamRequest, prefill_tokens: u64, text_tokens: u64) {
+        let demand = self.demands.entry(request.account).or_default();
+        demand.waiting += prefill_tokens;
+        demand.own_waiting += request.callers_part(prefill_tokens, text_tokens);
+    }
+
+    fn receive(&mut self, request: &StreamRequest, holding: Holding, to: &Destination) {
         self.holding.add(holding);
         if let Some(standby) = to.placement.standby {
             *self.copies.entry(standby).or_default() += holding.context;
         }
         self.unmirrored += holding.context;
-        self.demands.entry(account).or_default().waiting += to.prefill_tokens;
+        self.add_waiting(request, to.prefill_tokens, holding.context);
         self.unreported += to.prefill_tokens;
     }
 

@@ -130,8 +130,9 @@ impl PrefixIndex {
         at: Duration,
     ) {
         if self.hold(request, anchor) {
-            let account = request.account;
-            self.arrivals.add(Arrival { at, anchor, account, tokens: prefill_tokens });
+            let (account, tokens) = (request.account, prefill_tokens);
+            let own_tokens = request.callers_part(tokens, request.prompt_tokens());
+            self.arrivals.add(Arrival { at, anchor, account, tokens, own_tokens });
         }
     }
 
