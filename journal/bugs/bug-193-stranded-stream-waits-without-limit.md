@@ -1,4 +1,4 @@
-# Bug 193: a stream waits without limit for room in caches that have shrunk (open)
+# Bug 193: a stream waited without limit for room in caches that had shrunk
 
 ## How it showed
 In a test of the ledger, every anchor restarted with a KV cache that was too small for a running stream. It had no token 90 s later, against [A15](verdicts.md).
@@ -12,12 +12,18 @@ The fourth paused for 129 s, until one of the others had ended, and then finishe
 ## Cause
 A stream keeps its reservation until it ends. Admission leaves room for the loss of one anchor, but cannot know that the caches will shrink. Ending the stream that is left over would break the promise that it finishes, which was [bug 169](bug-169-accepted-replies-give-way.md).
 
-## What was tried
-Nothing was built. Streams would have to take turns, which needs preemption in the ledger, and a prefill at every turn. That still could not keep the limit for every size of cache, since hundreds of streams may have to share room for three.
-Waiting loses nothing, and an operator can end the wait by giving one anchor its larger cache back.
+## Fix
+From ledger version 21, streams take turns (`placement/preemption.rs`). An orphan that has waited 20 s preempts streams that have decoded for as long as their text takes to prefill. Those become orphans, and the one that has waited longest always goes next.
+
+This entry used to say that turns could not keep the limit if hundreds of streams shared room for three. That was wrong at the reference cost: a round of turns takes about twice the prefill of all the text.
+Three anchors prefill the 800,000 tokens that they admit in 27 s. A model that is several times slower can pass 90 s with that much text, as it would after any restart.
+
+## Cost
+While the caches are too small, up to half of the anchors' time can go to prefill, and every stream pauses instead of a few. Nothing changes while all streams fit.
 
 ## Test
-`a_stream_that_waits_for_room_in_shrunken_caches_gets_a_token_within_90_s` is expected to fail. It replaces a test whose stream fitted in no cache, and has the same limit.
+`however_far_the_caches_shrink_no_stream_waits_90_s_and_none_is_overfilled` fills the cluster, shrinks its caches by up to 49 times, and charges each turn its prefill. It fails without the fix.
+So did `a_stream_that_waits_for_room_in_shrunken_caches_gets_a_token_within_90_s`. Its anchors now make tokens, since a turn ends only after one, and it requires a token and not just an owner.
 `an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat` shows why that test's state cannot arise.
 
 ## Independent check

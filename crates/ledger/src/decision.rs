@@ -50,6 +50,8 @@ pub(crate) enum Decision {
     Park { stream: StreamId, epoch: Epoch, at: AnchorId },
     /// Has the old model admit streams although a change of model has been ordered, or ends that.
     PostponeModelChange { is_postponed: bool },
+    /// Makes a stream an orphan, if it is still in `epoch`, so that another can have its room. Since version 21.
+    Preempt { stream: StreamId, epoch: Epoch },
 }
 
 impl Decision {
@@ -60,6 +62,7 @@ impl Decision {
             | Self::SetStandby { stream, .. }
             | Self::Abort { stream, .. }
             | Self::TimeOut { stream, .. }
+            | Self::Preempt { stream, .. }
             | Self::Park { stream, .. } => Some(stream),
             _ => None,
         }

@@ -16,6 +16,7 @@ mod migration;
 mod missed_rounds;
 mod model_change;
 mod policy_panics;
+mod preemption;
 mod prefix_index;
 mod private_chats;
 mod private_streams;
@@ -41,6 +42,7 @@ use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
 use self::model_change::ModelChangeTimer;
+use self::preemption::Turns;
 use self::prefix_index::PrefixIndex;
 use self::private_chats::PrivateChats;
 use self::round_timer::{LONGEST_TICK, RoundTimer};
@@ -135,6 +137,7 @@ pub(crate) struct Planner {
     last_upkeep: Duration,
     departures: Departures,
     waits: Waits,
+    turns: Turns,
 }
 
 /// One round while it is being planned. Each decision also updates `loads`, so that later decisions
@@ -145,6 +148,7 @@ struct Plan<'a> {
     prefixes: &'a mut PrefixIndex,
     departures: &'a mut Departures,
     waits: &'a mut Waits,
+    turns: &'a mut Turns,
     loads: Loads,
     gains: Gains,
     storage: Storage<'a>,
@@ -165,6 +169,7 @@ impl Planner {
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
             waits: Waits::default(),
+            turns: Turns::default(),
         }
     }
 
@@ -258,7 +263,8 @@ impl Planner {
         plan.place_orphans();
         let after_failure = !plan.decisions.is_empty();
         plan.admit_pending(&foreseen);
-        if upkeep || after_failure {
+        // These policies would take a stream that has just been preempted for one that still runs.
+        if (upkeep || after_failure) && !plan.turns.any_ended() {
             plan.drain(&overdue);
             plan.balance();
             plan.assign_standbys();
@@ -293,6 +299,7 @@ impl Planner {
             prefixes: &mut self.prefixes,
             departures: &mut self.departures,
             waits: &mut self.waits,
+            turns: &mut self.turns,
             gains: Gains::fit(loads.available().map(|(_, anchor)| anchor)),
             loads,
             storage: Storage::of(state, &self.settings),

@@ -21,6 +21,7 @@ mod integrity;
 mod memory;
 mod model_check;
 mod operator;
+mod preemption;
 mod private_chats;
 mod recorded_log;
 mod records;

@@ -11,6 +11,7 @@ use protocol::AnchorId;
 use super::Plan;
 use super::crashing_streams::is_deadly;
 use super::migration::is_closing_down;
+use super::preemption::overdue_wait;
 use crate::decision::Decision;
 use crate::state::Running;
 
@@ -30,15 +31,26 @@ impl Plan<'_> {
         };
         let mut orphans: Vec<&Running> =
             state.streams().orphans().filter(|it| !may_return(it)).collect();
-        // Place mirrored streams first, and then the longest, so that the short ones can even out
-        // the anchors' work.
-        orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));
+        // Place those that are owed a turn first. Then come mirrored streams, and then the longest, so that
+        // the short ones can even out the anchors' work.
+        orphans.sort_by_key(|it| {
+            (Reverse(overdue_wait(state, it)), !it.mirrored, Reverse(it.text_tokens()))
+        });
+        self.turns.begin_round(state);
+        // No orphan gets a turn ahead of an earlier one, or small ones could keep a large one out for ever.
+        let mut has_turns = true;
         for stream in orphans {
             match self.new_owner(stream) {
                 _ if is_deadly(stream) => self.abort(stream),
                 Some(owner) if self.may_have_gone_down_too(owner) => {}
                 Some(owner) => self.migrate(stream, owner),
                 None if state.is_stranded(stream) => self.park(stream),
+                None if has_turns && self.is_owed_a_turn(stream) => {
+                    has_turns = self.give_a_turn(stream);
+                    if !has_turns {
+                        self.wait_for_room(stream);
+                    }
+                }
                 None => self.wait_for_room(stream),
             }
         }

@@ -228,13 +228,10 @@ impl Loads {
         owner.shared = shared;
     }
 
-    /// Takes a stream off its owner, where it may have shared its whole prompt.
+    /// Takes a stream off its owner.
     pub(super) fn release(&mut self, stream: &Running) {
         let holding = self.holding(stream);
-        let from = self.anchor(stream.placement.owner);
-        from.holding.remove(holding);
-        from.shared = from.shared.saturating_sub(stream.request.prompt_tokens());
-        from.resuming = from.resuming.saturating_sub(resuming_tokens(stream));
+        self.anchor(stream.placement.owner).release(stream, holding);
     }
 
     /// `shared` is how much of its prompt the new owner's other streams use.
@@ -291,6 +288,13 @@ impl AnchorLoad {
         self.unmirrored += holding.context;
         self.add_waiting(request, to.prefill_tokens, holding.context);
         self.unreported += to.prefill_tokens;
+    }
+
+    /// Takes out one of its streams, which may have shared its whole prompt.
+    pub(super) fn release(&mut self, stream: &Running, holding: Holding) {
+        self.holding.remove(holding);
+        self.shared = self.shared.saturating_sub(stream.request.prompt_tokens());
+        self.resuming = self.resuming.saturating_sub(resuming_tokens(stream));
     }
 
     pub(super) fn backlog(&self) -> u64 {

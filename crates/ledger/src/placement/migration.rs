@@ -211,6 +211,10 @@ impl Plan<'_> {
 
     /// How much of a stream's prompt the streams on another anchor use.
     fn shared_on(&self, stream: &Running, anchor: AnchorId) -> u64 {
+        // The index still counts the streams that this round has preempted.
+        if self.turns.any_ended() {
+            return 0;
+        }
         self.prefixes.held_tokens(anchor, &self.prefixes.prompt_of(stream.request.stream))
     }
 

@@ -172,7 +172,10 @@ impl PrefixIndex {
             let is_on_its_way = |stream: StreamId| {
                 state.streams().is_pending(stream) || self.foreseen.contains(&stream.completion())
             };
-            for &stream in known.difference(&anchor.streams).filter(|&&it| !is_on_its_way(it)) {
+            let gone = known.difference(&anchor.streams).filter(|&&it| !is_on_its_way(it));
+            // A preempted stream is still listed under its last owner.
+            let preempted = known.intersection(&state.streams().totals().orphans);
+            for &stream in BTreeSet::from_iter(gone.chain(preempted)) {
                 let text = cache.streams.remove(&stream).expect("it is known");
                 let reply = state.streams().reply(stream).unwrap_or_default();
                 cache.release(&text, reply, self.chunk_tokens, now);

@@ -263,7 +263,12 @@ impl Parts {
             return Outcome::SessionEnded;
         }
         // An evicted anchor's cancellations are ignored, since their ids may have been used again.
-        heartbeat.cancelled.iter().for_each(|&stream| self.end(stream, End::Cancelled));
+        for &stream in &heartbeat.cancelled {
+            self.end(stream, End::Cancelled);
+            if self.version() >= 21 {
+                self.streams.cancel_early(stream, self.clocks.expiry());
+            }
+        }
         for &(stream, standby) in &heartbeat.mirrored {
             if let Some(mut stream) = self.streams.get_mut(stream) {
                 let is_party = anchor == stream.placement.owner || anchor == standby;

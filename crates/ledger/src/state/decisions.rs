@@ -17,6 +17,7 @@ impl Parts {
             for decision in round.decisions {
                 self.record(decision, events);
             }
+            self.streams.expire_early_cancellations(self.clocks.expiry());
             self.streams.forget_unused_tables(self.settings.target().served_vocabulary());
         }
         Outcome::Recorded
@@ -58,6 +59,11 @@ impl Parts {
                 events.push(Event::TimedOut(stream));
             }
             Decision::Park { stream, epoch, at } => self.park(stream, epoch, at)?,
+            Decision::Preempt { stream, epoch } => {
+                let mut stream = self.streams.get_mut(stream).filter(|it| it.epoch == epoch)?;
+                stream.orphan(&self.clocks);
+                self.anchors.revise(stream.placement.owner);
+            }
             Decision::CompleteModelChange { to } => self.complete_change(to)?,
             Decision::PostponeModelChange { is_postponed } => {
                 self.settings.target_mut().is_postponed = is_postponed;

@@ -5,6 +5,7 @@
 mod crashes;
 #[cfg(test)]
 mod damage;
+mod early_cancellations;
 mod ended;
 mod running;
 mod sealed;
@@ -18,10 +19,12 @@ use std::time::Duration;
 use model::{Fingerprint, Token};
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::{End, Opened, Refusal, SealKey};
+use protocol::versioned::Since;
 use protocol::{AccountId, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::crashes::{Cause, Loss};
+use self::early_cancellations::EarlyCancellations;
 pub(crate) use self::ended::Ended;
 pub(super) use self::ended::Plain;
 pub(super) use self::running::Rejection;
@@ -61,6 +64,7 @@ pub(crate) struct Streams {
     /// What each account would be charged if its running and ended streams all left tombstones.
     tombstones_to_come: Charges,
     vocabularies: Vocabularies,
+    early_cancellations: Since<21, EarlyCancellations>,
     /// See [`Self::shed`].
     #[serde(skip)]
     has_shed: bool,
@@ -213,9 +217,9 @@ impl Streams {
         self.vocabularies.forget_unused(served);
     }
 
-    /// Queues a request for the leader's decision, unless one for the same stream is queued.
+    /// Queues a request for the leader's decision, unless one for the same stream is queued or has been cancelled.
     pub(super) fn submit(&mut self, request: StreamRequest) {
-        if !self.is_pending(request.stream) {
+        if !self.is_pending(request.stream) && !self.early_cancellations.contains(request.stream) {
             self.refusals.remove(request.stream);
             let request = request.numbered_after(self.last_submission);
             self.last_submission = request.submission;
@@ -232,6 +236,17 @@ impl Streams {
     /// Forgets the requests in the queue for which `is_dropped` holds. No client was told of them.
     pub(super) fn drop_pending(&mut self, is_dropped: impl Fn(StreamId) -> bool) {
         self.pending.retain(|request| !is_dropped(request.stream));
+    }
+
+    /// Keeps a completion that has not started from ever doing so.
+    pub(super) fn cancel_early(&mut self, id: StreamId, now: Duration) {
+        if !self.has_record_of(id) {
+            self.early_cancellations.insert(id, now);
+        }
+    }
+
+    pub(super) fn expire_early_cancellations(&mut self, now: Duration) {
+        self.early_cancellations.expire(now);
     }
 
     pub(super) fn refuse(&mut self, request: &StreamRequest, refusal: Refusal, clocks: &Clocks) {
@@ -322,6 +337,7 @@ impl Checksummed for Streams {
             ended: _,
             tombstones: _,
             tombstones_to_come: _,
+            early_cancellations: _,
             has_shed: _,
         } = self;
         checksum(&(last_submission, last_end, vocabularies.checksum()))

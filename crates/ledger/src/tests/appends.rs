@@ -129,9 +129,26 @@ fn each_token_has_one_log_probability_and_one_origin_even_if_appends_overlap() {
 }
 
 #[test]
-#[should_panic(expected = "the reply runs with no reader")]
 fn a_hang_up_that_overtakes_its_request_still_cancels_it() {
     let mut cluster = Cluster::new();
     cluster.send(1, |heartbeat| heartbeat.cancelled = vec![StreamId(1)]);
     assert!(cluster.open(&opening(1)).is_err(), "the reply runs with no reader");
+}
+
+#[test]
+fn a_request_never_runs_after_its_hang_up_in_whatever_order_its_attempts_arrive() {
+    let attempt = || submit(request(&OpenStream { choices: 2, ..opening(1) }));
+    for hang_up_at in 0..=4 {
+        let mut cluster = Cluster::new();
+        for step in 0..=4 {
+            if step == hang_up_at {
+                cluster.send(1, |it| it.cancelled = StreamId(1).choices().take(2).collect());
+            }
+            match step {
+                0 | 2 => drop(cluster.apply(attempt())),
+                _ => cluster.run(10 * SECOND, &[0, 1, 2]),
+            }
+        }
+        assert_eq!(cluster.loads(), [0, 0, 0], "it hung up at step {hang_up_at}");
+    }
 }

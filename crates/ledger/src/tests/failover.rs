@@ -219,9 +219,8 @@ fn a_stream_that_fits_nowhere_holds_up_neither_the_drain_nor_the_removal_of_its_
     }
 }
 
-/// Bug 193. Each cache still holds any one of the four streams, as a real anchor's must.
+/// Each cache still holds any one of the four streams, as a real anchor's must.
 #[test]
-#[should_panic(expected = "its client has waited for 90 s")]
 fn a_stream_that_waits_for_room_in_shrunken_caches_gets_a_token_within_90_s() {
     let mut cluster = Cluster::new();
     (0..4).for_each(|stream| drop(cluster.open(&huge(stream, 4_200)).unwrap()));
@@ -231,7 +230,8 @@ fn a_stream_that_waits_for_room_in_shrunken_caches_gets_a_token_within_90_s() {
     let mut waiting = vec![0, 1, 2, 3];
     for _ in 0..90 {
         cluster.run(SECOND, &[0, 1, 2]);
-        waiting.retain(|&stream| cluster.running(stream).orphaned);
+        cluster.advance(false);
+        waiting.retain(|&stream| cluster.running(stream).reply.is_empty());
     }
     assert!(waiting.len() < 2, "an anchor stood idle");
     assert!(waiting.is_empty(), "its client has waited for 90 s");

@@ -200,6 +200,7 @@ fn history() -> Vec<Command> {
 
     let (stream, epoch) = (StreamId(22), cluster.running(22).epoch);
     let Command::Decide(mut round) = cluster.plan(TICK) else { unreachable!() };
+    round.decisions.push(Decision::Preempt { stream, epoch });
     round.decisions.push(Decision::Park { stream, epoch, at: AnchorId(1) });
     round.decisions.push(Decision::Abort { stream, epoch });
     round.decisions.push(Decision::TimeOut {
