@@ -27,6 +27,9 @@ pub(super) struct Loads {
     pub accounts: BTreeMap<AccountId, Sum>,
     /// The most tokens of KV cache that all running streams together may reserve.
     pub capacity: u64,
+    /// The KV cache that streams would save by sharing prefixes under any placement on the
+    /// [survivors](Self::survivors) of a failure.
+    pub always_shared: u64,
     /// What the requests that are waiting for room will reserve, for each group of accounts.
     pub queued: BTreeMap<AccountId, u64>,
     /// The median of the speeds that the anchors have reported.
@@ -94,7 +97,9 @@ pub(super) struct Holding {
 pub(super) struct Demand {
     /// The prompt tokens of the account's streams that have no token yet.
     pub waiting: u64,
-    /// The prompt tokens of the account's streams that arrived within
+    /// The same without the operator's system prompt, which is prefilled once for all patrons.
+    pub own_waiting: u64,
+    /// The account's own prompt tokens that arrived within
     /// [`ARRIVAL_WINDOW`](super::arrivals::ARRIVAL_WINDOW).
     pub arrived: u64,
 }
@@ -122,12 +127,14 @@ impl Loads {
             anchors,
             accounts: totals.accounts.clone(),
             capacity: capacity(state),
+            always_shared: 0,
             queued: BTreeMap::new(),
             speeds: Speeds::of(state),
             block_tokens,
             clearance,
             largest: totals.largest_reservation(),
         };
+        loads.always_shared = prefixes.always_shared(loads.survivors());
         loads.leave_out_stranded(state);
         loads.compare_speeds();
         loads
@@ -170,10 +177,15 @@ impl Loads {
         Holding::of(Sum { streams: 1, context, reserved }, privacy > self.clearance)
     }
 
-    /// What all running streams reserve.
+    /// What all running streams reserve. It does not depend on where they run.
     pub(super) fn reserved(&self) -> u64 {
         let unshared: u64 = self.accounts.values().map(|holding| holding.reserved).sum();
-        unshared.saturating_sub(self.anchors.values().map(|anchor| discount(anchor.shared)).sum())
+        unshared.saturating_sub(discount(self.always_shared))
+    }
+
+    /// How many anchors must be able to hold all streams.
+    pub(super) fn survivors(&self) -> usize {
+        self.anchors.len() - unrelated_failures(self.anchors.len())
     }
 
     /// What an API key's streams reserve or, for a patron's account, what all patrons' do.
@@ -190,9 +202,7 @@ impl Loads {
 
     /// The same, if no stream were larger than `reservation`.
     pub(super) fn fragmentation_alone(&self, reservation: u64) -> u64 {
-        let anchors = self.available().count();
-        let spare = unrelated_failures(self.anchors.len());
-        let survivors = anchors.min(self.anchors.len() - spare) as u64;
+        let survivors = self.available().count().min(self.survivors()) as u64;
         survivors.saturating_sub(1) * (reservation - self.block_tokens.max(1))
     }
 
@@ -200,33 +210,40 @@ impl Loads {
     /// by sharing prefixes.
     pub(super) fn admit(
         &mut self,
-        account: AccountId,
+        request: &StreamRequest,
         holding: Holding,
         to: &Destination,
         shared: u64,
     ) {
         self.largest = self.largest.max(holding.reserved);
-        let sum = self.accounts.entry(account).or_default();
+        let sum = self.accounts.entry(request.account).or_default();
         sum.streams += 1;
         sum.context += holding.context;
         sum.reserved += holding.reserved;
         let owner = self.anchor(to.placement.owner);
-        owner.receive(account, holding, to);
-        owner.demands.entry(account).or_default().arrived += to.prefill_tokens;
+        owner.receive(request, holding, to);
+        owner.demands.entry(request.account).or_default().arrived +=
+            request.callers_part(to.prefill_tokens, holding.context);
         owner.fresh += to.prefill_tokens as f64;
         owner.shared = shared;
     }
 
-    pub(super) fn migrate(&mut self, stream: &Running, to: &Destination) {
+    /// Takes a stream off its owner.
+    pub(super) fn release(&mut self, stream: &Running) {
+        let holding = self.holding(stream);
+        self.anchor(stream.placement.owner).release(stream, holding);
+    }
+
+    /// `shared` is how much of its prompt the new owner's other streams use.
+    pub(super) fn migrate(&mut self, stream: &Running, to: &Destination, shared: u64) {
         let holding = self.holding(stream);
         if !stream.orphaned {
-            let from = self.anchor(stream.placement.owner);
-            from.holding.remove(holding);
-            from.resuming = from.resuming.saturating_sub(resuming_tokens(stream));
+            self.release(stream);
         }
         let owner = self.anchor(to.placement.owner);
-        owner.receive(stream.request.account, holding, to);
+        owner.receive(&stream.request, holding, to);
         owner.resuming += to.prefill_tokens;
+        owner.shared += shared;
     }
 }
 
@@ -250,21 +267,34 @@ impl AnchorLoad {
         for stream in owned.waiting.iter().map(|id| &state.streams().running()[id]) {
             let wait = stream.wait.expect("it is listed as waiting");
             load.resuming += resuming_tokens(stream);
-            load.demands.entry(stream.request.account).or_default().waiting += wait.prefill_tokens;
+            load.add_waiting(&stream.request, wait.prefill_tokens, stream.text_tokens());
             load.unreported +=
                 if wait.revision > anchor.load.revision { wait.prefill_tokens } else { 0 };
         }
         load
     }
 
-    fn receive(&mut self, account: AccountId, holding: Holding, to: &Destination) {
+    fn add_waiting(&mut self, request: &StreamRequest, prefill_tokens: u64, text_tokens: u64) {
+        let demand = self.demands.entry(request.account).or_default();
+        demand.waiting += prefill_tokens;
+        demand.own_waiting += request.callers_part(prefill_tokens, text_tokens);
+    }
+
+    fn receive(&mut self, request: &StreamRequest, holding: Holding, to: &Destination) {
         self.holding.add(holding);
         if let Some(standby) = to.placement.standby {
             *self.copies.entry(standby).or_default() += holding.context;
         }
         self.unmirrored += holding.context;
-        self.demands.entry(account).or_default().waiting += to.prefill_tokens;
+        self.add_waiting(request, to.prefill_tokens, holding.context);
         self.unreported += to.prefill_tokens;
+    }
+
+    /// Takes out one of its streams, which may have shared its whole prompt.
+    pub(super) fn release(&mut self, stream: &Running, holding: Holding) {
+        self.holding.remove(holding);
+        self.shared = self.shared.saturating_sub(stream.request.prompt_tokens());
+        self.resuming = self.resuming.saturating_sub(resuming_tokens(stream));
     }
 
     pub(super) fn backlog(&self) -> u64 {
