@@ -130,6 +130,10 @@ async fn answer(
             }))
         }
         Request::AcceptLoss => {
+            // This comes first, since gateways use the directory again as soon as the loss is accepted.
+            if directory.is_some() {
+                ledger.begin_directory_again().await?;
+            }
             ledger.accept_loss().await.map_err(|_| unavailable())?;
             Ok(Reply::Changed(Ok(())))
         }

@@ -60,6 +60,9 @@ async fn answer(
         return Err(Error::OtherCluster);
     }
     Ok(match request {
+        CellRequest::Commit(update) if ledger.version() < update.first_ledger_version() => {
+            CellReply::Outdated
+        }
         CellRequest::Status => CellReply::Status(ledger.cell_status().await?),
         CellRequest::Commit(update) => {
             ledger.update_cell(generation, *update).await?;
@@ -93,6 +96,7 @@ async fn answer(
             let (name, fingerprint) = ledger.named_model();
             CellReply::Model(name, fingerprint)
         }
+        CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)
         }

@@ -1,12 +1,12 @@
 //! Carries the directory's requests to the cells, over one link to each.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledger::Ledger;
+use ledger::{DirectoryCommand, Ledger};
 use link::{Link, Links, Purpose, Sender};
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records, ToCell};
 use protocol::cells::leases::{LeaseReport, LeaseRequest};
@@ -40,17 +40,36 @@ pub(crate) enum Failure {
     Directory(#[from] CellsError),
 }
 
-/// The directory's ledger, and its links to the cells.
+/// The directory's ledger, and its links to the cells. These serve one generation of the directory, so that
+/// work which began under it has no effect on a later one.
 pub(crate) struct CellLinks {
     pub(crate) ledger: Ledger,
+    pub(crate) generation: u64,
     links: Links,
     /// A link is taken out while it is in use, so an answer that no one waited for is never read.
     idle: Mutex<BTreeMap<ClusterId, CellLink>>,
 }
 
 impl CellLinks {
-    pub(crate) fn new(ledger: Ledger, links: Links) -> Self {
-        Self { ledger, links, idle: Mutex::default() }
+    fn new(ledger: Ledger, links: Links) -> Self {
+        Self { generation: ledger.directory_generation(), ledger, links, idle: Mutex::default() }
+    }
+
+    /// Other links, which serve the present generation.
+    pub(crate) fn renewed(&self) -> Self {
+        Self::new(self.ledger.clone(), self.links.clone())
+    }
+
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.generation != self.ledger.directory_generation()
+    }
+
+    /// Commits a change to the directory.
+    pub(crate) async fn change(&self, mut command: DirectoryCommand) -> Result<(), CellsError> {
+        if self.ledger.version() >= 21 {
+            command = DirectoryCommand::Under(self.generation, command.into());
+        }
+        self.ledger.change_directory(command).await
     }
 
     pub(crate) async fn status(&self, cell: &CellDescription) -> Result<CellStatus, Failure> {
@@ -98,14 +117,21 @@ impl CellLinks {
         request: CellRequest,
     ) -> Result<CellReply, Failure> {
         let ask = async |mut link: CellLink| {
-            link.send(request.clone()).await?;
-            link.recv().await.inspect(|_| drop(self.idle().insert(cell.cluster, link)))
+            let exchange = async {
+                link.send(request.clone()).await?;
+                link.recv().await
+            };
+            let outcome = exchange.await;
+            if let Ok(_) | Err(Failure::Outdated) = outcome {
+                self.idle().insert(cell.cluster, link);
+            }
+            outcome
         };
         let idle = self.idle().remove(&cell.cluster);
         if let Some(link) = idle
-            && let Ok(reply) = ask(link).await
+            && let outcome @ (Ok(_) | Err(Failure::Outdated)) = ask(link).await
         {
-            return Ok(reply);
+            return outcome;
         }
         ask(self.dial(&cell.anchors, Some(cell.cluster)).await?.0).await
     }
@@ -133,10 +159,9 @@ impl CellLinks {
         address: &Address,
         cluster: Option<ClusterId>,
     ) -> Result<(CellLink, CellStatus), Failure> {
-        let generation = self.ledger.id().ok_or(CellsError::Unavailable)?.generation;
         let link = self.links.dial(address, Purpose::Cell).await;
         let link = link.map_err(|error| failure_at(address, error))?;
-        let mut link = CellLink::new(link, address.clone(), cluster, generation);
+        let mut link = CellLink::new(link, address.clone(), cluster, self.generation);
         link.send(CellRequest::Status).await?;
         status_in(link.recv().await?).map(|status| (link, status))
     }
@@ -152,6 +177,23 @@ impl CellLinks {
 
     fn idle(&self) -> MutexGuard<'_, BTreeMap<ClusterId, CellLink>> {
         self.idle.lock().expect("no holder panics")
+    }
+}
+
+/// The [`CellLinks`] of whichever generation the directory has.
+pub(crate) struct CurrentLinks(Mutex<Arc<CellLinks>>);
+
+impl CurrentLinks {
+    pub(crate) fn new(ledger: Ledger, links: Links) -> Self {
+        Self(Mutex::new(Arc::new(CellLinks::new(ledger, links))))
+    }
+
+    pub(crate) fn get(&self) -> Arc<CellLinks> {
+        let mut current = self.0.lock().expect("no holder panics");
+        if current.is_superseded() {
+            *current = Arc::new(current.renewed());
+        }
+        current.clone()
     }
 }
 
@@ -177,9 +219,7 @@ impl CellLink {
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
-        if matches!(request, CellRequest::Usage(_) | CellRequest::Terminals(_) | CellRequest::Model)
-            && self.version < 15
-        {
+        if self.version < request.first_link_version() {
             return Err(Failure::Outdated);
         }
         let message = ToCell { cluster: self.cluster, generation: self.generation, request };
@@ -195,6 +235,7 @@ impl CellLink {
             .ok_or(Failure::Late)?
         {
             Ok(CellReply::Failed(reason)) => Err(failure_at(&self.address, reason)),
+            Ok(CellReply::Outdated) => Err(Failure::Outdated),
             reply => reply.map_err(|error| failure_at(&self.address, error)),
         }
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use protocol::CellId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate};
+use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
@@ -12,6 +13,10 @@ use crate::cell_links::{CellLinks, Failure, promptly};
 /// Returns once `cell` has committed all that this replica held at the call.
 pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<CellStatus, Failure> {
     let update = CellUpdate::Copy(cells.ledger.directory().layout, cells.ledger.export().into());
+    // The layout may be that of a later generation, which has yet to learn the cell's orders.
+    if cells.is_superseded() {
+        return Err(CellsError::Importing.into());
+    }
     cells.commit(cell, update).await
 }
 
@@ -27,7 +32,9 @@ pub(crate) async fn send_to(cells: &CellLinks, wanted: impl Fn(CellId) -> bool) 
 /// Returns the cells that may lack a change which this replica held at the call.
 pub(crate) async fn send_to_all(cells: &CellLinks) -> Vec<CellId> {
     // A cell that has yet to be read may know of keys and cells that the directory lacks.
-    let mut behind = BTreeSet::from_iter(cells.ledger.directory().unread);
+    // A directory that is rolled back reads none until the operator has repeated its revocations.
+    let view = cells.ledger.directory();
+    let mut behind = &BTreeSet::from_iter(view.unread) - &view.imported;
     behind.extend(send_to(cells, |_| true).await);
     behind.into_iter().collect()
 }

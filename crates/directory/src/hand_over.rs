@@ -23,7 +23,7 @@ pub(crate) async fn finish_removal(
 ) -> Result<(), Failure> {
     let (records, ..) = cells.inventory(leaving).await?;
     Takers::find(cells, id, &[Stage::Serving]).await?.give(records).await?;
-    Ok(cells.ledger.change_directory(DirectoryCommand::Change(id, CellChange::Forget)).await?)
+    Ok(cells.change(DirectoryCommand::Change(id, CellChange::Forget)).await?)
 }
 
 /// Commits a `change` that drops a cell without hearing from it. The directory's records stand in for the cell's.
@@ -50,7 +50,7 @@ pub(crate) async fn forget(
     }
     // Clients are told that the cell's replies are erased as soon as the change is committed.
     takers.give_records_without(Some(id)).await?;
-    ledger.change_directory(DirectoryCommand::Change(id, change)).await?;
+    cells.change(DirectoryCommand::Change(id, change)).await?;
     // A gateway that can still reach the cell may have sent it more requests meanwhile.
     takers.give_records_without(Some(id)).await?;
     for taker in takers.chosen.values() {

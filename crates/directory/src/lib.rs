@@ -13,6 +13,7 @@
 //! | `model_names` | checks that a new cell's model is the one that has its name | every node |
 //! | `usage`, `terminals` | keep copies of every cell's daily totals and list of terminals | the leader |
 //! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
+//! | `rollback` | asks the cells whether the directory has lost commits | the leader, and every node as it starts |
 //! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
 //! | `leases` | divides each key's and join token's limit among the cells | the leader, and [`Borrower`] on every anchor |
 //! | `census` | tells every anchor how the service's peers are spread | the leader |
@@ -31,6 +32,7 @@ mod model_names;
 mod node;
 mod operators;
 mod peer_access;
+mod rollback;
 mod routes;
 mod sweep;
 mod terminals;

@@ -13,16 +13,16 @@ use protocol::page::PageRefusal;
 use protocol::serving::Refusal;
 use tokio::sync::mpsc;
 
-use crate::cell_links::CellLinks;
+use crate::cell_links::CurrentLinks;
 use crate::leases::{Lender, Question};
 use crate::metrics::Metrics;
 use crate::routes::Routes;
-use crate::{census, copies, leases, operators, sweep, terminals, upkeep, usage};
+use crate::{census, copies, leases, operators, rollback, sweep, terminals, upkeep, usage};
 
 /// One node's share of the directory's work.
 #[derive(Clone)]
 pub struct Directory {
-    cells: Arc<CellLinks>,
+    cells: Arc<CurrentLinks>,
     routes: Routes,
     lender: Lender,
     origin: Option<ClusterId>,
@@ -42,15 +42,18 @@ impl Directory {
         let metrics = Metrics::new(registry);
         let (routes, answering) = Routes::new(ledger.clone(), metrics.clone());
         let (lender, shortages) = Lender::new();
-        // Requests wait for leases, so those have links of their own.
-        let lease_links = CellLinks::new(ledger.clone(), links.clone());
-        let cells = Arc::new(CellLinks::new(ledger.clone(), links));
+        let cells = Arc::new(CurrentLinks::new(ledger.clone(), links));
         let directory = Self { cells: cells.clone(), routes, lender, origin };
         let work = async move {
+            let answering = async {
+                ledger.joined().await;
+                rollback::check_all(&cells.get()).await;
+                answering.await
+            };
             tokio::select! {
                 biased;
                 never = answering => never,
-                never = lead(&cells, &lease_links, shortages) => never,
+                never = lead(&ledger, &cells, shortages) => never,
                 never = metrics.follow(&ledger) => never,
             }
         };
@@ -69,13 +72,13 @@ impl Directory {
 
     /// Serves an anchor that asks for places, until its link ends or this node does not lead.
     pub async fn serve_borrower(&self, link: Link) {
-        self.lender.serve(&self.cells.ledger, link).await;
+        self.lender.serve(&self.cells.get().ledger, link).await;
     }
 
     /// What the operator is told of a change of the page that the directory's ledger has made. It succeeds only
     /// once every cell has it, since a site that is cut off goes on serving patrons with its own copy.
     pub async fn confirm_page(&self) -> Result<(), PageRefusal> {
-        let behind = copies::send_to_all(&self.cells).await;
+        let behind = copies::send_to_all(&self.cells.get()).await;
         if behind.is_empty() { Ok(()) } else { Err(PageRefusal::Unconfirmed(behind)) }
     }
 
@@ -90,11 +93,11 @@ impl Directory {
         outcome: Result<(), KeyRefusal>,
     ) -> Result<(), KeyRefusal> {
         match (action, &outcome) {
-            (KeyAction::Add(_), Ok(())) if !copies::reach_any(&self.cells).await => {
+            (KeyAction::Add(_), Ok(())) if !copies::reach_any(&self.cells.get()).await => {
                 Err(KeyRefusal::NotCopied)
             }
             (KeyAction::Revoke(_), Ok(()) | Err(KeyRefusal::NoSuchName)) => {
-                let behind = copies::send_to_all(&self.cells).await;
+                let behind = copies::send_to_all(&self.cells.get()).await;
                 if behind.is_empty() { outcome } else { Err(KeyRefusal::Unconfirmed(behind)) }
             }
             _ => outcome,
@@ -104,19 +107,25 @@ impl Directory {
 
 /// Does the leader's work whenever this node leads. It does no harm if two nodes believe that they do.
 async fn lead(
-    cells: &CellLinks,
-    lease_links: &CellLinks,
+    ledger: &Ledger,
+    links: &CurrentLinks,
     mut shortages: mpsc::Receiver<Question>,
 ) -> Infallible {
-    cells.ledger.joined().await;
+    ledger.joined().await;
     loop {
-        cells.ledger.until_leading(true).await;
+        ledger.until_leading(true).await;
+        let (mut layouts, cells) = (ledger.layout(), &*links.get());
+        // Requests wait for leases, so those have links of their own.
+        let lease_links = cells.renewed();
+        let superseded =
+            async { while !cells.is_superseded() && layouts.changed().await.is_ok() {} };
         tokio::select! {
             biased;
-            () = cells.ledger.until_leading(false) => {}
+            () = ledger.until_leading(false) => {}
+            () = superseded => {}
             never = upkeep::run(cells) => return never,
             never = sweep::run(cells) => return never,
-            never = leases::run(lease_links, &mut shortages) => return never,
+            never = leases::run(&lease_links, &mut shortages) => return never,
             never = usage::run(cells) => return never,
             never = terminals::run(cells) => return never,
             never = census::run(cells) => return never,

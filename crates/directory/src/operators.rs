@@ -8,15 +8,16 @@ use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
 use protocol::{Address, CellId, ClusterId};
 
-use crate::cell_links::{CellLinks, Failure, promptly};
+use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
 use crate::{copies, hand_over, model_names};
 
 /// Answers each request, until the link ends. `origin` is as for [`Directory::new`](crate::Directory::new).
-pub(crate) async fn serve(cells: &CellLinks, origin: Option<ClusterId>, link: Link) {
+pub(crate) async fn serve(cells: &CurrentLinks, origin: Option<ClusterId>, link: Link) {
     let version = link.version();
     let (mut answers, mut requests) = link.split();
     while let Ok(request) = requests.recv().await
-        && let answer = answer(cells, origin, request).await.map_err(|it| it.for_link(version))
+        && let answer =
+            answer(&cells.get(), origin, request).await.map_err(|it| it.for_link(version))
         && answers.send(&answer).await.is_ok()
     {}
 }
@@ -32,6 +33,7 @@ async fn answer(
     let (mut added, is_change) = (None, matches!(request, CellsRequest::Change(..)));
     match request {
         CellsRequest::List => {}
+        _ if cells.ledger.directory().is_rolled_back => return Err(CellsError::RolledBack),
         CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
         CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
     }
@@ -49,7 +51,7 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
             _ => CellsError::NotHandedOver(cell),
         });
     }
-    cells.ledger.change_directory(DirectoryCommand::Change(cell, change)).await
+    cells.change(DirectoryCommand::Change(cell, change)).await
 }
 
 /// The status of the cluster that all of `anchors` belong to.
@@ -104,7 +106,7 @@ async fn add(
             return Err(error);
         }
     }
-    cells.ledger.change_directory(DirectoryCommand::Add { description, enrolled }).await?;
+    cells.change(DirectoryCommand::Add { description, enrolled }).await?;
     Ok(cluster)
 }
 
@@ -114,6 +116,7 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>, is_change: bool) ->
     let imported = &view.imported;
     let statuses = view.layout.cells.iter().map(|(&id, cell)| async move {
         let status = match is_change && imported.contains(&id) {
+            _ if view.is_rolled_back => Err(CellsError::RolledBack.into()),
             true => promptly(copies::send(cells, &cell.description)).await,
             false => promptly(cells.status(&cell.description)).await,
         };

@@ -89,7 +89,7 @@ impl Sweep<'_> {
             }
         };
         if !streams.is_empty() {
-            ledger.change_directory(DirectoryCommand::Release { cell, floor, streams }).await?;
+            self.cells.change(DirectoryCommand::Release { cell, floor, streams }).await?;
         }
         Ok(())
     }

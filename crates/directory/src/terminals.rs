@@ -37,7 +37,7 @@ async fn copy(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(
             return Err(Failure::WrongReply);
         };
         last = rows.last().map(|row| row.id);
-        cells.ledger.change_directory(DirectoryCommand::CopyTerminals(id, part, rows)).await?;
+        cells.change(DirectoryCommand::CopyTerminals(id, part, rows)).await?;
         if last.is_none() {
             break;
         }

@@ -16,7 +16,7 @@ use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
 
 use crate::cell_links::{CellLinks, Failure};
-use crate::{copies, hand_over, model_names};
+use crate::{copies, hand_over, model_names, rollback};
 
 /// How often each cell is asked for its status, if the layout does not change.
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -81,7 +81,7 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
     let (ledger, cell) = (&cells.ledger, &view.layout.cells[&id]);
     let mut status = enrol(cells, id, &view).await?;
     if status.description != cell.description {
-        ledger.change_directory(DirectoryCommand::Describe(status.description.clone())).await?;
+        cells.change(DirectoryCommand::Describe(status.description.clone())).await?;
     }
     if !view.imported.contains(&id) {
         import(cells, id, &cell.description).await?;
@@ -103,7 +103,7 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
 async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<CellStatus, Failure> {
     let (cell, generation) =
         (&view.layout.cells[&id].description, view.layout.directory.generation);
-    let status = cells.status(cell).await?;
+    let status = rollback::check(cells, cell).await?;
     if status.copy.is_some_and(|copy| (copy.generation, copy.cell) == (generation, id)) {
         return Ok(status);
     }
@@ -123,7 +123,7 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     commands.extend(records.into_iter().map(|it| DirectoryCommand::ImportRecords(id, it)));
     commands.push(DirectoryCommand::FinishImport { cell: id, former_layout, export });
     for command in commands {
-        cells.ledger.change_directory(command).await?;
+        cells.change(command).await?;
     }
     tracing::info!("read the records of {id}");
     Ok(())
@@ -137,7 +137,7 @@ async fn promote(cells: &CellLinks, id: CellId, layout: &Layout) -> Result<(), F
         hand_over::to_only_cell(cells, id, &layout.cells[&id].description).await?;
     }
     if cells.ledger.directory().layout.is_founding() || copies::reach_any(cells).await {
-        cells.ledger.change_directory(DirectoryCommand::Promote(id)).await?;
+        cells.change(DirectoryCommand::Promote(id)).await?;
     }
     Ok(())
 }

@@ -46,7 +46,7 @@ async fn copy(
     let (sheets, today) = read(cells, cell, first).await?;
     keep(cells, later_than(sheets, &cells.ledger.sheets_from(first))).await?;
     if since != Some(today) {
-        cells.ledger.change_directory(DirectoryCommand::NoteCopiedUsage(id, today)).await?;
+        cells.change(DirectoryCommand::NoteCopiedUsage(id, today)).await?;
     }
     Ok(())
 }

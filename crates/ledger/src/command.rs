@@ -147,6 +147,17 @@ pub enum DirectoryCommand {
     /// Replaces the part with this number in the directory's copy of a cell's terminals. An empty part ends
     /// the list. From version 21.
     CopyTerminals(CellId, u32, Vec<Sighting>),
+    /// Applies a command only if the directory still has this generation. From version 21, as are all below.
+    Under(u64, Box<DirectoryCommand>),
+    /// Notes that a cell has seen commits which the directory lacks.
+    NoteRollback,
+    /// Begins a new generation, since an operator has accepted that commits may be lost.
+    AcceptLoss {
+        /// Tells the generation from any other that began in the same old copy.
+        nonce: u32,
+        /// As in `Begin`.
+        replaced: Vec<u64>,
+    },
 }
 
 /// A change to one lease.

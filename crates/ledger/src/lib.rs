@@ -48,7 +48,9 @@ pub use placement::Policy;
 pub use placement::expiry::TOMBSTONE_LIFE;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
-pub use state::{Lease, LeaseTable, Member, NO_LEASE, TerminalList, inherited};
+pub use state::{
+    Lease, LeaseTable, Member, NO_LEASE, TerminalList, began_in_one_ledger, inherited,
+};
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 

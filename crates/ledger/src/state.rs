@@ -51,7 +51,7 @@ use self::clocks::Clocks;
 use self::daily_totals::DailyTotals;
 pub(crate) use self::directory::BYTES_PER_CLAIM;
 use self::directory::Directory;
-pub use self::directory::{Lease, LeaseTable};
+pub use self::directory::{Lease, LeaseTable, began_in_one_ledger};
 use self::embedding_models::EmbeddingModels;
 use self::enrolment::Enrolment;
 pub(crate) use self::expiring::ENTRY_BYTES;

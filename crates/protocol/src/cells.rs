@@ -22,7 +22,7 @@ pub struct Layout {
     /// Of two layouts of one service, the later has the higher revision. Its high half rises whenever a
     /// directory replaces another, so no change that the old one goes on making can outrank the new one.
     pub revision: u64,
-    /// The directory's ledger.
+    /// The directory's ledger. The generation also changes whenever an operator accepts a loss of its commits.
     pub directory: LedgerId,
     /// Where the directory's nodes take links.
     pub directory_nodes: Vec<Address>,

@@ -33,6 +33,14 @@ struct Timeline {
     accepts_loss: bool,
 }
 
+/// Identifies one write, in whatever history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId {
+    /// The first write has the number 1.
+    pub number: u64,
+    timeline: u64,
+}
+
 /// How a replica's history compares with the latest that a gateway has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Comparison {
@@ -73,6 +81,22 @@ impl History {
     pub fn is_accepted_since(&self, earlier: &Self) -> bool {
         let is_new = |it: &&Timeline| Some(*it) != earlier.timelines.last();
         self.timelines.iter().rev().take_while(is_new).any(|it| it.accepts_loss)
+    }
+
+    /// The latest write. It is the default if there is none, or its timeline has been forgotten.
+    pub fn last_write(&self) -> WriteId {
+        self.write_numbered(self.writes).unwrap_or_default()
+    }
+
+    /// Whether this history is known to lack `write`.
+    pub fn lacks(&self, write: WriteId) -> bool {
+        write.number > self.writes
+            || self.write_numbered(write.number).is_some_and(|own| own != write)
+    }
+
+    fn write_numbered(&self, number: u64) -> Option<WriteId> {
+        let timeline = self.timelines.iter().rfind(|it| it.start < number)?.id;
+        Some(WriteId { number, timeline })
     }
 
     /// Says whether this history has the writes of `seen`.
@@ -143,6 +167,8 @@ mod tests {
                 };
                 let found = after(&restarted, since, 4).compare_with(&after(&image, lost, 2));
                 assert_eq!(found, expected, "{lost:?} gave way to {since:?}");
+                let last = after(&image, lost, 2).last_write();
+                assert_eq!(after(&restarted, since, 4).lacks(last), lost.contains(&Step::Write));
             }
         }
     }

@@ -8,6 +8,7 @@ mod orders;
 mod peer_access;
 mod peers;
 mod replacement;
+mod rollback;
 mod routing;
 mod service;
 mod sites;

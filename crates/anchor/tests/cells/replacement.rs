@@ -19,7 +19,7 @@ fn private_turn() -> Request {
     Request::chat(0).with(json!({"private": true})).keyed("once")
 }
 
-fn second_turn(chat: usize) -> Request {
+pub(crate) fn second_turn(chat: usize) -> Request {
     let first = format!("Where is shelf {chat}?");
     let turns = [("user", &*first), ("assistant", "Upstairs."), ("user", "Is there a lift?")];
     let messages = turns.map(|(role, content)| json!({"role": role, "content": content}));

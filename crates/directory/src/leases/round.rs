@@ -112,7 +112,7 @@ impl<'a> Round<'a> {
                 ledger.catch_up().await.ok()?;
             }
             for part in changes.chunks(CHANGES_PER_COMMIT) {
-                ledger.change_directory(DirectoryCommand::ChangeLeases(part.into())).await.ok()?;
+                self.cells.change(DirectoryCommand::ChangeLeases(part.into())).await.ok()?;
             }
             table = ledger.lease_table()?;
             self.ask(self.updates(&table)).await;

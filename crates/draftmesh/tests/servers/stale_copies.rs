@@ -15,7 +15,6 @@ use crate::service::Service;
 const CATCHING_UP: Duration = Duration::from_secs(15);
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a key works that is not listed")]
 async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
     let Service { first, mut directory, second: _second, .. } = Service::start().await;
     let images = [(); 3].map(|()| tempfile::tempdir().unwrap());

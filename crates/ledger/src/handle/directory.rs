@@ -1,13 +1,14 @@
 //! How a node of the directory reads and changes its ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::UNIX_EPOCH;
 
 use protocol::cells::enrolment::Records;
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::serving::Refusal;
 use protocol::usage::{Day, Sheet, SheetId};
-use protocol::{AccountId, CellId, Privacy, StreamId};
+use protocol::{AccountId, CellId, Privacy, StreamId, digest};
 use replication::Status;
 use tokio::time::timeout;
 
@@ -28,6 +29,8 @@ pub struct DirectoryView {
     pub imported: BTreeSet<CellId>,
     /// The cells that have served, and whose records have yet to be taken in.
     pub unread: Vec<CellId>,
+    /// A cell has seen commits that it lacks, so all of them count as unread.
+    pub is_rolled_back: bool,
     /// How many claims are held.
     pub claims: u64,
     /// The number that the next claim will get.
@@ -45,6 +48,7 @@ impl Ledger {
             ancestors: directory.ancestors().into(),
             imported: directory.imported().clone(),
             unread: directory.unread().collect(),
+            is_rolled_back: directory.is_rolled_back(),
             claims: directory.claims().len() as u64,
             next_claim: directory.claims().next_number(),
             usage_copied_until: directory.usage_copied_until().clone(),
@@ -55,6 +59,23 @@ impl Ledger {
     /// Whether this replica has all the records of the service, so that gateways can be answered.
     pub fn is_directory_whole(&self) -> bool {
         self.local.state().directory().is_some_and(|directory| directory.is_whole())
+    }
+
+    /// The generation of the directory, as this replica has it.
+    pub fn directory_generation(&self) -> u64 {
+        self.local.state().directory().map_or(0, |directory| directory.generation())
+    }
+
+    /// Has a directory read its cells again, since it may have lost commits.
+    pub async fn begin_directory_again(&self) -> Result<(), CellsError> {
+        if self.version() < 21 {
+            return Ok(());
+        }
+        // A node that is restored with its memory has the boot id that it had before.
+        let date = self.settings.date(self.started.elapsed()).duration_since(UNIX_EPOCH).ok();
+        let nonce = u32::from_le_bytes(digest("draftmesh generation", &(self.boot_id(), date)));
+        let replaced = self.replica.replaced();
+        self.change_directory(DirectoryCommand::AcceptLoss { nonce, replaced }).await
     }
 
     /// Up to `count` claims, from the completion `first` on.

@@ -6,6 +6,7 @@ use model::Fingerprint;
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
+use protocol::history::WriteId;
 use protocol::integrity::Checked;
 use protocol::serving::{CellLoad, Refusal, StreamAction, Traces};
 use protocol::terminals::{Sighting, Terminal, TerminalId, max_names};
@@ -162,6 +163,11 @@ impl Ledger {
     pub async fn inventory(&self, generation: u64) -> Result<Inventory, Refusal> {
         self.catch_up().await?;
         Ok(Inventory(self.state_under(generation)?.clone()))
+    }
+
+    /// The latest write that this generation of the directory has had the cell note.
+    pub fn directorys_last_write(&self, generation: u64) -> Result<WriteId, Refusal> {
+        Ok(self.state_under(generation)?.enrolment().map(|it| it.last_write()).unwrap_or_default())
     }
 
     /// Fences every claim below `floor`, and returns those of `streams` that then have no record here.

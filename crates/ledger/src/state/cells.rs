@@ -85,6 +85,9 @@ impl Parts {
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
             }
+            CellUpdate::NoteWrite(write) => {
+                self.enrolment.as_mut().filter(is_own)?.note_write(write)
+            }
         }
         Some(())
     }
@@ -164,6 +167,20 @@ impl Parts {
         let version = self.version();
         let directory = self.directory.get_or_insert_default();
         match command {
+            DirectoryCommand::Under(generation, _) if generation != directory.generation() => {
+                return Outcome::CellsChanged(Err(CellsError::Importing));
+            }
+            DirectoryCommand::Under(_, command) => return self.change_directory(*command),
+            DirectoryCommand::Begin { ledger, replaced } => {
+                directory.begin(ledger, replaced, version)
+            }
+            DirectoryCommand::AcceptLoss { nonce, replaced } => {
+                directory.accept_loss(nonce, replaced, version)
+            }
+            DirectoryCommand::NoteRollback => directory.note_rollback(),
+            _ if directory.is_rolled_back() => {
+                return Outcome::CellsChanged(Err(CellsError::RolledBack));
+            }
             DirectoryCommand::Add { description, enrolled } => {
                 return Outcome::CellsChanged(directory.add(description, enrolled, version));
             }
@@ -177,9 +194,6 @@ impl Parts {
             }
             DirectoryCommand::Change(cell, change) => {
                 return Outcome::CellsChanged(directory.change(cell, change, version));
-            }
-            DirectoryCommand::Begin { ledger, replaced } => {
-                directory.begin(ledger, replaced, version)
             }
             DirectoryCommand::SetNodes(addresses) => directory.set_nodes(addresses),
             DirectoryCommand::Describe(description) => _ = directory.describe(description),

@@ -9,7 +9,7 @@ use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};
 use super::{Event, Parts, State};
-use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
+use crate::command::{AnchorChange, Command, DirectoryCommand, Heartbeat, Intent, Join, Outcome};
 use crate::{StreamRequest, timelines};
 
 impl State {
@@ -30,7 +30,15 @@ fn is_write(command: &Command) -> bool {
         | Command::ChangeKeysAsServer(_)
         | Command::ChangePage(_)
         | Command::Route(_) => true,
+        Command::ChangeDirectory(command) => is_order(command),
         _ => false,
+    }
+}
+
+fn is_order(command: &DirectoryCommand) -> bool {
+    match command {
+        DirectoryCommand::Under(_, command) => is_order(command),
+        _ => matches!(command, DirectoryCommand::Promote(_) | DirectoryCommand::Change(..)),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What only a directory's ledger keeps: the layout of the service, the claims and the leases.
 
 mod claims;
+mod generations;
 mod leases;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,6 @@ use protocol::cells::enrolment::CopyStatus;
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
-use protocol::cluster::LedgerId;
 use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grant, Grants};
 use protocol::terminals::Sighting;
@@ -21,12 +21,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::claims::BYTES_PER_CLAIM;
 use self::claims::Claims;
+pub use self::generations::began_in_one_ledger;
 pub use self::leases::{Lease, LeaseTable};
 use super::checksums::Checksummed;
 use crate::command::LeaseChange;
-
-/// How many earlier generations are remembered. A cell that has missed more cannot be enrolled again.
-const MOST_ANCESTORS: usize = 128;
 
 type TerminalRows = Arc<Checked<Vec<Sighting>>>;
 
@@ -48,6 +46,12 @@ pub(crate) struct Directory {
     usage_copied_until: Since<21, BTreeMap<CellId, Day>>,
     /// Each cell's list of terminals, in numbered parts.
     terminals: Since<21, BTreeMap<(CellId, u32), TerminalRows>>,
+    /// The generation of the ledger, once an operator has accepted a loss in it. Until then it is `generation`.
+    ledger_generation: Since<21, Option<u64>>,
+    /// A cell has seen commits that this generation lacks.
+    is_rolled_back: Since<21, bool>,
+    /// A new ledger began this generation, and the operator has yet to accept what that ledger lost.
+    awaits_acceptance: Since<21, bool>,
 }
 
 impl Directory {
@@ -102,7 +106,7 @@ impl Directory {
 
     /// The cells that have served, and whose records have yet to be taken in.
     pub(crate) fn unread(&self) -> impl Iterator<Item = CellId> {
-        self.joined().filter(|id| !self.imported.contains(id))
+        self.joined().filter(|id| *self.is_rolled_back || !self.imported.contains(id))
     }
 
     fn joined(&self) -> impl Iterator<Item = CellId> {
@@ -141,30 +145,6 @@ impl Directory {
                 self.leases.change(cell, account, change, limit);
             }
         }
-    }
-
-    /// Notes which ledger this is. A new generation may have lost the latest claims, so it trusts none,
-    /// and asks the cells what they have.
-    pub(super) fn begin(&mut self, ledger: LedgerId, replaced: Vec<u64>, version: u32) {
-        let former = std::mem::replace(&mut self.generation, ledger.generation);
-        if self.layout.verified().directory != ledger {
-            if version >= 21 && self.is_whole() {
-                *self.inherited_revision = self.layout.revision;
-            }
-            replaced.into_iter().chain([former]).for_each(|it| self.add_ancestor(it));
-            (self.imported, self.claims, self.leases) = Default::default();
-            self.edit(|layout| {
-                layout.directory = ledger;
-                layout.revision = revision_after(layout.revision);
-                layout.cells.values_mut().for_each(assume_joined);
-            });
-        }
-    }
-
-    fn add_ancestor(&mut self, generation: u64) {
-        self.ancestors.retain(|&it| it != generation);
-        self.ancestors.push(generation);
-        self.ancestors.drain(..self.ancestors.len().saturating_sub(MOST_ANCESTORS));
     }
 
     /// Changes the layout, and raises its revision if that made a difference.
@@ -237,13 +217,6 @@ impl Directory {
             }),
         }
         Ok(())
-    }
-
-    /// Lets this generation take cells over from the one that made `copy`.
-    fn replace_directory_of(&mut self, copy: &CopyStatus) {
-        self.add_ancestor(copy.generation);
-        self.imported.clear();
-        self.edit(|layout| layout.revision = layout.revision.max(revision_after(copy.layout)));
     }
 
     /// Notes that a cell's records have been taken in. The `former` layout that it had may list cells
@@ -327,11 +300,6 @@ impl Directory {
     }
 }
 
-/// A revision that the generation which made `revision` will never reach.
-fn revision_after(revision: u64) -> u64 {
-    (revision + 1).next_multiple_of(1 << 32)
-}
-
 /// A cell that was joining in an old copy of the layout may have served since, so it must be awaited.
 fn assume_joined(cell: &mut Cell) {
     if cell.stage == Stage::Joining {
@@ -352,7 +320,11 @@ impl Checksummed for Directory {
             inherited_revision,
             may_have_missed_cells,
             usage_copied_until,
+            ledger_generation,
+            is_rolled_back,
+            awaits_acceptance,
         } = self;
+        let generation = (generation, ledger_generation, is_rolled_back, awaits_acceptance);
         let progress = (imported, inherited_revision, may_have_missed_cells, usage_copied_until);
         checksum(&(generation, ancestors, progress, claims.next_number(), leases.checksum()))
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use protocol::CellId;
 use protocol::cells::enrolment::CopyStatus;
 use protocol::cells::{Cell, Claim, Layout, Routing, Stage};
+use protocol::history::WriteId;
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::Refusal;
 use protocol::versioned::Since;
@@ -31,6 +32,8 @@ pub(crate) struct Enrolment {
     pub(super) leases: HeldLeases,
     /// A new generation of the directory has yet to read this cell, and may lack orders that the cell has had.
     pub(super) obeys_former_layout: Since<21, bool>,
+    /// The latest write that this generation of the directory has told of.
+    last_write: Since<21, WriteId>,
 }
 
 impl Enrolment {
@@ -52,7 +55,9 @@ impl Enrolment {
             same.copy(layout, 0);
             return Some(same);
         }
-        let layouts = former.former_layout.iter().chain([&former.layout]);
+        // A generation that never read this cell has a higher revision, but not the later orders.
+        let latest = (!*former.obeys_former_layout).then_some(&former.layout);
+        let layouts = former.former_layout.iter().chain(latest);
         let former_layout =
             layouts.max_by_key(|it| (it.verified().next_cell, it.revision)).cloned();
         let new = Self { former_layout, ..Self::renewed(None, cell, ancestors, layout)? };
@@ -113,6 +118,16 @@ impl Enrolment {
         Vec::from_iter(covered).iter().for_each(|number| _ = self.fences.remove(number));
     }
 
+    pub(crate) fn last_write(&self) -> WriteId {
+        *self.last_write
+    }
+
+    pub(super) fn note_write(&mut self, write: WriteId) {
+        if write.number > self.last_write.number {
+            *self.last_write = write;
+        }
+    }
+
     pub(crate) fn floor(&self) -> u64 {
         self.floor
     }
@@ -138,7 +153,9 @@ impl Checksummed for Enrolment {
             fences: _,
             leases,
             obeys_former_layout,
+            last_write,
         } = self;
-        checksum(&(cell, generation, export_revision, floor, leases.revision, obeys_former_layout))
+        let heard = (export_revision, obeys_former_layout, last_write);
+        checksum(&(cell, generation, floor, leases.revision, heard))
     }
 }

@@ -9,6 +9,7 @@ use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
+use crate::history::WriteId;
 use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
 use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, PeerAccess, Privacy, StreamId};
@@ -18,7 +19,7 @@ use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, PeerAccess, Privacy,
 pub struct ToCell {
     /// The cluster that it is meant for, if that is known. Another may have taken over the address.
     pub cluster: Option<ClusterId>,
-    /// The generation of the directory's ledger.
+    /// The generation of the directory, as in its layout.
     pub generation: u64,
     /// What is asked.
     pub request: CellRequest,
@@ -55,6 +56,8 @@ pub enum CellRequest {
     Terminals(Option<TerminalId>),
     /// From link version 15. Answered by [`CellReply::Model`].
     Model,
+    /// From link version 15. Answered by [`CellReply::LastWrite`].
+    LastWrite,
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -79,6 +82,37 @@ pub enum CellUpdate {
     TakeOver(Records),
     /// Changes how many places some keys and join tokens have in the cell.
     Leases(LeaseUpdate),
+    /// Notes the directory's latest write, by which the directory can tell later that it was rolled back.
+    NoteWrite(WriteId),
+}
+
+impl CellRequest {
+    /// The link version from which an anchor understands this.
+    pub fn first_link_version(&self) -> u8 {
+        match self {
+            Self::Status
+            | Self::Inventory
+            | Self::Sweep { .. }
+            | Self::Peers(_)
+            | Self::Leases(_) => 14,
+            Self::Commit(update) if update.first_ledger_version() <= 20 => 14,
+            _ => 15,
+        }
+    }
+}
+
+impl CellUpdate {
+    /// The ledger version from which a cell can commit this.
+    pub fn first_ledger_version(&self) -> u32 {
+        match self {
+            Self::Enrol { .. }
+            | Self::Copy(..)
+            | Self::RaiseFloor(_)
+            | Self::TakeOver(_)
+            | Self::Leases(_) => 20,
+            Self::NoteWrite(_) => 21,
+        }
+    }
 }
 
 /// An anchor's answer, which it gives only once it has caught up with its ledger.
@@ -104,6 +138,10 @@ pub enum CellReply {
     Usage(Sheets, Day),
     /// The name and the fingerprint of the anchor's model.
     Model(String, Fingerprint),
+    /// The latest write that this generation of the directory has had it note.
+    LastWrite(WriteId),
+    /// The cell has made no change, since its ledger's version is too early for that.
+    Outdated,
 }
 
 /// Some of a cell's records, each with any account that is charged for it.

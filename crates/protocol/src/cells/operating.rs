@@ -117,6 +117,12 @@ pub enum CellsError {
          another --model-name"
     )]
     NameTaken(CellId),
+    /// A cell has seen commits that the directory lacks.
+    #[error(
+        "the directory was rolled back, and lacks confirmed writes; put its later disks back, or accept \
+         the loss with `draftmesh anchors choose NUMBER --directory`"
+    )]
+    RolledBack,
 }
 
 impl CellsError {
@@ -128,6 +134,7 @@ impl CellsError {
             | Self::NotFirst
             | Self::HasErasedReplies(_)
             | Self::NameTaken(_)
+            | Self::RolledBack
                 if version < 15 =>
             {
                 Self::Unreachable(self.to_string())

@@ -13,7 +13,7 @@ use crate::{AccountId, CellId, ChatTurn, Privacy, StreamId};
 /// The directory's word that only one cell may have a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// The generation of the directory's ledger.
+    /// The generation of the directory, as in its layout.
     pub generation: u64,
     /// Each claim of a generation has a higher number than the one before.
     pub number: u64,

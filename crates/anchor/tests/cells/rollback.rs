@@ -1,0 +1,86 @@
+//! A directory that goes back to old disks, while its cells lose nothing.
+
+use std::time::Duration;
+
+use protocol::CellId;
+use protocol::cells::Stage;
+use protocol::cells::operating::{CellChange, CellsRequest};
+use replication::DiskCopy;
+use secrets::remote::accept_loss;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::client::*;
+use crate::replacement::second_turn;
+use crate::service::*;
+
+fn images(service: &Service) -> Vec<DiskCopy> {
+    nodes(DIRECTORY).map(|id| service.disks[id as usize].copy()).collect()
+}
+
+fn roll_back(service: &mut Service, images: &[DiskCopy]) {
+    service.cut_power(nodes(DIRECTORY));
+    nodes(DIRECTORY).zip(images).for_each(|(id, it)| service.disks[id as usize].roll_back(it));
+    service.restart(nodes(DIRECTORY));
+}
+
+async fn choose() {
+    eventually(async || accept_loss(&links(), &addresses(DIRECTORY)[0]).await.ok()).await;
+}
+
+fn private_turn(chat: usize) -> Request {
+    Request::chat(chat).with(json!({"private": true})).keyed(chat)
+}
+
+/// Begins a chat in the second cell, and leaves only the first serving.
+async fn begin_and_drain(chat: usize) {
+    change(1, CellChange::Resume).await;
+    change(0, CellChange::Drain).await;
+    assert_eq!(private_turn(chat).insist(0).await.cell(), 1);
+    change(0, CellChange::Resume).await;
+    change(1, CellChange::Drain).await;
+}
+
+async fn assert_is_remembered(chat: usize) {
+    assert_eq!(
+        second_turn(chat).keyed(format!("next-{chat}")).insist(0).await.privacy(),
+        "private"
+    );
+    assert_eq!(private_turn(chat).insist(0).await.cell(), 1);
+    let layout = insist(DIRECTORY, CellsRequest::List).await.layout;
+    assert_eq!(layout.stage(CellId(1)), Some(Stage::Draining));
+}
+
+#[test]
+fn a_directory_reads_its_cells_again_each_time_that_a_rollback_is_accepted() {
+    let mut service = with_gateways(Service::apart());
+    let images = images(&service);
+    for chat in 0..3 {
+        service.run(begin_and_drain(chat));
+        roll_back(&mut service, &images);
+        service.run(choose());
+        service.run(assert_is_remembered(chat));
+    }
+}
+
+#[test]
+fn a_rolled_back_directory_waits_for_the_operator_even_if_no_gateway_can_tell() {
+    let mut service = with_gateways(Service::apart());
+    let images = images(&service);
+    service.run(begin_and_drain(0));
+    service.run(async { sleep(Duration::from_secs(1)).await });
+    service.cut_power(0..nodes(DIRECTORY).start);
+    (0..3).for_each(|group| service.sim.bounce(gateway(group)));
+    service.restart(0..nodes(DIRECTORY).start);
+    roll_back(&mut service, &images);
+    service.run(async {
+        until_linked(0, 6).await;
+        insist(DIRECTORY, CellsRequest::List).await;
+        assert_eq!(second_turn(0).insist(0).await.privacy(), "private");
+        assert_eq!(private_turn(0).insist(0).await.cell(), 1);
+        let resume = CellsRequest::Change(CellId(1), CellChange::Resume);
+        assert!(operate(resume).await.unwrap_err().to_string().contains("anchors choose"));
+        choose().await;
+        assert_is_remembered(0).await;
+    });
+}
