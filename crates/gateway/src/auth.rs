@@ -27,6 +27,8 @@ pub(crate) struct Caller {
     pub(crate) arrived: Instant,
     /// The lowest privacy level that its streams get.
     pub(crate) privacy: Privacy,
+    /// It has undertaken to ask for this turn's privacy in all later turns too, as the chat page does.
+    pub(crate) repeats_privacy: bool,
     pub(crate) permit: Arc<Permit>,
     /// Set if the operator's system prompt, from these settings, is put before its chats. That is
     /// always so for a patron, and for an API key if the request asks for it.
@@ -43,10 +45,12 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let arrived = Instant::now();
         gateway.check_no_loss()?;
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
+        let repeats_privacy =
+            request.headers.get("x-draftmesh-repeats-privacy").is_some_and(|it| it == "1");
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
-            return Ok(Self { id, arrived, privacy: Privacy::Open, permit, page });
+            return Ok(Self { id, arrived, privacy: Privacy::Open, repeats_privacy, permit, page });
         }
         let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY` or in `x-api-key`";
@@ -58,7 +62,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             true => page_for(request, gateway).await?,
             false => None,
         };
-        Ok(Self { id, arrived, privacy, permit, page })
+        Ok(Self { id, arrived, privacy, repeats_privacy, permit, page })
     }
 }
 

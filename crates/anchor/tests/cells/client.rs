@@ -104,7 +104,11 @@ impl Request {
     }
 
     pub(crate) fn keyed(self, key: impl std::fmt::Display) -> Self {
-        Self { head: format!("{}idempotency-key: {key}\r\n", self.head), ..self }
+        self.with_header("idempotency-key", key)
+    }
+
+    pub(crate) fn with_header(self, name: &str, value: impl std::fmt::Display) -> Self {
+        Self { head: format!("{}{name}: {value}\r\n", self.head), ..self }
     }
 
     pub(crate) async fn send(&self, gateway: u16) -> Answer {

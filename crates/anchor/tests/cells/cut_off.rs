@@ -106,11 +106,13 @@ fn a_gateway_leaves_a_replaced_directory_although_recoveries_have_given_it_the_h
 }
 
 #[test]
-#[should_panic(expected = "the chat could not begin")]
 fn a_chat_that_asks_for_privacy_begins_while_the_directory_is_down() {
     let mut service = serving();
     service.cut_power(nodes(DIRECTORY));
     let first = Request::chat(0).with(json!({"privacy": "private"})).keyed("draftmesh-cell-0-a");
-    let status = service.run(async move { first.send(0).await.status });
-    assert_eq!(status, 200, "the chat could not begin");
+    service.run(async move {
+        assert_eq!(first.send(0).await.status, 503, "its later turns rely on the record");
+        let as_from_the_page = first.with_header("x-draftmesh-repeats-privacy", 1);
+        assert_eq!(as_from_the_page.send(0).await.privacy(), "private");
+    });
 }

@@ -45,6 +45,10 @@ test("a chat goes on, through reloads, while the directory is down and after it 
   } while (Date.now() < outageEnds);
   t.diagnostic(`${chats} chats began with no directory`);
 
+  const cautious = await arrive();
+  await cautious.page.locator("#private").click();
+  await takeTurn(cautious, "Who may read this?");
+
   directory.forEach(({ name }) => cluster.restart(name));
   await cluster.untilHealthy();
   await takeTurn(patron, "Thank you. What else?");

@@ -97,10 +97,11 @@ export class Conversation {
    */
   ask({ question, origin, index = this.turns.length }, privacy) {
     const [seed] = random(1);
+    const wasTrusted = this.turns.some((turn) => turn.privacy === "trusted");
     const turn = {
       question,
       origin,
-      privacy,
+      privacy: privacy === "open" && wasTrusted ? "trusted" : privacy,
       seed,
       sampling: { ...settings.sampling, temperature: settings.sampling.temperature ?? 0.7 },
       keys: [],

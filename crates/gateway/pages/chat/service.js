@@ -134,6 +134,8 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
       // Ask for the operator's system prompt, which a request with an API key would otherwise not
       // get.
       "X-Draftmesh-Assistant": "1",
+      // No later turn asks for less privacy, so a chat can begin while its level cannot be recorded.
+      "X-Draftmesh-Repeats-Privacy": "1",
     };
     const request = {
       method: "POST",

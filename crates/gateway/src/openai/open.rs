@@ -133,8 +133,8 @@ pub(super) fn opening(
     if let Some(sent) = first_turn_as_sent {
         request.identify_by(&sent);
     }
-    let opening =
-        Opening { request, location: stream.location, raises_privacy: privacy > caller.privacy };
+    let raises_privacy = privacy > caller.privacy && !caller.repeats_privacy;
+    let opening = Opening { request, location: stream.location, raises_privacy };
     Ok((opening, Objection(objection)))
 }
 
