@@ -87,6 +87,21 @@ impl Gateway {
 
     /// The name of the model that is `wanted`, or of the default one. Fails unless it is served.
     pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
-        Ok(self.service.model(wanted.filter(|&name| name != ANY_MODEL)).await?)
+        let wanted = wanted.filter(|&name| name != ANY_MODEL);
+        self.service.model(wanted).await.map_err(|refusal| self.explain(refusal, wanted.is_none()))
+    }
+
+    /// The error for a refused request. A 503 names its cause, if the gateway knows that.
+    pub(crate) fn explain(&self, refusal: Refusal, is_for_default: bool) -> ApiError {
+        match refusal {
+            Refusal::Unavailable if is_for_default && self.service.lacks_default_cell() => {
+                ApiError::unreachable(
+                    "no cell takes requests for the model `default`; the operator can choose one \
+                     with `draftmesh cells default`",
+                )
+            }
+            Refusal::Unavailable if self.service.anchors_serving() == 0 => self.unavailable(),
+            refusal => refusal.into(),
+        }
     }
 }

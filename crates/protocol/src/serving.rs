@@ -502,7 +502,7 @@ pub enum Refusal {
     #[error("this idempotency key was used for a different request")]
     Conflict,
     /// The stream has been erased. A [`StreamAction`] also gets this if there never was one.
-    #[error("this stream has been erased")]
+    #[error("this stream has been erased, has expired, or was lost with its servers")]
     Erased,
     /// There is no room, for anyone or for this caller.
     #[error("the service is full: {limit}")]
@@ -518,14 +518,15 @@ pub enum Refusal {
         /// As in the [`OpenStream`].
         at_once: NonZeroU32,
     },
-    /// This anchor could not reach a quorum. The stream may or may not have been opened.
-    #[error("the ledger has no quorum")]
+    /// There is no answer for now, as when an anchor cannot reach a quorum. The stream may or may not have
+    /// been opened.
+    #[error("the servers that this request needs did not answer in time; try again")]
     Unavailable,
     /// The caller's key has been revoked, although its gateway had not heard of that.
     #[error("this API key has been revoked")]
     Revoked,
     /// The request was only to find its stream, and the ledger has no trace of one.
-    #[error("this stream has been erased, or was never started")]
+    #[error("this stream has been erased or lost, or was never started")]
     Unknown,
     /// The cell has no record of the stream, and will never make one under the request's routing. The
     /// gateway must route the request again.

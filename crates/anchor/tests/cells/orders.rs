@@ -133,3 +133,16 @@ fn a_forgotten_cell_is_added_again_only_once_its_replies_have_expired() {
         assert_eq!(open(1, request).await, Err(Refusal::Erased));
     });
 }
+
+#[test]
+fn a_client_is_told_if_the_only_default_cell_has_been_forgotten() {
+    let mut service = with_gateways(Service::with(Setup::TWO_MODELS));
+    service.cut_power(nodes(0));
+    service.run(async {
+        change(0, CellChange::Forget).await;
+        for request in [Request::chat(0), Request::chat(0).keyed("a")] {
+            let said = request.send(1).await.text().await;
+            assert!(said.contains("draftmesh cells default"), "{said}");
+        }
+    });
+}

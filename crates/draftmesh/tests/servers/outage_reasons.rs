@@ -4,7 +4,6 @@ use crate::rig::{cluster, until};
 use crate::service::ask;
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a ledger that commits is said to have no quorum")]
 async fn drained_anchors_are_not_reported_as_a_lost_quorum() {
     let [first, _second, mut third] = cluster("--stand-in").await;
     let key = first.run("secrets add DIR api-key catalogue --per-minute 0").await;
@@ -22,4 +21,9 @@ async fn drained_anchors_are_not_reported_as_a_lost_quorum() {
     let (status, _, said) = ask(&first, &key).await;
     assert_eq!(status, 503, "{said}");
     assert!(!said.contains("no quorum"), "a ledger that commits is said to have no quorum: {said}");
+    assert!(said.contains("drained"), "{said}");
+    until(async || {
+        String::from_utf8(first.try_run("status").await.stdout).unwrap().contains("anchors resume")
+    })
+    .await;
 }

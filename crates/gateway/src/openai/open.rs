@@ -167,6 +167,7 @@ pub(super) async fn open(
     let is_held_back =
         could_be_left && gateway.service.has_left_too_many(request.caller, pay_for_lookup).await?;
     request.resuming |= is_held_back;
+    let is_for_default = request.model.is_none() && !request.resuming;
     let (payer, size) = (permit.clone(), ReplySize::of(&request.chat));
     let pay = move |committed| async move {
         // Only a request with an idempotency key can find earlier tokens to read again. Any other
@@ -184,7 +185,7 @@ pub(super) async fn open(
             Duration::from_secs(1),
         ),
         Refusal::Unknown => permit.over_quota().unwrap_or_else(|| refusal.into()),
-        refusal => refusal.into(),
+        refusal => gateway.explain(refusal, is_for_default),
     };
     let replies =
         replies.map_err(|(refusal, alternative)| explain(refusal).offering(alternative))??;

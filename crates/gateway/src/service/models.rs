@@ -47,6 +47,11 @@ impl Service {
         cells.serving_model(None).min_by_key(|cell| !cell.is_reachable()).map(|cell| cell.model())
     }
 
+    /// Whether this is a service in which no default cell is sent new streams.
+    pub(crate) fn lacks_default_cell(&self) -> bool {
+        self.cells().is_some_and(|cells| cells.serving_model(None).next().is_none())
+    }
+
     /// The length of a model's context, which no reply can exceed. A request for a model that is not served
     /// may repeat an earlier one, so it is given the longest.
     pub(crate) fn context_tokens(&self, model: Option<&str>) -> u32 {

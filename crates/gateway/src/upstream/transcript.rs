@@ -15,7 +15,7 @@ pub(crate) enum StreamError {
     Cancelled,
     #[error("every server that ran this request crashed, so it was ended; do not send it again")]
     Deadly,
-    #[error("this stream has been erased")]
+    #[error("this stream has been erased, has expired, or was lost with its servers")]
     Erased,
     #[error("the anchors gave conflicting accounts of this stream")]
     Contradicted,

@@ -121,6 +121,12 @@ fn diagnose(
             (Health::Down, format!("No {anchor} answers this gateway."))
         }
         0 if all == 0 => (Health::Down, "No anchor of a cluster answers this gateway.".into()),
+        0 if drained > 0 && voting >= quorum => (
+            Health::Down,
+            format!(
+                "No {anchor} is serving: all that answer are drained. Run `draftmesh anchors resume`."
+            ),
+        ),
         0 => (
             Health::Down,
             format!("No {anchor} is serving: the ledger needs {quorum} of {voters}."),
