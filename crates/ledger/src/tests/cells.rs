@@ -152,6 +152,13 @@ impl Cluster {
         }
         self.begin(GENERATION + 1);
         self.import(FIRST, &[901], &layout);
+        let noted = CellUpdate::NoteWrite(self.state.history().last_write());
+        self.apply(Command::UpdateCell(GENERATION, noted));
+        for generation in [GENERATION, GENERATION + 1] {
+            _ = self
+                .direct(DirectoryCommand::Under(generation, DirectoryCommand::NoteRollback.into()));
+        }
+        self.direct(DirectoryCommand::AcceptLoss { nonce: 1 << 20, replaced: Vec::new() }).unwrap();
     }
 }
 
