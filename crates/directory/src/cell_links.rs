@@ -26,6 +26,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 pub(crate) enum Failure {
     #[error("{address}: {reason}")]
     Anchor { address: Address, reason: String },
+    #[error("{address}: {error}")]
+    Link { address: Address, error: link::Error },
     #[error("it has no address")]
     NoAddress,
     #[error("it answered another question")]
@@ -234,15 +236,17 @@ impl CellLink {
             .flatten()
             .ok_or(Failure::Late)?
         {
-            Ok(CellReply::Failed(reason)) => Err(failure_at(&self.address, reason)),
+            Ok(CellReply::Failed(reason)) => {
+                Err(Failure::Anchor { address: self.address.clone(), reason })
+            }
             Ok(CellReply::Outdated) => Err(Failure::Outdated),
             reply => reply.map_err(|error| failure_at(&self.address, error)),
         }
     }
 }
 
-fn failure_at(address: &Address, reason: impl ToString) -> Failure {
-    Failure::Anchor { address: address.clone(), reason: reason.to_string() }
+fn failure_at(address: &Address, error: link::Error) -> Failure {
+    Failure::Link { address: address.clone(), error }
 }
 
 fn status_in(reply: CellReply) -> Result<CellStatus, Failure> {

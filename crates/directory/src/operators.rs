@@ -1,5 +1,7 @@
 //! Serves `draftmesh cells`.
 
+use std::slice::from_ref;
+
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
@@ -54,13 +56,23 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
     cells.change(DirectoryCommand::Change(cell, change)).await
 }
 
-/// The status of the cluster that all of `anchors` belong to.
+/// The status of the cluster that `anchors` belong to. Those that answer must all be in the same one.
 async fn cluster_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus, CellsError> {
-    let status = status_at(cells, anchors).await?;
+    let unreachable = |failure: Failure| CellsError::Unreachable(failure.to_string());
+    let (_, status) = promptly(cells.dial(anchors, None)).await.map_err(unreachable)?;
     let found = &status.description;
     // The cluster may list an anchor under another name than the operator gave.
-    for address in anchors.iter().filter(|it| anchors.len() > 1 && !found.anchors.contains(it)) {
-        let other = status_at(cells, std::slice::from_ref(address)).await?.description;
+    let unlisted = Vec::from_iter(
+        anchors.iter().filter(|it| anchors.len() > 1 && !found.anchors.contains(it)),
+    );
+    let attempts =
+        Vec::from_iter(unlisted.iter().map(|it| promptly(cells.dial(from_ref(it), None))));
+    for (address, outcome) in unlisted.into_iter().zip(join_all(attempts).await) {
+        let other = match outcome {
+            // It may be a witness, which takes no such link, or a member that is down.
+            Err(Failure::Link { .. } | Failure::Late) => continue,
+            outcome => outcome.map_err(unreachable)?.1.description,
+        };
         // Lone anchors may share an id.
         if other.cluster != found.cluster
             || !other.anchors.iter().any(|it| found.anchors.contains(it))
@@ -69,11 +81,6 @@ async fn cluster_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus
         }
     }
     Ok(status)
-}
-
-async fn status_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus, CellsError> {
-    let dialled = promptly(cells.dial(anchors, None)).await;
-    dialled.map(|(_, status)| status).map_err(|it| CellsError::Unreachable(it.to_string()))
 }
 
 /// Only records the cell. The leader then enrols it.

@@ -89,6 +89,18 @@ fn the_addresses_of_two_clusters_add_neither() {
 }
 
 #[test]
+fn a_cluster_is_added_although_one_of_its_addresses_has_no_anchor() {
+    let mut service = Service::apart();
+    service.run(add(0));
+    // A node of the directory closes a cell's link, as a witness does.
+    let with_witness = [addresses(1), addresses(DIRECTORY).split_off(2)].concat();
+    assert_eq!(
+        service.run(operate(CellsRequest::Add(with_witness))).unwrap().added,
+        Some(CellId(1))
+    );
+}
+
+#[test]
 fn a_recovered_directory_learns_from_the_cells_the_orders_that_it_has_lost() {
     let mut service = Service::joined();
     let old = service.disks[nodes(DIRECTORY).start as usize].copy();
