@@ -116,3 +116,24 @@ fn a_chat_that_asks_for_privacy_begins_while_the_directory_is_down() {
         assert_eq!(as_from_the_page.send(0).await.privacy(), "private");
     });
 }
+
+#[test]
+fn a_private_greeting_keeps_its_chat_private_whichever_turn_misses_the_directory() {
+    let roles = ["system", "assistant", "user", "assistant", "user", "assistant", "user"];
+    let messages = roles.map(|role| json!({"role": role, "content": "Hello."}));
+    let turn = |number: usize| Request::chat(0).with(json!({"messages": messages[..=2 * number]}));
+    for missed in [1, 2] {
+        let (mut service, greeting) = (serving(), turn(0).with(json!({"private": true})));
+        service.run(async move { greeting.send(0).await.cell() });
+        for (number, request) in (1..4).map(|number| (number, turn(number))) {
+            if number == missed {
+                service.cut_power(nodes(DIRECTORY));
+            }
+            service.run(async move { assert_eq!(request.send(0).await.privacy(), "private") });
+            if number == missed {
+                service.restart(nodes(DIRECTORY));
+                service.run(async { Request::chat(1).keyed("back").insist(0).await.cell() });
+            }
+        }
+    }
+}

@@ -35,6 +35,8 @@ struct Attempt {
     arrived: Instant,
     turn: Option<LiveTurn>,
     has_been_sent: bool,
+    /// The directory could not be asked about one of the chat's ids.
+    may_lack_level: bool,
 }
 
 impl Attempt {
@@ -77,8 +79,14 @@ impl Service {
         // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
         // are then dropped, as they would be if it had left later.
         let task = self.openings.spawn(async move {
-            let mut attempt =
-                Attempt { opening, reading, arrived, turn: None, has_been_sent: false };
+            let mut attempt = Attempt {
+                opening,
+                reading,
+                arrived,
+                turn: None,
+                has_been_sent: false,
+                may_lack_level: false,
+            };
             let (holder, choices) = match service.place(&mut attempt).await {
                 Ok(placed) => placed,
                 Err(refusal) => {
@@ -106,6 +114,13 @@ impl Service {
         }
         self.detours.earn();
         attempt.turn = self.live_chats.begin(opening.request.turn().chat);
+        // The first question passes a greeting's level on to its chat, but it may have run without the directory.
+        if let turn @ Some(_) = opening.request.turn_after_greeting()
+            && !opening.request.resuming
+        {
+            let request = RouteRequest { account: opening.request.account, claim: None, turn };
+            attempt.may_lack_level = !matches!(self.route_briefly(request).await, Ok(Some(_)));
+        }
         match opening.location {
             Location::Any if opening.request.resuming => Err(Refusal::Unknown),
             Location::Any => self.place_anywhere(attempt).await,
@@ -203,13 +218,16 @@ impl Service {
         &self,
         cell: CellId,
         routing: Option<Routing>,
-        Attempt { opening, reading, arrived, has_been_sent, .. }: &mut Attempt,
+        Attempt { opening, reading, arrived, has_been_sent, may_lack_level, .. }: &mut Attempt,
     ) -> Result<Placed, Refusal> {
         let holder = self.holder(cell).await?;
         if holder.upstream.is_down() {
             return Err(Refusal::Unavailable);
         }
-        let routing = routing.map(|routing| with_first_turns_level(routing, &opening.request));
+        let routing = routing.map(|routing| match may_lack_level {
+            true => Routing { chat_privacy: None, ..routing },
+            false => with_first_turns_level(routing, &opening.request),
+        });
         (opening.request.routing, *has_been_sent) = (routing, true);
         let choices = holder.upstream.start_or_find(&opening.request, *reading, *arrived).await?;
         Ok((holder, choices))

@@ -36,6 +36,14 @@ impl OpenStream {
         };
         ChatTurn { chat, former_chat, privacy: self.privacy }
     }
+
+    /// This turn with the id that its chat had before the first question, if the assistant spoke first and
+    /// [`turn`](Self::turn) no longer gives that id.
+    pub fn turn_after_greeting(&self) -> Option<ChatTurn> {
+        first_turn(self.callers_messages()).iter().find(|it| it.role == Role::Assistant)?;
+        let (turn, former_chat) = (self.turn(), chat_id(self.caller, &[], false));
+        (turn.former_chat != former_chat).then_some(ChatTurn { former_chat, ..turn })
+    }
 }
 
 fn awaits_first_answer_after_a_greeting(messages: &[Message]) -> bool {
