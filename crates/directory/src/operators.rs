@@ -1,5 +1,7 @@
 //! Serves `draftmesh cells`.
 
+use std::slice::from_ref;
+
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
@@ -8,15 +10,16 @@ use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
 use protocol::{Address, CellId, ClusterId};
 
-use crate::cell_links::{CellLinks, Failure, promptly};
+use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
 use crate::{copies, hand_over, model_names};
 
 /// Answers each request, until the link ends. `origin` is as for [`Directory::new`](crate::Directory::new).
-pub(crate) async fn serve(cells: &CellLinks, origin: Option<ClusterId>, link: Link) {
+pub(crate) async fn serve(cells: &CurrentLinks, origin: Option<ClusterId>, link: Link) {
     let version = link.version();
     let (mut answers, mut requests) = link.split();
     while let Ok(request) = requests.recv().await
-        && let answer = answer(cells, origin, request).await.map_err(|it| it.for_link(version))
+        && let answer =
+            answer(&cells.get(), origin, request).await.map_err(|it| it.for_link(version))
         && answers.send(&answer).await.is_ok()
     {}
 }
@@ -32,6 +35,7 @@ async fn answer(
     let (mut added, is_change) = (None, matches!(request, CellsRequest::Change(..)));
     match request {
         CellsRequest::List => {}
+        _ if cells.ledger.directory().is_rolled_back => return Err(CellsError::RolledBack),
         CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
         CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
     }
@@ -49,16 +53,26 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
             _ => CellsError::NotHandedOver(cell),
         });
     }
-    cells.ledger.change_directory(DirectoryCommand::Change(cell, change)).await
+    cells.change(DirectoryCommand::Change(cell, change)).await
 }
 
-/// The status of the cluster that all of `anchors` belong to.
+/// The status of the cluster that `anchors` belong to. Those that answer must all be in the same one.
 async fn cluster_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus, CellsError> {
-    let status = status_at(cells, anchors).await?;
+    let unreachable = |failure: Failure| CellsError::Unreachable(failure.to_string());
+    let (_, status) = promptly(cells.dial(anchors, None)).await.map_err(unreachable)?;
     let found = &status.description;
     // The cluster may list an anchor under another name than the operator gave.
-    for address in anchors.iter().filter(|it| anchors.len() > 1 && !found.anchors.contains(it)) {
-        let other = status_at(cells, std::slice::from_ref(address)).await?.description;
+    let unlisted = Vec::from_iter(
+        anchors.iter().filter(|it| anchors.len() > 1 && !found.anchors.contains(it)),
+    );
+    let attempts =
+        Vec::from_iter(unlisted.iter().map(|it| promptly(cells.dial(from_ref(it), None))));
+    for (address, outcome) in unlisted.into_iter().zip(join_all(attempts).await) {
+        let other = match outcome {
+            // It may be a witness, which takes no such link, or a member that is down.
+            Err(Failure::Link { .. } | Failure::Late) => continue,
+            outcome => outcome.map_err(unreachable)?.1.description,
+        };
         // Lone anchors may share an id.
         if other.cluster != found.cluster
             || !other.anchors.iter().any(|it| found.anchors.contains(it))
@@ -67,11 +81,6 @@ async fn cluster_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus
         }
     }
     Ok(status)
-}
-
-async fn status_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus, CellsError> {
-    let dialled = promptly(cells.dial(anchors, None)).await;
-    dialled.map(|(_, status)| status).map_err(|it| CellsError::Unreachable(it.to_string()))
 }
 
 /// Only records the cell. The leader then enrols it.
@@ -104,7 +113,7 @@ async fn add(
             return Err(error);
         }
     }
-    cells.ledger.change_directory(DirectoryCommand::Add { description, enrolled }).await?;
+    cells.change(DirectoryCommand::Add { description, enrolled }).await?;
     Ok(cluster)
 }
 
@@ -114,6 +123,7 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>, is_change: bool) ->
     let imported = &view.imported;
     let statuses = view.layout.cells.iter().map(|(&id, cell)| async move {
         let status = match is_change && imported.contains(&id) {
+            _ if view.is_rolled_back => Err(CellsError::RolledBack.into()),
             true => promptly(copies::send(cells, &cell.description)).await,
             false => promptly(cells.status(&cell.description)).await,
         };
