@@ -86,8 +86,9 @@ async fn answer(
         Some(awaited) => awaited.to_string(),
         None => "it cannot reach a quorum".into(),
     };
+    let folder = || folder.clone().ok_or("it has no secrets folder");
     let read = async |read: fn(&Folder) -> _| {
-        let folder = folder.ok_or("it has no secrets folder")?;
+        let folder = folder()?;
         let export: Result<_, secrets::Error> = spawn_blocking(move || read(&folder)).await?;
         Ok(Reply::Folder(export?))
     };
@@ -95,6 +96,10 @@ async fn answer(
         Request::ReadFolder => read(Folder::export_with_all_revocations).await,
         Request::CloseFolder => read(Folder::close).await,
         Request::ReadHoldings(first) => Ok(Reply::Holdings(ledger.holdings(first).await?)),
+        Request::ReadCertificates => {
+            let folder = folder()?;
+            Ok(Reply::Certificates(spawn_blocking(move || folder.gateway_certificates()).await?))
+        }
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { .. } | Request::Change(_)

@@ -86,6 +86,9 @@ pub enum Request {
     Repeat(Withdrawals),
     /// Has the ledger record that an operator accepts the loss of whatever it lacks.
     AcceptLoss,
+    /// Asks for the gateways' certificates in the anchor's secrets folder, without their key. This needs link
+    /// version 15, and no quorum.
+    ReadCertificates,
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -116,6 +119,8 @@ pub enum Reply {
     Holdings(Holdings),
     /// To `ReadGateways`.
     Revocations(Grants),
+    /// To `ReadCertificates`. Each is in DER.
+    Certificates(Vec<Vec<u8>>),
 }
 
 #[cfg(test)]

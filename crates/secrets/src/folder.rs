@@ -139,6 +139,14 @@ impl Folder {
         Ok(hosts_in(&self.read(certificate_file(Role::Gateway))?))
     }
 
+    /// Those certificates in DER, without their key. There are none if the file is missing or damaged, which
+    /// a rotation must be able to repair.
+    pub fn gateway_certificates(&self) -> Vec<Vec<u8>> {
+        crate::host::certificates_in(
+            &self.read(certificate_file(Role::Gateway)).unwrap_or_default(),
+        )
+    }
+
     /// Takes new certificates, if they are this cluster's and follow those that it has.
     pub fn install(&self, certificates: &Certificates) -> Result<(), Error> {
         let Certificates { authority, anchor, gateway, recipients } = certificates;

@@ -23,9 +23,16 @@ pub fn check_host(host: &str) -> Result<(), Error> {
 /// The names and addresses for which the gateways' certificates in `pem` were issued. It leaves out any
 /// invalid one that an earlier release let in.
 pub fn hosts_in(pem: &str) -> BTreeSet<String> {
-    let certificates =
-        pem.split_inclusive("-----END CERTIFICATE-----").flat_map(link::certificate_in);
-    let names = certificates.filter_map(|der| {
+    hosts_of(certificates_in(pem))
+}
+
+/// Every certificate in `pem`, in DER.
+pub(crate) fn certificates_in(pem: &str) -> Vec<Vec<u8>> {
+    pem.split_inclusive("-----END CERTIFICATE-----").flat_map(link::certificate_in).collect()
+}
+
+pub(crate) fn hosts_of(certificates: Vec<Vec<u8>>) -> BTreeSet<String> {
+    let names = certificates.into_iter().filter_map(|der| {
         let certificate = Certificate::from_der(&der).ok()?.tbs_certificate;
         Some(certificate.get::<SubjectAltName>().ok()??.1.0)
     });

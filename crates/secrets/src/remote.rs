@@ -2,10 +2,11 @@
 
 mod holdings;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{select_ok, try_join_all};
-use link::{Links, Purpose, Receiver, Sender};
+use link::{Identity, Links, Purpose, Receiver, Sender};
 use protocol::Address;
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
@@ -72,6 +73,22 @@ pub async fn read_folders(links: &Links, anchors: &[Address]) -> Result<Vec<Expo
 /// What a founding by `anchors` is to import from their folders. No command can edit those afterwards.
 pub async fn close_folders(links: &Links, anchors: &[Address]) -> Result<Vec<Export>, NoAnswer> {
     ask_for_folders(links, anchors, &Request::CloseFolder).await
+}
+
+/// The gateways' names in the secrets folder of the anchor at `address`, or none if it runs release 0.2. A
+/// thief may be answering, so only certificates from the authority of `identity` count.
+pub async fn read_hosts(
+    links: &Links,
+    identity: &Identity,
+    address: &Address,
+) -> Result<BTreeSet<String>, NoAnswer> {
+    let Some(mut connection) = holdings::open(links, address).await? else {
+        return Ok(BTreeSet::new());
+    };
+    let listed = |reply| if let Reply::Certificates(it) = reply { Some(it) } else { None };
+    let mut certificates = connection.ask(&Request::ReadCertificates, listed).await?;
+    certificates.retain(|certificate| identity.verify_issuer(certificate).is_ok());
+    Ok(crate::host::hosts_of(certificates))
 }
 
 async fn ask_for_folders(

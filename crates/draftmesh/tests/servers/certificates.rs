@@ -134,3 +134,13 @@ async fn a_rotation_with_an_old_copy_of_the_authoritys_key_keeps_every_name() {
     assert!(said.contains("names: *.branch.example, 10.0.0.1, chat.example, fd00::1\n"), "{said}");
     assert!(!said.contains("Browsers need"), "{said}");
 }
+
+#[tokio::test]
+async fn a_rotation_from_an_old_folder_with_an_old_key_keeps_the_names_that_the_servers_have() {
+    let server = crate::rig::pilot().await;
+    let safe = server.copy_of_secrets();
+    fs::copy(server.secrets().authority_path(), safe.secrets().authority_path()).unwrap();
+    server.run("secrets rotate DIR --host chat.example").await;
+    safe.run("secrets rotate DIR").await;
+    assert!(server.secrets().hosts().unwrap().contains("chat.example"));
+}

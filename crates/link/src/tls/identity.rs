@@ -81,13 +81,25 @@ impl Identity {
 
     /// The generation of `node`, if it is a certificate of this cluster, with its key.
     pub fn verify(&self, node: &str) -> Result<Generation, BadCertificate> {
-        let certificate = CertificateDer::from(certificate_in(node)?);
-        if let Some(member) = &self.0 {
-            let now = member.clock.current_time().unwrap_or_else(UnixTime::now);
-            verifier(&member.authority)?.verify_client_cert(&certificate, &[], now)?;
+        let certificate = certificate_in(node)?;
+        self.verify_issuer(&certificate)?;
+        if self.0.is_some() {
             public_acceptor(ByName::of_node(node)?)?;
         }
         Ok(Generation::of(&certificate))
+    }
+
+    /// Fails unless this cluster's authority has issued `certificate`, which is in DER.
+    pub fn verify_issuer(&self, certificate: &[u8]) -> Result<(), BadCertificate> {
+        if let Some(member) = &self.0 {
+            let now = member.clock.current_time().unwrap_or_else(UnixTime::now);
+            verifier(&member.authority)?.verify_client_cert(
+                &CertificateDer::from(certificate),
+                &[],
+                now,
+            )?;
+        }
+        Ok(())
     }
 
     /// Uses the certificate in `node` from now on, as do all clones and their acceptors.

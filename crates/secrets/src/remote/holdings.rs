@@ -14,7 +14,7 @@ const FIRST_VERSION: u8 = 15;
 const ERASURES_PER_REQUEST: usize = 1000;
 
 /// `None` if the anchor runs an earlier release.
-async fn open(links: &Links, address: &Address) -> Result<Option<Connection>, NoAnswer> {
+pub(super) async fn open(links: &Links, address: &Address) -> Result<Option<Connection>, NoAnswer> {
     let link = links.dial(address, Purpose::Keys).await;
     let link = link.map_err(|it| NoAnswer { address: address.clone(), reason: it.to_string() })?;
     let ends = (link.version() >= FIRST_VERSION).then(|| link.split());

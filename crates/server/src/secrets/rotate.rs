@@ -4,7 +4,7 @@
 //! the directory get the same certificates.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -12,12 +12,14 @@ use link::Generation;
 use protocol::cells::{Layout, Part};
 use protocol::maintenance::Request;
 use protocol::{Address, AnchorId};
-use secrets::{Authority, Certificates, Folder};
-use tokio::time::sleep;
+use secrets::remote::read_hosts;
+use secrets::{Authority, Certificates, Folder, Role};
+use tokio::time::{Instant, sleep};
 
 use super::fingerprints::{Recipient, ensure_not_lone, open_unchanged};
+use super::keys::patiently;
 use super::{recipients, whole_service};
-use crate::maintenance::{Session, known_anchors, links, retrying};
+use crate::maintenance::{LONGEST_SILENCE, Session, known_anchors, links, retrying};
 use crate::service;
 
 /// How long to wait for nodes to notice new certificates. They read their folders five times a
@@ -67,13 +69,16 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     let folder = Folder::at(&flags.dir);
     let key_file = flags.authority_key.clone().unwrap_or_else(|| folder.authority_path());
     let mut authority = Authority::load(&key_file)?;
-    // The key's file may be a copy from before a name was added, so the certificates' own names count too.
-    let (hosts_in_file, installed) = (authority.hosts().to_vec(), folder.hosts()?);
-    authority.add_hosts(&Vec::from_iter(installed.iter().chain(&flags.host).cloned()))?;
+    let hosts_in_file = authority.hosts().to_vec();
+    authority.add_hosts(&flags.host)?;
     let layout = service::layout(&flags.dir).await?;
     flags.choose_recipients(layout.as_ref()).await?;
     let recipients = flags.open_recipients(layout.as_ref()).await?;
     let renewed = flags.next_generation(&recipients)?;
+    // The key's file and this folder may both be copies from before a name was added.
+    let installed =
+        installed_hosts(&flags.dir, &recipients).await.context("nothing was changed")?;
+    authority.add_hosts(&Vec::from_iter(installed.iter().cloned()))?;
     // The key's file may be on a read-only medium, which matters only if it must record a new name.
     if authority.hosts() != hosts_in_file {
         let saved = authority.save(&key_file);
@@ -113,6 +118,18 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
         _ => println!("Copy gateway.pem to any machine that runs a gateway and no anchor."),
     }
     Ok(())
+}
+
+/// Every name that a gateway has now, in the folder `secrets` or in those of `recipients`.
+async fn installed_hosts(secrets: &Path, recipients: &[Session]) -> Result<BTreeSet<String>> {
+    let (folder, links) = (Folder::at(secrets), links(secrets)?);
+    let (mut hosts, identity) =
+        (folder.hosts().unwrap_or_default(), folder.identity(Role::Anchor)?);
+    for Session { address, .. } in recipients {
+        let read = async || Ok(read_hosts(&links, &identity, address).await?);
+        hosts.extend(patiently(Instant::now() + LONGEST_SILENCE, read).await?);
+    }
+    Ok(hosts)
 }
 
 /// Anchors' numbers repeat from cell to cell, so advice to remove one must say where.
