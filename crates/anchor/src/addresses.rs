@@ -6,12 +6,13 @@
 //! The folder also records which membership is in force. That outlasts the data folder, and keeps an
 //! erased anchor from taking up a copy of the ledger from before its own removal. And it records
 //! which anchors predate a removal, where the removed server cannot undo that. In a service of several
-//! cells it records the layout, from which commands find the directory and the other cells.
+//! cells it records the layout, from which commands find the directory and the other cells. Last, it records
+//! what is kept from peers, for a backup, and for any ledger that takes the place of this one.
 
 use std::time::Duration;
 
 use ledger::Ledger;
-use protocol::Address;
+use protocol::{Address, SavedAccess};
 use secrets::Folder;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -27,6 +28,7 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
     let mut list = Record::of_anchors(folder.clone());
     let mut survivors = Record::new("a removal", folder.clone(), Folder::note_survivors);
     let mut layout = Record::new("the layout", folder.clone(), |folder, it| folder.set_layout(&it));
+    let mut access = Record::new("what peers may have", folder.clone(), Folder::set_saved_access);
     let mut layouts = ledger.layout();
     let mut members_in_force = Record::new("the membership", folder, Folder::set_membership);
     loop {
@@ -44,6 +46,11 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
         }
         if let Some(membership) = ledger.membership() {
             members_in_force.update(membership).await;
+        }
+        if ledger.has_recorded_access() {
+            access
+                .update(SavedAccess { ledger: ledger.id(), choice: ledger.access_choice() })
+                .await;
         }
         let latest = layouts.borrow_and_update().clone();
         if let Some(latest) = latest.filter(|it| layout.written.as_ref() != Some(&***it))

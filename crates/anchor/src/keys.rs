@@ -100,6 +100,7 @@ async fn answer(
             let folder = folder()?;
             Ok(Reply::Certificates(spawn_blocking(move || folder.gateway_certificates()).await?))
         }
+        Request::ReadAccessChoice => Ok(Reply::AccessChoice(ledger.access_choice())),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { .. } | Request::Change(_)

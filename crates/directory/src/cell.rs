@@ -66,8 +66,8 @@ async fn answer(
             CellReply::Status(ledger.cell_status().await?)
         }
         CellRequest::Peers(census) => CellReply::Peers(exchange(census)),
-        CellRequest::PeerAccess(heard) => {
-            ledger.note_cells_access(heard).await;
+        CellRequest::PeerAccess { heard, remembered } => {
+            ledger.note_cells_access(heard, remembered).await;
             let caught_up = ledger.catch_up().await.ok();
             CellReply::PeerAccess(caught_up.and_then(|_| ledger.cluster_peer_access()))
         }

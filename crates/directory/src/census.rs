@@ -108,7 +108,9 @@ impl CensusTaker<'_> {
             };
             let entry = |(anchor, figures)| ((*cell, anchor), (Instant::now(), figures));
             self.tally().heard.extend(reply.map(entry));
-            self.access.exchange((*cluster, address.clone()), &mut link).await?;
+            self.access
+                .exchange(&self.cells.ledger, (*cluster, address.clone()), &mut link)
+                .await?;
             sleep(ASK_EVERY).await;
         }
     }

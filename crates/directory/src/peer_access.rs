@@ -1,10 +1,12 @@
 //! Tells every cell what the anchors of the others let peers have, so that the strictest binds them all.
 //!
 //! Each cell commits what it is told, so a cell's settings stay in force while it or the directory is down.
+//! The directory commits it too, for a cell that is added after the only one that knew has been lost.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
+use ledger::Ledger;
 use protocol::cells::enrolment::{CellReply, CellRequest};
 use protocol::{Address, ClusterId, PeerAccess};
 
@@ -21,6 +23,7 @@ impl AccessRelay {
     /// Tells one anchor of the other cells, and asks about its own.
     pub(crate) async fn exchange(
         &self,
+        ledger: &Ledger,
         anchor: (ClusterId, Address),
         link: &mut CellLink,
     ) -> Result<(), Failure> {
@@ -29,13 +32,29 @@ impl AccessRelay {
             self.heard().insert(anchor, PeerAccess::FULL);
             return Ok(());
         }
-        link.send(CellRequest::PeerAccess(self.by_cell())).await?;
+        let (heard, mut remembered) = (self.by_cell(), ledger.cells_access());
+        remembered.retain(|cell, access| !heard.contains_key(cell) && *access != PeerAccess::FULL);
+        link.send(CellRequest::PeerAccess { heard, remembered }).await?;
         match link.recv().await? {
             CellReply::PeerAccess(Some(access)) => _ = self.heard().insert(anchor, access),
             CellReply::PeerAccess(None) => self.forget(&anchor),
             _ => return Err(Failure::WrongReply),
         }
+        self.record(ledger).await;
         Ok(())
+    }
+
+    /// Commits what the cells say. The entry of one that has left is cleared once another cell has inherited
+    /// its choice, since an operator can lift that only in the cells.
+    async fn record(&self, ledger: &Ledger) {
+        let (heard, layout) = (self.by_cell(), ledger.layout().borrow().clone());
+        let mut inherited = ledger.cells_access();
+        inherited.retain(|&cell, access| {
+            layout.as_ref().is_some_and(|it| it.cell_of(cell).is_none())
+                && heard.values().any(|it| it.chosen.covers(access.chosen))
+        });
+        let cleared = inherited.into_keys().map(|cell| (cell, PeerAccess::FULL));
+        ledger.set_cells_access(cleared.chain(heard).collect()).await;
     }
 
     /// Drops what an anchor said, since that may no longer be true.

@@ -17,7 +17,7 @@ use crate::command::{
     Command, DirectoryCommand, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session,
 };
 use crate::local::{Local, Replica};
-use crate::{Role, Settings, timelines};
+use crate::{Role, Settings, peer_access, timelines};
 
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
 const IDLE_INTERVAL: Duration = Duration::from_millis(75);
@@ -174,14 +174,8 @@ impl Heartbeater {
         }
     }
 
-    /// Commits what this anchor lets peers have, unless the ledger has that already.
-    async fn record_peer_access(&self) -> Result<(), Unavailable> {
-        let Settings { id, peer_access, .. } = self.settings;
-        let recorded = self.local.state().access_table().map(|it| it.anchors.get(&id).copied());
-        if recorded.is_some_and(|recorded| recorded != Some(peer_access)) {
-            self.replica.propose(Command::SetAnchorAccess(id, peer_access)).await?;
-        }
-        Ok(())
+    async fn record_peer_access(&mut self) -> Result<(), Unavailable> {
+        peer_access::record(&mut self.settings, &self.local, &self.replica).await
     }
 
     fn introduction(&self) -> Join {

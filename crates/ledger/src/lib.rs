@@ -24,6 +24,7 @@ mod local;
 mod metrics;
 mod outbox;
 mod ownership_changes;
+mod peer_access;
 mod placement;
 mod request;
 mod settings;

@@ -8,7 +8,7 @@ use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
 use protocol::usage::Today;
-use protocol::{Address, AnchorId, ClusterId, PeerAccess, Site};
+use protocol::{Address, AnchorId, ClusterId, PeerAccess, SavedAccess, Site};
 use replication::OldFormats;
 
 use crate::command::founding_command;
@@ -75,6 +75,8 @@ pub struct Settings {
     pub peer_address: Address,
     /// The most that this anchor's settings let peers have, at any anchor of the service.
     pub peer_access: PeerAccess,
+    /// What its secrets folder says was kept from them when it started.
+    pub saved_access: SavedAccess,
     /// The most tokens that this anchor can cache.
     pub cache_tokens: u64,
     /// The size of its KV blocks. A stream reserves whole ones. An anchor takes it from its model.
@@ -137,6 +139,7 @@ impl Settings {
             token_table: TokenTable::default(),
             peer_address: Address::new(),
             peer_access: PeerAccess::FULL,
+            saved_access: SavedAccess::default(),
             cache_tokens,
             block_tokens: 0,
             kept_copies: false,

@@ -10,7 +10,7 @@ use crate::cluster::{LedgerId, MembershipId};
 use crate::holdings::{Holdings, Withdrawals};
 use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
 use crate::page::Page;
-use crate::{StreamId, usage};
+use crate::{AccessChoice, StreamId, usage};
 
 /// A copy of a ledger's keys and page, or what a ledger is to begin with.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +89,9 @@ pub enum Request {
     /// Asks for the gateways' certificates in the anchor's secrets folder, without their key. This needs link
     /// version 15, and no quorum.
     ReadCertificates,
+    /// Asks for the strictest `privacy` and `share-model` that the anchor knows to bind its service. This needs
+    /// link version 15, and no quorum.
+    ReadAccessChoice,
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -121,6 +124,8 @@ pub enum Reply {
     Revocations(Grants),
     /// To `ReadCertificates`. Each is in DER.
     Certificates(Vec<Vec<u8>>),
+    /// To `ReadAccessChoice`.
+    AccessChoice(AccessChoice),
 }
 
 #[cfg(test)]

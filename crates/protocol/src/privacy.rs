@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::ChatId;
+use crate::cluster::LedgerId;
 use crate::download::SharedWeights;
 
 /// Which peers may see a text. A stricter level compares as greater, so `max` combines several
@@ -30,16 +31,64 @@ pub struct PeerAccess {
     pub privacy: Privacy,
     /// What they may fetch of the target.
     pub weights: SharedWeights,
+    /// The part of this that is no default. It outlives the anchor that has it.
+    pub chosen: AccessChoice,
 }
 
 impl PeerAccess {
     /// Restricts nothing.
-    pub const FULL: Self = Self { privacy: Privacy::Open, weights: SharedWeights::All };
+    pub const FULL: Self = Self {
+        privacy: Privacy::Open,
+        weights: SharedWeights::All,
+        chosen: AccessChoice { privacy: None, weights: None },
+    };
 
     /// Allows only what both allow.
     pub fn and(self, other: Self) -> Self {
+        Self {
+            privacy: self.privacy.max(other.privacy),
+            weights: self.weights.max(other.weights),
+            chosen: self.chosen.and(other.chosen),
+        }
+    }
+}
+
+impl From<AccessChoice> for PeerAccess {
+    fn from(chosen: AccessChoice) -> Self {
+        let weights = chosen.weights.unwrap_or(SharedWeights::All);
+        Self { privacy: chosen.privacy.unwrap_or_default(), weights, chosen }
+    }
+}
+
+/// The values that an operator has given to the settings `privacy` and `share-model`, if any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessChoice {
+    /// As in [`PeerAccess`].
+    pub privacy: Option<Privacy>,
+    /// As in [`PeerAccess`].
+    pub weights: Option<SharedWeights>,
+}
+
+impl AccessChoice {
+    /// The stricter value of each setting.
+    pub fn and(self, other: Self) -> Self {
         Self { privacy: self.privacy.max(other.privacy), weights: self.weights.max(other.weights) }
     }
+
+    /// Whether this keeps from peers all that `other` does.
+    pub fn covers(self, other: Self) -> bool {
+        let [own, other] = [self, other].map(PeerAccess::from);
+        own.privacy >= other.privacy && own.weights >= other.weights
+    }
+}
+
+/// A secrets folder's copy of the choice that binds its service.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedAccess {
+    /// The ledger that it was copied from, if any. Any other ledger takes the choice over.
+    pub ledger: Option<LedgerId>,
+    /// The choice.
+    pub choice: AccessChoice,
 }
 
 /// What a ledger needs to keep one turn of a chat as private as the turns before it.

@@ -1,5 +1,6 @@
 //! The folder that `--secrets` names.
 
+mod access;
 mod contents;
 mod export;
 mod layout;

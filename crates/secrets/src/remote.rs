@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use futures::future::{select_ok, try_join_all};
 use link::{Identity, Links, Purpose, Receiver, Sender};
-use protocol::Address;
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
-use protocol::usage;
+use protocol::{AccessChoice, Address, usage};
 
 pub use self::holdings::{accept_loss, read_gateways, read_holdings, repeat};
 use crate::Export;
@@ -89,6 +88,18 @@ pub async fn read_hosts(
     let mut certificates = connection.ask(&Request::ReadCertificates, listed).await?;
     certificates.retain(|certificate| identity.verify_issuer(certificate).is_ok());
     Ok(crate::host::hosts_of(certificates))
+}
+
+/// What the anchor at `address` knows to be kept from peers. One of release 0.2 cannot say.
+pub async fn read_access_choice(
+    links: &Links,
+    address: &Address,
+) -> Result<AccessChoice, NoAnswer> {
+    let Some(mut connection) = holdings::open(links, address).await? else {
+        return Ok(AccessChoice::default());
+    };
+    let choice = |reply| if let Reply::AccessChoice(it) = reply { Some(it) } else { None };
+    connection.ask(&Request::ReadAccessChoice, choice).await
 }
 
 async fn ask_for_folders(

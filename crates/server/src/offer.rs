@@ -29,6 +29,9 @@ pub(crate) struct Flags {
     /// The most that all peers' downloads together may take of this anchor's network
     #[arg(long, default_value = "200", value_name = "MBIT/S")]
     download_rate: NonZeroU32,
+    /// What is shared of a real model if the operator has not chosen.
+    #[arg(skip)]
+    usual_share: Option<Share>,
     /// Whether any draft model's file is in the cache of downloads and conversions.
     #[arg(skip)]
     is_cached: bool,
@@ -46,7 +49,7 @@ impl Flags {
     /// Unless the operator has chosen, shares the target only if anyone could download it. `given` is
     /// what --model said, and `target` is the file that it means.
     pub(crate) fn choose_sharing(&mut self, given: &Path, target: &Path) {
-        self.share_model.get_or_insert_with(|| {
+        self.usual_share = self.share_model.is_none().then(|| {
             let was_public =
                 self.public_model.is_some() && self.public_model == shareable_digest(target);
             if was_public || is_public(given) { Share::All } else { Share::None }
@@ -56,11 +59,12 @@ impl Flags {
     /// What this anchor lets any anchor share. With no choice made it runs the stand-in, and has no
     /// weights to protect.
     pub(crate) fn shared_weights(&self) -> SharedWeights {
-        match self.share_model {
-            Some(Share::All) | None => SharedWeights::All,
-            Some(Share::Copy) => SharedWeights::Copy,
-            Some(Share::None) => SharedWeights::None,
-        }
+        self.share_model.or(self.usual_share).map_or(SharedWeights::All, weights_of)
+    }
+
+    /// The same, if the operator has chosen it.
+    pub(crate) fn chosen_weights(&self) -> Option<SharedWeights> {
+        self.share_model.map(weights_of)
     }
 
     /// The operator's draft models that exist now.
@@ -83,7 +87,7 @@ impl Flags {
         target: PathBuf,
         folder: Option<ModelFolder>,
     ) -> impl Future<Output = ()> + use<> {
-        let share = self.share_model.unwrap_or(Share::None);
+        let share = self.share_model.or(self.usual_share).unwrap_or(Share::None);
         let itself = target.clone();
         let prepare = move || {
             share.files(&target, || {
@@ -100,5 +104,13 @@ impl Flags {
             let copy = files.iter().find(|&file| *file != itself).cloned();
             offered.share(files.contains(&itself).then_some(itself), copy).await;
         }
+    }
+}
+
+fn weights_of(share: Share) -> SharedWeights {
+    match share {
+        Share::All => SharedWeights::All,
+        Share::Copy => SharedWeights::Copy,
+        Share::None => SharedWeights::None,
     }
 }

@@ -1,7 +1,7 @@
 //! The pass loop's dealings with peers: what they may see, and their coming and going.
 
 use protocol::drafting::{Ticket, ToPeer};
-use protocol::{AnchorId, PeerSupply, StreamId};
+use protocol::{AccessChoice, AnchorId, PeerSupply, StreamId};
 use speculation::{Credentials, PeerId};
 
 use super::MainLoop;
@@ -16,7 +16,12 @@ impl MainLoop {
         if std::mem::replace(&mut self.peer_access, access) != access {
             match access {
                 Some(it) => {
-                    tracing::info!(privacy = %it.privacy, share_model = ?it.weights, "peers are held to the strictest settings of any anchor")
+                    tracing::info!(privacy = %it.privacy, share_model = ?it.weights, "peers are held to the strictest settings of any anchor");
+                    if !AccessChoice::default().covers(self.ledger.inherited_choice()) {
+                        tracing::info!(
+                            "servers that are gone count too, until a server of this cluster restarts with a changed `privacy` or `share-model`"
+                        );
+                    }
                 }
                 None => {
                     tracing::info!("peers see no chats until every anchor's settings are known")

@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
+use protocol::cells::operating::{CellChange, CellsRequest};
 use protocol::drafting::Job;
-use protocol::{AnchorId, Privacy};
+use protocol::{AccessChoice, AnchorId, Privacy};
+use secrets::remote::read_access_choice;
 use serde_json::json;
 use speculation::Slots;
 use stand_in::{StandInDraft, Weights};
@@ -109,4 +111,66 @@ fn one_anchors_privacy_level_binds_its_cluster_until_it_returns_without_it() {
 #[test]
 fn one_anchors_privacy_level_binds_the_other_cells_too() {
     assert_binds_all(4, Privacy::Trusted, true);
+}
+
+/// A service in which [`STRICT`] is what an operator has chosen.
+fn with_chosen_level() -> Service {
+    Service::apart_with(|_, settings| {
+        let own = STRICT.get().filter(|&(id, _)| id == settings.ledger.id);
+        let privacy = own.map(|(_, level)| level);
+        settings.ledger.peer_access = AccessChoice { privacy, weights: None }.into();
+    })
+}
+
+async fn level_known_in(group: u16) -> Option<Privacy> {
+    read_access_choice(&links(), &addresses(group)[0]).await.ok()?.privacy
+}
+
+#[test]
+fn a_forgotten_cells_level_holds_until_an_anchor_restarts_with_a_changed_setting() {
+    STRICT.set(Some((AnchorId(4), Privacy::Private)));
+    let mut service = with_chosen_level().adding_both();
+    start_gateways(&mut service);
+    service.sim.host("readers", || async {
+        join_all((0..3).map(read_chats)).await;
+        Ok(())
+    });
+    service.run(eventually(async || level_known_in(0).await));
+    service.cut_power(nodes(1));
+    service.run(change(1, CellChange::Forget));
+
+    let restart_one = |service: &mut Service| {
+        service.cut_power(2..3);
+        service.run(async { sleep(Duration::from_secs(3)).await });
+        service.restart(2..3);
+        service.run(until_linked(0, 3));
+    };
+    restart_one(&mut service);
+    for _ in 0..3 {
+        assert_eq!(service.run(hold_chats()), 0, "the level was forgotten with its cell");
+    }
+    STRICT.set(Some((AnchorId(2), Privacy::Open)));
+    restart_one(&mut service);
+    service.run(until_peers_read());
+}
+
+#[test]
+fn a_cell_that_is_added_after_the_only_one_was_lost_inherits_its_level() {
+    for is_forgotten_first in [false, true] {
+        STRICT.set(Some((AnchorId(1), Privacy::Trusted)));
+        let mut service = with_chosen_level();
+        service.run(add(0));
+        service.run(eventually(async || level_known_in(DIRECTORY).await));
+        service.cut_power(nodes(0));
+        let level = service.run(async move {
+            if is_forgotten_first {
+                change(0, CellChange::Forget).await;
+            }
+            insist(DIRECTORY, CellsRequest::Add(addresses(1))).await;
+            change(0, CellChange::Forget).await;
+            add(1).await;
+            level_known_in(1).await
+        });
+        assert_eq!(level, Some(Privacy::Trusted));
+    }
 }

@@ -5,6 +5,7 @@ use serde_json::json;
 
 use crate::rig::{Server, cluster, sum, until};
 use crate::service::{names, set_up};
+use crate::setting_up::SettingUp;
 
 const PRIVATE: &str = "privacy = \"private\"";
 /// Even on a busy machine, a terminal that may draft has started to do so within this many chats.
@@ -25,7 +26,6 @@ async fn is_any_drafted(server: &Server, key: &str, chats: usize) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the remaining cell is open")]
 async fn a_cell_invited_from_the_directory_stays_private_once_the_first_cell_is_forgotten() {
     let mut first = cluster("--stand-in").await;
     let key = first[0].run("secrets add DIR api-key catalogue --per-minute 0").await;
@@ -49,7 +49,6 @@ async fn a_cell_invited_from_the_directory_stays_private_once_the_first_cell_is_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restored cluster is open")]
 async fn a_backup_keeps_the_privacy_that_another_server_imposes() {
     let (mut servers, safe) = (cluster("--stand-in").await, tempfile::tempdir().unwrap());
     let key = servers[0].run("secrets add DIR api-key catalogue --per-minute 0").await;
@@ -70,4 +69,45 @@ async fn a_backup_keeps_the_privacy_that_another_server_imposes() {
     let _terminals = servers.each_ref().map(|server| server.terminal(&token, ""));
     until(async || servers[0].answers(&key).await == 200).await;
     assert!(!is_any_drafted(&servers[0], &key, MANY_CHATS).await, "the restored cluster is open");
+}
+
+/// Three servers, of which only the last has been made private, and an API key.
+async fn private_by_one_server() -> ([Server; 3], String) {
+    let mut servers = cluster("--stand-in").await;
+    let key = servers[0].run("secrets add DIR api-key catalogue --per-minute 0").await;
+    servers[2].add_setting("anchor", PRIVATE);
+    servers[2].restart().await;
+    until(async || servers[2].http("GET /health", "", "").await.1["anchors_serving"] == 3).await;
+    until(async || sum(&servers, "draftmesh_serving").await == 3.0).await;
+    (servers, key)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_private_server_is_private_again_when_it_is_invited_after_losing_its_disk() {
+    let (mut servers, _) = private_by_one_server().await;
+    servers[2].erase().await;
+    let mut inviting = SettingUp::begin(&servers[0], &format!("invite {}", servers[2].name));
+    servers[2].join(&inviting.next_join().await.unwrap()).await.unwrap();
+    assert!(servers[2].read("draftmesh.toml").contains(PRIVATE));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_servers_privacy_outlives_it_and_then_the_ledger() {
+    let ([first, second, mut strict], key) = private_by_one_server().await;
+    first.run("anchors remove 2").await;
+    strict.stop().await;
+    let (token, mut servers) = (first.read("join-token"), [first, second]);
+    let _terminals = servers.each_ref().map(|server| server.terminal(&token, ""));
+    assert!(!is_any_drafted(&servers[0], &key, MANY_CHATS / 5).await, "the removal opened it");
+
+    for server in &mut servers {
+        server.stop().await;
+    }
+    for server in &mut servers {
+        server.lose_data().await;
+        server.secrets().forget_cluster();
+        server.start();
+    }
+    servers[0].run("anchors found").await;
+    assert!(!is_any_drafted(&servers[0], &key, MANY_CHATS / 5).await, "the new ledger is open");
 }

@@ -45,9 +45,14 @@ pub enum CellRequest {
     Peers(Census),
     /// Answered by [`CellReply::Leases`].
     Leases(LeaseRequest),
-    /// Says what the anchors of these cells let peers have. Answered by [`CellReply::PeerAccess`].
+    /// Says what the anchors of the cells let peers have. Answered by [`CellReply::PeerAccess`].
     /// Since link version 15.
-    PeerAccess(BTreeMap<ClusterId, PeerAccess>),
+    PeerAccess {
+        /// What the cells that are answering say now.
+        heard: BTreeMap<ClusterId, PeerAccess>,
+        /// What the directory last recorded of cells that are silent, or have left.
+        remembered: BTreeMap<ClusterId, PeerAccess>,
+    },
     /// Asks for the daily totals from this sheet on, from link version 15. Answered by [`CellReply::Usage`].
     Usage(SheetId),
     /// Asks for the next rows of the list of terminals, from link version 15. Answered by

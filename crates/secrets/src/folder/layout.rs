@@ -68,6 +68,8 @@ impl Folder {
         if new.exists() {
             return Err(Error::Exists(new.0.clone()));
         }
+        new.make()?;
+        new.set_founding_access(self.saved_access()?.choice)?;
         new.fill(&self.files_for_new_cluster(&[])?)?;
         new.set_origin(new.origin().or(self.cluster()?))
     }

@@ -142,9 +142,9 @@ pub(crate) struct Flags {
     // with peers too. `trusted` was not measured. Turn it on if chats must not be read on the
     // desktops. See journal/own-drafts.md, and docs/results.md for the figures.
     /// Which peers may see any stream: open (any), trusted, or private (none). The strictest anchor's
-    /// level binds all
-    #[arg(long, default_value_t, value_name = "LEVEL")]
-    pub(super) privacy: Privacy,
+    /// level binds all [default: open]
+    #[arg(long, value_name = "LEVEL")]
+    pub(super) privacy: Option<Privacy>,
     /// Overrides of the speculation policy
     #[arg(long, value_name = "JSON")]
     pub(super) policy: Option<String>,

@@ -9,7 +9,7 @@ use cli::models::Loaded;
 use cli::shared_memory;
 use cost::{Cost, Pacing, TransferCost};
 use model::Model;
-use protocol::{AnchorId, PeerAccess};
+use protocol::{AccessChoice, AnchorId, PeerAccess};
 use secrets::Role;
 
 use super::flags::Flags;
@@ -69,7 +69,7 @@ impl Flags {
                 Pacing::Sleep => ModelThread::Shared,
                 _ => ModelThread::Dedicated,
             },
-            policy: speculation::Policy { privacy: self.privacy, ..policy },
+            policy: speculation::Policy { privacy: self.privacy.unwrap_or_default(), ..policy },
         })
     }
 
@@ -126,6 +126,7 @@ impl Flags {
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = self.peer_listen.map(|it| format!("{host}:{}", it.port()));
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
+        let chosen = AccessChoice { privacy: self.privacy, weights: self.offer.chosen_weights() };
         Ok(ledger::Settings {
             site: self.site.clone().unwrap_or_default(),
             join,
@@ -139,7 +140,8 @@ impl Flags {
             cancel_replies_of: self.cancel_replies_of,
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().or(usual_peer_address).unwrap_or_default(),
-            peer_access: PeerAccess { privacy: self.privacy, weights: self.offer.shared_weights() },
+            peer_access: PeerAccess { weights: self.offer.shared_weights(), ..chosen.into() },
+            saved_access: secrets.saved_access().context("cannot use --secrets")?,
             retention: self.retention,
             storage_bytes: u64::from(self.storage_mib) << 20,
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))

@@ -12,7 +12,7 @@ use secrets::{Folder, SavedUsage};
 use super::backup_file::{Backup, Certificates};
 use super::installation::{JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
 use super::named_files::{self, SavedFile};
-use super::{earlier_backup, environment, saved_usage};
+use super::{earlier_backup, environment, restrictions, saved_usage};
 use crate::secrets::keys::Keys;
 
 /// The flags of `draftmesh backup`.
@@ -35,8 +35,11 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     let certificates = certificates(&folder).context("cannot use --secrets")?;
     let is_piped = file == Path::new("-");
     let keys = Keys::at(&secrets, anchors.clone())?;
-    let ((export, doubt), (totals, failures)) =
-        tokio::try_join!(keys.latest(), saved_usage::read(&secrets, &anchors))?;
+    let ((export, doubt), (totals, failures), peer_access) = tokio::try_join!(
+        keys.latest(),
+        saved_usage::read(&secrets, &anchors),
+        restrictions::in_force(&secrets, &anchors),
+    )?;
     if let Some(reason) = &doubt {
         eprintln!(
             "Warning: saving this server's copy of the keys and certificates, which may be old: {reason:#}"
@@ -51,6 +54,7 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
         export,
+        peer_access,
         daily_totals: SavedUsage(totals),
         rest_of_service: everyone.filter(|it| !anchors.contains(it)).cloned().collect(),
         anchors,

@@ -15,7 +15,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use link::{Generation, Identity};
-use protocol::Address;
+use protocol::{AccessChoice, Address};
 use secrets::{Export, SavedUsage};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -35,6 +35,9 @@ pub(super) struct Backup {
     /// Whether `export` came from the ledger, and not from a secrets folder during an outage.
     pub is_current: bool,
     pub export: Export,
+    /// What the service kept from peers, whichever server's settings said so.
+    #[serde(default)]
+    pub peer_access: AccessChoice,
     #[serde(default)]
     pub daily_totals: SavedUsage,
     /// Where the anchors were.
@@ -154,6 +157,7 @@ pub(super) mod tests {
             made_at_s: 1_800_000_000,
             is_current: true,
             export: Export { page, ..Export::of([key]) },
+            peer_access: AccessChoice::default(),
             daily_totals: SavedUsage::default(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),

@@ -21,6 +21,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         made_at_s: _,
         is_current: _,
         export: export @ Export { ledger: _, keys: _, page },
+        peer_access,
         daily_totals: SavedUsage(totals),
         anchors,
         rest_of_service,
@@ -53,6 +54,11 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
     );
     if let Some((name, value)) = restrictions(earlier)?.beyond(restrictions(&new)?).first() {
         bail!("it has `{name} = \"{value}\"`, which this server lacks");
+    }
+    if let Some((name, value)) =
+        Restrictions::from(*peer_access).beyond(new.peer_access.into()).first()
+    {
+        bail!("it has `{name} = \"{value}\"`, which no longer binds the service");
     }
     if installation::own_name(&settings(earlier)?) != installation::own_name(&settings(&new)?) {
         check_other_servers_files(earlier, &new)?;

@@ -31,6 +31,7 @@ use tokio::time::{interval, timeout};
 use toml::Table;
 
 use super::installation::{CONFIG, Installation, LINK_PORT, OPERATOR_KEY, has_model};
+use super::restrictions::{self, Restrictions};
 use super::{environment, named_files};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -178,8 +179,10 @@ async fn send(
     new: Option<&NewCluster>,
     mut io: Box<dyn Io>,
 ) -> Result<()> {
-    let settings =
+    let mut settings =
         (invitation.adapt)(&environment::settings_to_pass_on(here, &here.read_settings()?)?);
+    let in_force = restrictions::in_force(&here.secrets_path(), &[]).await?;
+    Restrictions::from(in_force).impose(&mut settings, "", "the service")?;
     let (mut models, mut files) = (Vec::new(), Vec::new());
     let chosen = new.and_then(|new| new.models.clone());
     let old_settings = here.models().export_old_settings().filter(|_| chosen.is_none());

@@ -25,6 +25,7 @@ use toml::Table;
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
 use super::installation::{self, CONFIG, Installation, LINK_PORT, SETTINGS, addresses};
+use super::restrictions::Restrictions;
 use super::waiting::{self, await_anchor};
 use super::{earlier_backup, environment, named_files, old_cluster, saved_usage};
 use crate::confirmation::confirm;
@@ -123,7 +124,7 @@ impl Restore {
             &old_cluster::members_in(&folder),
         )
         .await?;
-        write_secrets(backup, &folder, self.agree(backup, &folder)?)?;
+        self.write_secrets(backup, &folder, self.agree(backup, &folder)?)?;
         println!(
             "Give every node a copy of {}, start them with new --data folders, and run `draftmesh \
              anchors found`.",
@@ -208,7 +209,7 @@ impl Restore {
         if !(is_repeat && is_in_place) {
             unfinished.name.take_if(|_| !is_in_place);
             unfinished.write(here)?;
-            write_secrets(backup, &folder, export.clone())?;
+            self.write_secrets(backup, &folder, export.clone())?;
         }
         // The settings come later, since they may start the services.
         named_files::write_missing(
@@ -218,6 +219,26 @@ impl Restore {
         )?;
         Unfinished { name: Some(self.name(backup)), ..unfinished }.write(here)?;
         Ok(export)
+    }
+
+    fn write_secrets(&self, backup: &Backup, folder: &Folder, export: Export) -> Result<()> {
+        let Certificates { authority, anchor, gateway } = &backup.certificates;
+        folder.restore(authority, anchor, gateway, export)?;
+        let mut choice = folder.saved_access()?.choice.and(backup.peer_access);
+        choice.weights.take_if(|_| self.cluster.share_model.is_some());
+        folder.set_founding_access(choice)?;
+        let totals = folder
+            .restored_usage()
+            .unwrap_or_default()
+            .into_iter()
+            .chain(backup.daily_totals.0.clone());
+        folder.set_restored_usage(SavedUsage(latest_copies(totals)))?;
+        match &backup.authority_key {
+            Some(key) if !folder.authority_path().exists() => {
+                Ok(write_private(&folder.authority_path(), key)?)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Where this server's anchor would be reached. Its own name may resolve to a loopback address here.
@@ -352,8 +373,8 @@ fn describe_age(backup: &Backup, now: Timestamp) -> String {
 
 /// The settings that this server still has, with any restriction that the backup adds, or else the backup's.
 fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
-    let advice = "this is a backup of a cluster that was set up by hand, so it has no settings, not \
-        even the privacy level; restore it with --secrets DIR";
+    let advice = "this is a backup of a cluster that was set up by hand, so it has no settings; \
+        restore it with --secrets DIR";
     let mut settings = match here.has_settings() {
         true => here.read_settings()?,
         false => backup.files.get(SETTINGS).context(advice)?.text.parse()?,
@@ -363,6 +384,9 @@ fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
         false => backup.text_of(environment::FILE).into(),
     };
     earlier_backup::restrictions(backup)?.impose(&mut settings, &environment, "the backup")?;
+    // The new ledger takes this from the secrets folder too, so no variable can override it.
+    let in_force = here.secrets().saved_access()?.choice.and(backup.peer_access);
+    Restrictions::from(in_force).impose(&mut settings, "", "the lost cluster")?;
     Ok(settings)
 }
 
@@ -420,21 +444,4 @@ async fn check_cluster_is_lost(
     let former = Session::open_some(links, &former).await;
     former.iter().try_for_each(|it| old_cluster::check_has_no_ledger(&it.address, &it.found))?;
     Ok(has_answer || !former.is_empty())
-}
-
-fn write_secrets(backup: &Backup, folder: &Folder, export: Export) -> Result<()> {
-    let Certificates { authority, anchor, gateway } = &backup.certificates;
-    folder.restore(authority, anchor, gateway, export)?;
-    let totals = folder
-        .restored_usage()
-        .unwrap_or_default()
-        .into_iter()
-        .chain(backup.daily_totals.0.clone());
-    folder.set_restored_usage(SavedUsage(latest_copies(totals)))?;
-    match &backup.authority_key {
-        Some(key) if !folder.authority_path().exists() => {
-            Ok(write_private(&folder.authority_path(), key)?)
-        }
-        _ => Ok(()),
-    }
 }

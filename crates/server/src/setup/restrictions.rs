@@ -3,11 +3,19 @@
 //! Where two copies of a server's settings meet, nothing shows which is the later. A restriction that is
 //! kept by mistake costs some speed, and one that is dropped cannot be made good, so the stricter holds.
 
-use anyhow::{Result, ensure};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use protocol::{AccessChoice, Address, PeerAccess};
+use secrets::Folder;
+use secrets::remote::read_access_choice;
 use toml::{Table, Value};
 
 use super::environment::{self, variables_in};
 use super::installation::CONFIG;
+use super::old_cluster;
+use crate::maintenance::links;
 
 /// Each one's name under `[anchor]`, its variable, and its values from the loosest to the strictest.
 const SETTINGS: [(&str, &str, [&str; 3]); 2] = [
@@ -15,9 +23,30 @@ const SETTINGS: [(&str, &str, [&str; 3]); 2] = [
     ("share-model", "DRAFTMESH_ANCHOR_SHARE_MODEL", ["all", "copy", "none"]),
 ];
 
+/// The choice that binds the service of the folder `secrets`, whichever server has made it. That folder may be
+/// behind, so every member that it lists is asked too, as are `more`.
+pub(super) async fn in_force(secrets: &Path, more: &[Address]) -> Result<AccessChoice> {
+    let (folder, links) = (Folder::at(secrets), links(secrets)?);
+    let mut members = old_cluster::members_in(&folder);
+    if folder.membership().is_none() {
+        members.clear();
+    }
+    members.extend(more.iter().cloned());
+    let answers = join_all(members.iter().map(|it| read_access_choice(&links, it))).await;
+    let saved = folder.saved_access().context("cannot use the secrets folder")?;
+    Ok(answers.into_iter().flatten().fold(saved.choice, AccessChoice::and))
+}
+
 /// For each of [`SETTINGS`], the index of a server's value.
 #[derive(Clone, Copy)]
 pub(super) struct Restrictions([usize; SETTINGS.len()]);
+
+impl From<AccessChoice> for Restrictions {
+    fn from(choice: AccessChoice) -> Self {
+        let PeerAccess { privacy, weights, .. } = choice.into();
+        Self([privacy as usize, weights as usize])
+    }
+}
 
 impl Restrictions {
     /// Those of a server that has these `settings`, and this text in its `environment` file.
