@@ -42,7 +42,6 @@ async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the link's target is still the old backup")]
 async fn a_backup_to_a_link_replaces_the_links_target() {
     let (server, safe) = (pilot().await, tempfile::tempdir().unwrap());
     let (target, link) = (safe.path().join("backup"), server.path("/backup"));

@@ -71,6 +71,8 @@ impl Backup {
 
     /// Replaces `path` in one step, with a file that only its owner can read.
     pub(super) fn save(&self, path: &Path) -> Result<()> {
+        // If the name is a symbolic link, it is the file behind it that the operator keeps safe.
+        let path = path.canonicalize().unwrap_or(path.into());
         let folder = path.with_file_name(".");
         let mut file = NamedTempFile::with_prefix_in(".backup-", &folder)?;
         file.write_all(self.encode().as_bytes())?;
