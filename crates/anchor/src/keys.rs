@@ -101,6 +101,12 @@ async fn answer(
             Ok(Reply::Certificates(spawn_blocking(move || folder.gateway_certificates()).await?))
         }
         Request::ReadAccessChoice => Ok(Reply::AccessChoice(ledger.access_choice())),
+        Request::InheritAccessChoice(more) => {
+            let (folder, choice) = (folder()?, ledger.access_choice().and(more));
+            spawn_blocking(move || folder.set_founding_access(choice)).await??;
+            ledger.inherit_choice(choice);
+            Ok(Reply::AccessChoice(choice))
+        }
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { .. } | Request::Change(_)

@@ -174,8 +174,8 @@ impl Heartbeater {
         }
     }
 
-    async fn record_peer_access(&mut self) -> Result<(), Unavailable> {
-        peer_access::record(&mut self.settings, &self.local, &self.replica).await
+    async fn record_peer_access(&self) -> Result<(), Unavailable> {
+        peer_access::record(&self.settings, &self.local, &self.replica).await
     }
 
     fn introduction(&self) -> Join {

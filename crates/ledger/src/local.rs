@@ -43,6 +43,8 @@ pub(crate) struct Local {
     pub exported: watch::Sender<Option<u64>>,
     /// See [`Ledger::note_revocations`](crate::Ledger::note_revocations).
     pub reported_revocations: watch::Sender<Vec<Weak<Vec<Grant>>>>,
+    /// What the secrets folder keeps from peers, until the ledger has taken that over.
+    pub saved_access: watch::Sender<protocol::SavedAccess>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Whether this process has been given a session. A witness needs none, and has only to catch up.
@@ -84,6 +86,7 @@ impl Local {
             layout: watch::Sender::default(),
             exported: watch::Sender::default(),
             reported_revocations: watch::Sender::default(),
+            saved_access: watch::Sender::new(settings.saved_access),
             revision,
             has_joined: watch::Sender::default(),
             decision_needed,

@@ -38,11 +38,11 @@ pub(crate) fn departed(local: &Local, replica: &Replica) -> AccessTable {
 
 /// Commits this anchor's settings unless the ledger has them already, and first all that follows from them.
 pub(crate) async fn record(
-    settings: &mut Settings,
+    settings: &Settings,
     local: &Local,
     replica: &Replica,
 ) -> Result<(), Unavailable> {
-    let Settings { id, peer_access: own, saved_access: saved, .. } = *settings;
+    let (id, own, saved) = (settings.id, settings.peer_access, *local.saved_access.borrow());
     let read = |table: &AccessTable| (table.anchors.get(&id).copied(), table.choice());
     let Some((recorded, known)) = local.state().access_table().map(read) else { return Ok(()) };
     if !known.and(own.chosen).covers(saved.choice) && saved.ledger != replica.ledger() {
@@ -52,7 +52,7 @@ pub(crate) async fn record(
         replica.propose(Command::SetCellsAccess([entry].into())).await?;
     }
     // It is taken over only once, or it would return as soon as an operator had lifted it.
-    settings.saved_access = SavedAccess::default();
+    local.saved_access.send_replace(SavedAccess::default());
     if recorded == Some(own) {
         return Ok(());
     }

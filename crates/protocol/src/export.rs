@@ -92,6 +92,8 @@ pub enum Request {
     /// Asks for the strictest `privacy` and `share-model` that the anchor knows to bind its service. This needs
     /// link version 15, and no quorum.
     ReadAccessChoice,
+    /// Has a founding take this choice over too. This needs link version 15.
+    InheritAccessChoice(AccessChoice),
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -124,7 +126,7 @@ pub enum Reply {
     Revocations(Grants),
     /// To `ReadCertificates`. Each is in DER.
     Certificates(Vec<Vec<u8>>),
-    /// To `ReadAccessChoice`.
+    /// To `ReadAccessChoice` and `InheritAccessChoice`.
     AccessChoice(AccessChoice),
 }
 

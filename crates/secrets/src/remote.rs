@@ -95,11 +95,27 @@ pub async fn read_access_choice(
     links: &Links,
     address: &Address,
 ) -> Result<AccessChoice, NoAnswer> {
+    ask_for_choice(links, address, Request::ReadAccessChoice).await
+}
+
+/// Has each of `founders` begin its ledger under the strictest choice that any of them knows of.
+pub async fn pool_access_choices(links: &Links, founders: &[Address]) -> Result<(), NoAnswer> {
+    let known = try_join_all(founders.iter().map(|it| read_access_choice(links, it))).await?;
+    let strictest = known.into_iter().fold(AccessChoice::default(), AccessChoice::and);
+    let tell = |address| ask_for_choice(links, address, Request::InheritAccessChoice(strictest));
+    try_join_all(founders.iter().map(tell)).await.map(drop)
+}
+
+async fn ask_for_choice(
+    links: &Links,
+    address: &Address,
+    request: Request,
+) -> Result<AccessChoice, NoAnswer> {
     let Some(mut connection) = holdings::open(links, address).await? else {
         return Ok(AccessChoice::default());
     };
     let choice = |reply| if let Reply::AccessChoice(it) = reply { Some(it) } else { None };
-    connection.ask(&Request::ReadAccessChoice, choice).await
+    connection.ask(&request, choice).await
 }
 
 async fn ask_for_folders(

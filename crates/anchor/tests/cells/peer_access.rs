@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::cells::operating::{CellChange, CellsRequest};
 use protocol::drafting::Job;
-use protocol::{AccessChoice, AnchorId, Privacy};
+use protocol::{AccessChoice, AnchorId, CellId, Privacy};
 use secrets::remote::read_access_choice;
 use serde_json::json;
 use speculation::Slots;
@@ -167,7 +167,7 @@ fn a_cell_that_is_added_after_the_only_one_was_lost_inherits_its_level() {
                 change(0, CellChange::Forget).await;
             }
             insist(DIRECTORY, CellsRequest::Add(addresses(1))).await;
-            change(0, CellChange::Forget).await;
+            insist(DIRECTORY, CellsRequest::Change(CellId(0), CellChange::Forget)).await;
             add(1).await;
             level_known_in(1).await
         });

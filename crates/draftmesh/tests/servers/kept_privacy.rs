@@ -3,7 +3,8 @@
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::rig::{Server, cluster, sum, until};
+use crate::restores::{Safe, complete};
+use crate::rig::{Server, cluster, pilot, sum, until};
 use crate::service::{names, set_up};
 use crate::setting_up::SettingUp;
 
@@ -110,4 +111,19 @@ async fn a_removed_servers_privacy_outlives_it_and_then_the_ledger() {
     }
     servers[0].run("anchors found").await;
     assert!(!is_any_drafted(&servers[0], &key, MANY_CHATS / 5).await, "the new ledger is open");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_privacy_that_has_survived_only_on_a_witness_binds_the_restored_cluster() {
+    let mut machines = [Server::bare(), Server::bare(), pilot().await];
+    let key = machines[2].run("secrets add DIR api-key catalogue --per-minute 0").await;
+    machines[2].run(&format!("secrets rotate DIR --host {}", machines[0].name)).await;
+    let (safe, token) = (Safe::of(&machines[2]).await, machines[2].read("join-token"));
+    machines[2].add_setting("anchor", PRIVATE);
+    machines[2].lose_data().await;
+    let flags = format!("{} --witness {}", machines[1].name, machines[2].name);
+    complete(safe.restore(&machines[0], &flags), &mut machines).await;
+    let _terminals = [0, 1].map(|at| machines[at].terminal(&token, ""));
+    until(async || machines[0].answers(&key).await == 200).await;
+    assert!(!is_any_drafted(&machines[0], &key, MANY_CHATS / 5).await, "the cluster is open");
 }

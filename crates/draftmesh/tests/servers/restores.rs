@@ -10,16 +10,16 @@ use crate::setting_up::{SettingUp, listed_keys};
 use crate::stolen::revoke_for;
 
 /// A backup that is kept off the servers.
-struct Safe(TempDir);
+pub(crate) struct Safe(TempDir);
 
 impl Safe {
-    async fn of(server: &Server) -> Self {
+    pub(crate) async fn of(server: &Server) -> Self {
         let folder = tempfile::tempdir().unwrap();
         server.run(&format!("backup {}/backup", folder.path().display())).await;
         Self(folder)
     }
 
-    fn restore(&self, server: &Server, flags: &str) -> SettingUp {
+    pub(crate) fn restore(&self, server: &Server, flags: &str) -> SettingUp {
         let (folder, name) = (self.0.path().display(), &server.name);
         SettingUp::begin(
             server,
@@ -37,7 +37,7 @@ impl Safe {
 }
 
 /// Has all but the first of `machines` join, and starts them all.
-async fn complete(mut command: SettingUp, machines: &mut [Server]) -> String {
+pub(crate) async fn complete(mut command: SettingUp, machines: &mut [Server]) -> String {
     for other in &mut machines[1..] {
         let Some(join) = command.next_join().await else { panic!("{:?}", command.outcome().await) };
         other.join(&join).await.unwrap();
@@ -221,4 +221,20 @@ fn in_a_container_the_backup_command_writes_its_own_file() {
     let guide = include_str!("../../../../docs/containers.md");
     assert!(guide.contains("`docker compose run --rm draftmesh backup FILE`"));
     assert!(include_str!("../../../../deploy/container/compose.yml").contains("- .:/here\n"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_surviving_server_keeps_the_operator_key_that_has_replaced_the_backups() {
+    let mut servers = cluster("--stand-in").await;
+    let safe = Safe::of(&servers[0]).await;
+    let key = servers[1].run("secrets add DIR operator-key ann").await;
+    fs::write(servers[1].path("/etc/draftmesh/operator-key"), &key).unwrap();
+    servers[1].run("secrets revoke DIR operator").await;
+    let revoked = servers[0].read("operator-key");
+    until(async || servers[1].secrets().export().unwrap().keys.find(&revoked).is_none()).await;
+    futures::future::join_all(servers.iter_mut().map(Server::lose_data)).await;
+    servers[0].erase().await;
+    let said = complete(safe.restore(&servers[0], &other_two(&servers)), &mut servers).await;
+    assert_eq!(servers[1].read("operator-key"), key);
+    assert!(said.contains("operator-key is revoked"), "{said}");
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use protocol::cells::Stage;
-use protocol::{AccessChoice, ClusterId, PeerAccess};
+use protocol::{AccessChoice, ClusterId, PeerAccess, SavedAccess};
 
 use super::Ledger;
 use crate::Role;
@@ -32,7 +32,7 @@ impl Ledger {
         let own = self.settings.peer_access.and(self.inherited_choice().into());
         let state = self.local.state();
         let Some(table) = state.access_table() else {
-            return Some(own.and(self.settings.saved_access.choice.into()));
+            return Some(own.and(self.local.saved_access.borrow().choice.into()));
         };
         let members = state.anchors().members().map(|member| member.id);
         let listed = listings.iter().filter(|(_, it)| !it.witness).map(|(&id, _)| id);
@@ -53,16 +53,24 @@ impl Ledger {
         departed(&self.local, &self.replica).choice()
     }
 
+    /// Has the ledger that this anchor is about to found begin under `choice`.
+    pub fn inherit_choice(&self, choice: AccessChoice) {
+        self.local.saved_access.send_replace(SavedAccess { ledger: None, choice });
+    }
+
     /// The strictest choice that this node knows to bind the service.
     pub fn access_choice(&self) -> AccessChoice {
-        let saved = (!self.has_recorded_access()).then_some(self.settings.saved_access.choice);
+        let saved = (!self.has_recorded_access()).then(|| self.local.saved_access.borrow().choice);
         let recorded = self.local.state().access_table().map(|table| table.choice());
         // No one restarts a machine that has no model in order to loosen a setting.
         let own = (self.settings.role == Role::Anchor).then_some(self.settings.peer_access.chosen);
-        [saved, recorded, own]
-            .into_iter()
-            .flatten()
-            .fold(AccessChoice::default(), AccessChoice::and)
+        let known = [saved, recorded, own].into_iter().flatten();
+        let mut choice = known.fold(AccessChoice::default(), AccessChoice::and);
+        // If some anchors are told to share the weights, one that withholds them by default overrules those.
+        if choice.weights.is_some() {
+            choice.weights = choice.weights.max(self.peer_access().map(|it| it.weights));
+        }
+        choice
     }
 
     /// Whether the ledger knows at least as much of that as this node's secrets folder did at its start.

@@ -9,7 +9,9 @@ use std::time::Duration;
 use protocol::integrity::checksum;
 use protocol::operating::AdminError;
 use protocol::versioned::Since;
-use protocol::{Address, AnchorId, ClusterId, PeerAccess, PeerSupply, Site, StreamId};
+use protocol::{
+    AccessChoice, Address, AnchorId, ClusterId, PeerAccess, PeerSupply, Site, StreamId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::roster::Roster;
@@ -235,7 +237,9 @@ impl Anchors {
             (Some(anchor), AnchorChange::Resume) => anchor.member.draining = false,
             (Some(anchor), AnchorChange::Forget) if anchor.streams.is_empty() => {
                 self.listed.remove(&id);
-                self.access.anchors.remove(&id);
+                // What an operator has kept from peers outlives the anchor that said so.
+                let restricts = |it: &PeerAccess| !AccessChoice::default().covers(it.chosen);
+                self.access.anchors.retain(|&other, access| other != id || restricts(access));
             }
             // An operator resumed the anchor while it was being removed, so it may still have
             // streams and cannot be forgotten yet.

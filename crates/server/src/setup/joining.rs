@@ -64,7 +64,8 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     }
     let (present, environment) =
         (here.read_settings().unwrap_or_default(), environment::read(here)?);
-    Restrictions::of(&present, &environment).impose(&mut settings, &environment, "this server")?;
+    let own = Restrictions::of(&present, &environment);
+    let kept = own.impose(&mut settings, &environment, "this server")?;
 
     let mut io = BufReader::with_capacity(BUFFER_BYTES, io);
     let staged = here.models().stage()?;
@@ -84,18 +85,41 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     keys::open(&here.secrets_path())?.fill(&bundle.secrets)?;
     if offered.awaits_founding() {
         here.secrets().forget_cluster();
+        // A witness's settings bind no anchor, so a restore takes them from its folder.
+        here.secrets().set_founding_access(here.secrets().saved_access()?.choice.and(kept))?;
     }
     let files = files_in(&message, &settings);
     named_files::report_differences(here, &files, "the inviter's");
     named_files::write_missing(here, &files, &settings)?;
     if let Some(key) = &bundle.operator_key {
-        write_private(&here.file(OPERATOR_KEY), key)?;
+        take_operator_key(here, key)?;
     }
     bundle.server_key.save(&here.data())?;
     replace_settings(here, &settings)?;
     here.start()?;
     io.write_u8(0).await?;
     Ok(io.shutdown().await?)
+}
+
+/// Writes the inviter's operator key, unless this server has one that works.
+fn take_operator_key(here: &Installation, offered: &str) -> Result<()> {
+    let (path, keys) = (here.file(OPERATOR_KEY), here.secrets().export()?.keys);
+    if let Some(own) = text_file::read(&path).ok().filter(|own| own.trim() != offered.trim()) {
+        if keys.find(own.trim()).is_some() {
+            println!(
+                "This server keeps its own {CONFIG}/{OPERATOR_KEY}, which differs from the inviter's."
+            );
+            return Ok(());
+        }
+        // Another machine's folder may yet bring that key to a restore.
+        if !keys.knows(own.trim()) {
+            write_private(&path.with_added_extension("former"), &own)?;
+            println!(
+                "This server had another operator key, which is now in {CONFIG}/{OPERATOR_KEY}.former."
+            );
+        }
+    }
+    Ok(write_private(&path, offered)?)
 }
 
 /// The files that follow the [`Bundle`] in `message`, if they are ones that `settings` name.

@@ -16,7 +16,7 @@ use link::{Links, Tcp};
 use protocol::Address;
 use protocol::keys::KeyAction;
 use protocol::usage::latest_copies;
-use secrets::remote::{Reading, close_folders};
+use secrets::remote::{Reading, close_folders, pool_access_choices};
 use secrets::{Export, Folder, Role, SavedUsage, is_later, write_private, write_public};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -24,7 +24,9 @@ use toml::Table;
 
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
-use super::installation::{self, CONFIG, Installation, LINK_PORT, SETTINGS, addresses};
+use super::installation::{
+    self, CONFIG, Installation, LINK_PORT, OPERATOR_KEY, SETTINGS, addresses,
+};
 use super::restrictions::Restrictions;
 use super::waiting::{self, await_anchor};
 use super::{earlier_backup, environment, named_files, old_cluster, saved_usage};
@@ -160,7 +162,7 @@ impl Restore {
         self.check_outcome(&links, &agreed).await?;
         let announce = || {
             fs::remove_file(here.file(UNFINISHED))?;
-            println!("{}", self.afterword(backup));
+            println!("{}", self.afterword(backup, &agreed));
             Ok(())
         };
         cluster.finish(&links, id, announce).await
@@ -302,7 +304,10 @@ impl Restore {
                 &await_anchor(links, machine, |_| true).await?,
             )?;
         }
-        let closing = async || Ok(close_folders(links, &machines).await?);
+        let closing = async || {
+            pool_access_choices(links, &machines).await?;
+            Ok(close_folders(links, &machines).await?)
+        };
         let folders = patiently(Instant::now() + LONGEST_SILENCE, closing).await;
         let folders = folders.context("cannot read a secrets folder; run this again")?;
         let export =
@@ -334,7 +339,7 @@ impl Restore {
         Ok(())
     }
 
-    fn afterword(&self, backup: &Backup) -> String {
+    fn afterword(&self, backup: &Backup, restored: &Export) -> String {
         let mut lines = vec![
             "\nThe cluster is serving, with the restored keys and chat page.".to_owned(),
             "Run `draftmesh doctor`, and then make a new backup.".into(),
@@ -346,6 +351,13 @@ impl Restore {
                  names that they know to lead here. For browsers to accept a new name, run `draftmesh \
                  secrets rotate {CONFIG}/secrets --host NAME`.",
                 backup.anchors.join(", ")
+            ));
+        }
+        let own_key = text_file::read(self.cluster.inviting.installation.file(OPERATOR_KEY));
+        if own_key.is_ok_and(|key| restored.keys.find(key.trim()).is_none()) {
+            lines.push(format!(
+                "The key in {CONFIG}/{OPERATOR_KEY} is revoked. Copy that file from a server on which \
+                 it survived, or make a key with `draftmesh secrets add`."
             ));
         }
         if backup.authority_key.is_some() {

@@ -7,7 +7,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use protocol::{AccessChoice, Address, PeerAccess};
+use protocol::download::SharedWeights;
+use protocol::{AccessChoice, Address, Privacy};
 use secrets::Folder;
 use secrets::remote::read_access_choice;
 use toml::{Table, Value};
@@ -37,45 +38,65 @@ pub(super) async fn in_force(secrets: &Path, more: &[Address]) -> Result<AccessC
     Ok(answers.into_iter().flatten().fold(saved.choice, AccessChoice::and))
 }
 
-/// For each of [`SETTINGS`], the index of a server's value.
+/// One server's values of [`SETTINGS`].
 #[derive(Clone, Copy)]
-pub(super) struct Restrictions([usize; SETTINGS.len()]);
+pub(super) struct Restrictions {
+    /// The index of each value that it has been given.
+    given: [Option<usize>; SETTINGS.len()],
+    /// The index of the value that applies otherwise.
+    usual: [usize; SETTINGS.len()],
+}
 
 impl From<AccessChoice> for Restrictions {
-    fn from(choice: AccessChoice) -> Self {
-        let PeerAccess { privacy, weights, .. } = choice.into();
-        Self([privacy as usize, weights as usize])
+    fn from(AccessChoice { privacy, weights }: AccessChoice) -> Self {
+        Self {
+            given: [privacy.map(|it| it as usize), weights.map(|it| it as usize)],
+            usual: [0, 0],
+        }
     }
 }
 
 impl Restrictions {
     /// Those of a server that has these `settings`, and this text in its `environment` file.
     pub(super) fn of(settings: &Table, environment: &str) -> Self {
-        let variables = variables_in(environment);
-        Self(SETTINGS.map(|(name, variable, values)| {
-            let in_file = || settings.get("anchor")?.get(name)?.as_str();
-            let value = variables.get(variable).copied().or_else(in_file);
-            values.iter().position(|it| Some(*it) == value).unwrap_or_default()
-        }))
+        let (variables, anchor) = (variables_in(environment), settings.get("anchor"));
+        let given = SETTINGS.map(|(name, variable, values)| {
+            let value = variables.get(variable).copied().or_else(|| anchor?.get(name)?.as_str());
+            values.iter().position(|it| Some(*it) == value)
+        });
+        // A server that has been set up shares no weights by default, unless anyone could download them.
+        let withholds = anchor.is_some_and(|it| it.get("public-model").is_none());
+        Self { given, usual: [0, if withholds { SharedWeights::None as usize } else { 0 }] }
     }
 
     pub(super) fn is_setting(name: &str) -> bool {
         SETTINGS.iter().any(|setting| setting.0 == name)
     }
 
-    /// The name and value of each of these that is stricter than in `other`.
-    pub(super) fn beyond(self, other: Self) -> Vec<(&'static str, &'static str)> {
-        let stricter = (0..SETTINGS.len()).filter(|&at| self.0[at] > other.0[at]);
-        stricter.map(|at| (SETTINGS[at].0, SETTINGS[at].2[self.0[at]])).collect()
+    /// The index of each value that is stricter than in `other`. Two defaults differ only because their
+    /// models do, so neither counts as the stricter.
+    fn stricter_than(self, other: Self) -> [Option<usize>; SETTINGS.len()] {
+        std::array::from_fn(|at| {
+            let [own, its] = [self, other].map(|it| it.given[at].unwrap_or(it.usual[at]));
+            self.given[at].or(other.given[at]).and(Some(own)).filter(|_| own > its)
+        })
     }
 
-    /// Adds these, which `source` has, to the `settings` of a server that has this `environment`.
+    /// The name and value of each of these that is stricter than in `other`.
+    pub(super) fn beyond(self, other: Self) -> Vec<(&'static str, &'static str)> {
+        let stricter = SETTINGS.into_iter().zip(self.stricter_than(other));
+        stricter.filter_map(|((name, _, values), at)| Some((name, values[at?]))).collect()
+    }
+
+    /// Adds these, which `source` has, to the `settings` of a server that has this `environment`. Returns
+    /// what it has added.
     pub(super) fn impose(
         self,
         settings: &mut Table,
         environment: &str,
         source: &str,
-    ) -> Result<()> {
+    ) -> Result<AccessChoice> {
+        let [privacy, weights] = self.stricter_than(Self::of(settings, environment));
         for (name, value) in self.beyond(Self::of(settings, environment)) {
             if let Value::Table(anchor) = settings.entry("anchor").or_insert(Table::new().into()) {
                 anchor.insert(name.into(), value.into());
@@ -90,13 +111,37 @@ impl Restrictions {
                 "Keeping `{name} = \"{value}\"`, which {source} has, since it is the stricter."
             );
         }
-        Ok(())
+        Ok(AccessChoice {
+            privacy: privacy.map(|at| [Privacy::Open, Privacy::Trusted, Privacy::Private][at]),
+            weights: weights
+                .map(|at| [SharedWeights::All, SharedWeights::Copy, SharedWeights::None][at]),
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_that_withholds_its_weights_by_default_is_stricter_than_one_that_is_told_to_share() {
+        let (unset, public) = ("anchor.id = 0", "anchor.public-model = 'digest'");
+        let (all, copy) = ("anchor.share-model = 'all'", "anchor.share-model = 'copy'");
+        for (own, offered, expected) in [
+            (unset, all, Some("none")),
+            (unset, copy, Some("none")),
+            (copy, unset, None),
+            (copy, public, Some("copy")),
+            (public, all, Some("all")),
+            (unset, public, None),
+            ("", all, Some("all")),
+        ] {
+            let mut settings = offered.parse().unwrap();
+            Restrictions::of(&own.parse().unwrap(), "").impose(&mut settings, "", "it").unwrap();
+            let share = settings["anchor"].get("share-model").and_then(Value::as_str);
+            assert_eq!(share, expected, "{own} and {offered}");
+        }
+    }
 
     #[test]
     fn the_stricter_value_holds_wherever_either_copy_has_it() {
