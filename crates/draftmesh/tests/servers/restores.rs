@@ -202,6 +202,17 @@ async fn a_server_that_is_invited_after_a_restore_does_not_lose_its_later_revoca
     inviting.outcome().await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn every_restored_server_gets_the_files_that_the_settings_name() {
+    let mut servers = [pilot().await, Server::bare(), Server::bare()];
+    servers[0].add_setting("gateway", "language = [\"/etc/draftmesh/fr.json\"]");
+    fs::write(servers[0].path("/etc/draftmesh/fr.json"), "{}").unwrap();
+    let safe = Safe::of(&servers[0]).await;
+    servers[0].erase().await;
+    complete(safe.restore(&servers[0], &other_two(&servers)), &mut servers).await;
+    assert_eq!(servers.each_ref().map(|server| server.read("fr.json")), ["{}"; 3]);
+}
+
 #[tokio::test]
 async fn settings_in_utf_16_are_backed_up_and_restored() {
     let mut server = pilot().await;

@@ -33,11 +33,12 @@ enum Step {
     BackUpFromImage,
     ReplaceServer,
     Recover,
+    Choose,
     Restore,
 }
 
 /// A round is these, in a random order.
-const ROUND: [(Step, usize); 9] = [
+const ROUND: [(Step, usize); 10] = [
     (Step::AddOrRevokeKey, 7),
     (Step::AddHost, 1),
     (Step::RevokeCertificates, 1),
@@ -46,6 +47,7 @@ const ROUND: [(Step, usize); 9] = [
     (Step::BackUpFromImage, 1),
     (Step::ReplaceServer, 1),
     (Step::Recover, 1),
+    (Step::Choose, 1),
     (Step::Restore, 1),
 ];
 
@@ -132,6 +134,7 @@ impl World {
             Step::BackUpFromImage => self.back_up_from_image(at).await,
             Step::ReplaceServer => self.replace_server(at).await,
             Step::Recover => self.recover(at).await,
+            Step::Choose => self.split_and_choose(at).await,
             Step::Restore => self.restore(at).await,
         }
         self.check().await;
@@ -262,23 +265,46 @@ impl World {
         inviting.outcome().await.unwrap();
     }
 
-    /// After a power cut one server stays down, and the keys change before it returns.
-    async fn recover(&mut self, at: usize) {
+    /// After a power cut only these servers return, and the operator has them go on.
+    async fn go_on_with(&mut self, survivors: &[usize]) {
         futures::future::join_all(self.servers.iter_mut().map(Server::stop)).await;
-        [at, (at + 1) % 3].into_iter().for_each(|index| self.servers[index].start());
-        let server = &self.servers[at];
+        survivors.iter().for_each(|&index| self.servers[index].start());
+        let server = &self.servers[survivors[0]];
+        for &index in survivors {
+            until(async || server.is_accepted_by(&self.servers[index]).await).await;
+        }
         until(async || {
-            server.is_accepted_by(&self.servers[(at + 1) % 3]).await
-                && server.is_accepted_by(server).await
+            serving(server).await == Some(survivors.len() as u64)
+                || server.try_run("anchors recover --yes --repeat all").await.status.success()
         })
         .await;
-        until(async || {
-            serving(server).await == Some(2)
-                || server.try_run("anchors recover --yes").await.status.success()
-        })
-        .await;
+    }
+
+    /// The keys change before the third server returns.
+    async fn recover(&mut self, at: usize) {
+        self.go_on_with(&[at, (at + 1) % 3]).await;
         self.add_or_revoke_key(at).await;
         self.servers[(at + 2) % 3].start();
+    }
+
+    /// One server goes on alone and revokes a key. The operator then keeps the other two's ledger.
+    async fn split_and_choose(&mut self, alone: usize) {
+        let kept = (alone + 1) % 3;
+        self.go_on_with(&[alone]).await;
+        if let Some(&name) = self.in_cluster.names_in_force().choose(&mut self.random) {
+            self.servers[alone].run(&format!("secrets revoke DIR {name}")).await;
+            self.in_cluster.revoke(name);
+        }
+        self.go_on_with(&[kept, (alone + 2) % 3]).await;
+        self.servers[alone].start();
+        let (server, settings) = (&self.servers[kept], self.servers[kept].read("draftmesh.toml"));
+        let id = settings.lines().find_map(|line| line.strip_prefix("id = ")).unwrap();
+        // The order reaches only the anchors that answer, and those restart when they meet.
+        until(async || {
+            server.try_run(&format!("anchors choose {id} --yes --repeat all --wait 10s")).await;
+            serving(server).await == Some(3)
+        })
+        .await;
     }
 
     /// Every ledger is lost. The new cluster must know all that the backup or any folder does.
