@@ -23,5 +23,21 @@ So a peer asks for the addresses with a header, and gets them in a text message 
 | Keep the level in the ledger, and change it by a command | The flags would stop meaning what the manual says, and a restore would need to carry one more thing |
 | **Each anchor commits its own, and the strictest binds** | One restart tightens the whole service, and only restarting all loosens it. A missing setting changes nothing |
 
-An anchor's entry stays until the anchor is removed, and each cell commits its own copy of the other cells' entries. So no failure loosens anything, and the directory needs no state for this.
+An anchor's entry stays while the anchor is down, and each cell commits its own copy of the other cells' entries.
 A stream that is running when the level rises loses its peers at once. Doubt also stops every job, but only for as long as it lasts, since there is a moment of it whenever a cell is added.
+
+## When the strict server is gone
+At first an entry went with its anchor or its cell. We had guessed that operators would set the level everywhere, but an invitation from a directory, a backup on another server and a replaced disk each lost it
+([925](bugs/bug-925-cell-invited-from-the-directory-is-open.md), [935](bugs/bug-935-backup-omits-the-privacy-in-force.md)).
+
+| option | why not, or why |
+|---|---|
+| Only copy the level into invitations and backups | A cell that was invited before the level was set would still open |
+| Refuse a removal or a `forget` that would loosen | Those commands are run in emergencies, and a recovery or a new founding would need the same check |
+| Keep the entry, and lift it by a new command | An operator who edited every server's settings would see no change, because of a server that was replaced a year ago |
+| **Keep the entry until an anchor restarts with another value than it had** | Editing the settings always works, and nothing else does. The ledger must tell a setting that is missing from one that says `open` |
+
+Only values that an operator gave outlive their anchor. Otherwise one removed cell with a local model, whose default is to share nothing, would stop the sharing of a public model for good.
+
+Each secrets folder has a copy in `peer-access.json`, with the id of its ledger. Any other ledger takes it over, unless it knows as much already. That covers a restore, a recovery, a choice and starting afresh by one rule.
+A folder that is old can thus bring back a level that was lifted, which costs speed until the setting is changed again. The anchors' logs say when a server that is gone still counts.
