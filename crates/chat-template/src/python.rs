@@ -42,6 +42,7 @@ pub(crate) fn imitate(environment: &mut Environment) {
 fn method(state: &mut State, value: &Value, name: &str, given: &[Value]) -> Result<Value, Error> {
     match name {
         "_attribute" => rewriting::attribute(value, from_args::<(&str,)>(given)?.0),
+        "_item" => rewriting::item(value, from_args::<(&str,)>(given)?.0),
         "_before_subscript" => Ok(markup::before_subscript(state, value)),
         "_after_subscript" => Ok(markup::after_subscript(state, value)),
         _ => markup::keep_mark(value, name, given, |given| own_method(state, value, name, given)),

@@ -48,10 +48,22 @@ pub(super) fn add_to(environment: &mut Environment) {
 pub(super) fn attribute(value: &Value, name: &str) -> Result<Value, Error> {
     // A namespace is a map too, but it has no methods.
     let is_namespace = value.as_object().is_some_and(|it| it.type_name().ends_with("Namespace"));
-    if value.kind() == ValueKind::Map && !is_namespace {
+    let is_list = value.kind() == ValueKind::Seq && !value.is_tuple();
+    if value.kind() == ValueKind::Map && !is_namespace || is_list && name == "copy" {
         return Ok(Value::from_object(Method(name.into())));
     }
     value.get_attr(name)
+}
+
+/// What `value['NAME']` gives. Here a key comes first, but the method stands in for a missing one.
+pub(super) fn item(value: &Value, name: &str) -> Result<Value, Error> {
+    let member = value.get_item(&name.into())?;
+    if member.is_undefined() { attribute(value, name) } else { Ok(member) }
+}
+
+fn method_named_by(subscript: &Expr) -> Option<&'static str> {
+    let Expr::Const(name) = subscript else { return None };
+    METHODS.into_iter().find(|&it| name.value.as_str() == Some(it))
 }
 
 struct Editor<'a> {
@@ -132,6 +144,12 @@ impl Editor<'_> {
             Expr::GetAttr(it) if METHODS.contains(&it.name) && !is_called => {
                 let end = range(it.span()).end;
                 self.edits.push((end - it.name.len()..end, format!("_attribute('{}')", it.name)));
+            }
+            Expr::GetItem(it) if let Some(name) = method_named_by(&it.subscript_expr) => {
+                let whole = range(it.span());
+                let bracket = self.operator_in(&whole, &Token::BracketOpen);
+                self.edits.retain(|(place, _)| !(bracket.end..whole.end).contains(&place.start));
+                self.edits.push((bracket.start..whole.end, format!("._item('{name}')")));
             }
             Expr::GetItem(it) if self.has_markup => self.keep_mark_in_subscript(range(it.span())),
             Expr::Slice(it) if self.has_markup => self.keep_mark_in_subscript(range(it.span())),
