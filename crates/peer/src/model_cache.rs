@@ -108,10 +108,7 @@ impl ModelCache {
             return u64::MAX;
         }
         let disk = self.folder.ancestors().find_map(|folder| fs4::statvfs(folder.join(".")).ok());
-        let spare = |disk: fs4::FsStats| {
-            disk.available_space().saturating_sub(KEPT_FREE_BYTES.min(disk.total_space() / 10))
-        };
-        held + disk.map_or(0, spare)
+        held + disk.map_or(0, |disk| spare_bytes(disk.available_space(), disk.total_space()))
     }
 
     /// Deletes the models that are not `kept`, except for as many as fit in `spare_bytes`. One that is
@@ -144,12 +141,25 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
 }
 
+/// How much of a disk's free space models may take by default.
+fn spare_bytes(free_bytes: u64, disk_bytes: u64) -> u64 {
+    free_bytes.saturating_sub(KEPT_FREE_BYTES.min(disk_bytes / 10))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const FILES: [ModelFile; 2] =
         [ModelFile { digest: [1; 32], bytes: 1 }, ModelFile { digest: [2; 32], bytes: 2 }];
+
+    #[test]
+    fn models_leave_ten_gib_free_or_a_tenth_of_a_small_disk() {
+        for (free_gib, disk_gib, spare_gib) in [(50, 500, 40), (9, 500, 0), (9, 30, 6), (2, 30, 0)]
+        {
+            assert_eq!(spare_bytes(free_gib << 30, disk_gib << 30), spare_gib << 30);
+        }
+    }
 
     #[test]
     fn a_damaged_model_that_cannot_be_deleted_is_fetched_elsewhere() {

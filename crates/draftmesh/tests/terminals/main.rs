@@ -162,6 +162,12 @@ async fn a_peer_leaves_at_a_key_press_and_returns_once_the_machine_is_idle() {
     let mut watcher = library.command(env!("CARGO_BIN_EXE_draftmesh-peer"));
     watcher.arg("watch-input").arg(activity.path()).arg("--devices").arg(devices.path());
     let _watcher = watcher.spawn().unwrap();
+    let _usual = library.peer().arg("--activity").arg(activity.path()).spawn().unwrap();
+    library.until("it join", |seen| seen.sum("draftmesh_peers") == 1.0).await;
+    fs::write(&keyboard, "a key").unwrap();
+    library.until("it leave at one press", |seen| seen.sum("draftmesh_peers") == 0.0).await;
+
+    // That peer stays away for five minutes, so another shows the return.
     let _peer = library
         .peer()
         .args(["--idle-after=5s", "--activity"])
