@@ -15,4 +15,6 @@ An independent check has now read each difference beside the code that it tests.
 | 98235d52 slows the stand-in | As strict. | The reply only holds a change of model up. No assertion or limit changed. |
 | bababaf2, in `bare_servers_give_real_answers_and_terminals_follow_the_draft_model` | As strict about the outcome. | It waits for the same bytes that it used to expect at once. It no longer requires that the new model is whole whenever the old file is gone and the terminal is joined. |
 
-**Still open.** Neither part of fefbec00 has been undone.
+The operator now restores the default cells only in a run that has ordered a change of model.
+
+**Still open.** The simulation does not split a directory.

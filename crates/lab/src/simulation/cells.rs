@@ -46,6 +46,7 @@ impl Cluster {
             to: FINGERPRINTS[usize::from(from == FINGERPRINTS[0])],
             draft: None,
         };
+        self.has_second_model = true;
         let request = Request::ChangeModel(change, anchors.into_iter().map(anchor_id).collect());
         self.give_order(order(request, self.addresses(self.aim)));
     }
@@ -54,9 +55,11 @@ impl Cluster {
     pub(super) fn add_cells(&mut self, must_succeed: bool) {
         let mut cells = Vec::from_iter(Part::all(self.setup).map(|part| self.addresses(part)));
         let (directory, monitor) = (cells.pop().expect("it comes last"), self.monitor.clone());
+        let has_second_model = self.has_second_model;
         let adding = async move {
+            let restored = restore_cells(&links(), &directory, cells).await?;
             // A cell that is added with another model would take no requests for `default`.
-            for cell in restore_cells(&links(), &directory, cells).await? {
+            for cell in restored.into_iter().filter(|_| has_second_model) {
                 let request = CellsRequest::Change(cell, CellChange::SetDefault(true));
                 operate_cells(&links(), &directory, request).await?;
             }

@@ -81,6 +81,8 @@ pub(super) struct Cluster {
     pub(super) aim: Part,
     /// Whether the operator has begun to add the cells to their directory.
     pub(super) has_cells: bool,
+    /// Whether the operator has ordered any change of model.
+    pub(super) has_second_model: bool,
     /// Whether each of the operator's orders for cells has been carried out.
     pub(super) orders: Vec<Done>,
     /// For each anchor that has changed its model, the place of the new one in `MODELS`.
@@ -135,6 +137,7 @@ impl Cluster {
             members: founders.chain(nodes::witness_of(setup)).collect(),
             aim: Part::Cell(0),
             has_cells: false,
+            has_second_model: false,
             orders: Vec::new(),
             models: BTreeMap::new(),
             layouts: BTreeMap::new(),
