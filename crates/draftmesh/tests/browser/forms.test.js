@@ -155,6 +155,23 @@ test("a name in another language is shown in it however its tag is typed, or is 
     assert.equal((await call("PUT", "/operator/page", { name: { [tag]: "Ayuda" } })).status, 400);
 });
 
+test("what was typed is kept when someone else has saved the settings first", async (t) => {
+  const { dialog, press, isTold } = await signIn(t);
+  t.after(() => cluster.setPage({ name: {}, system_prompt: "" }));
+  await press("Edit the chat page");
+  await dialog.getByLabel("System prompt").fill("Be brief.");
+  await cluster.setPage({ name: { "": "Theirs" } });
+  await press("Save");
+  await isTold("someone else has changed");
+  await dialog.getByRole("button", { name: "Cancel" }).click();
+  await press("Edit the chat page");
+  await isTold("still have your text");
+  await press("Save");
+  await dialog.waitFor({ state: "hidden" });
+  const { name, system_prompt } = await (await call("GET", "/operator/page")).json();
+  assert.deepEqual([name, system_prompt], [{ "": "Theirs" }, "Be brief."]);
+});
+
 test("an empty or a damaged logo is refused, and the old one stays", async (t) => {
   const { page, dialog, press, isTold } = await signIn(t);
   const image = await page.screenshot({ clip: { x: 0, y: 0, width: 96, height: 32 } });

@@ -9,6 +9,8 @@ const MAX_LOGO_BYTES = 128 * 1024;
 const LANGUAGES = new Intl.DisplayNames("en", { type: "language", fallback: "none" });
 /** The settings as they were when the form was opened. */
 let opened = null;
+/** The text that each field had then, and what was typed before someone else saved first. */
+let [original, unsaved] = [{}, {}];
 
 const complain = (text) => setText(dialog.querySelector("[role=alert]"), text);
 
@@ -69,9 +71,16 @@ byId("edit-page").addEventListener("click", async () => {
   byId("save").disabled = !ok;
   if (ok) {
     opened = body;
-    for (const name of ["name", "greeting"]) fields[name].value = toLines(body[name]);
-    fields.system_prompt.value = body.system_prompt;
-    for (const name of SAMPLING) fields[name].value = body.sampling[name] ?? "";
+    original = {
+      name: toLines(body.name),
+      greeting: toLines(body.greeting),
+      system_prompt: body.system_prompt,
+      ...Object.fromEntries(SAMPLING.map((name) => [name, `${body.sampling[name] ?? ""}`])),
+    };
+    for (const [name, text] of Object.entries({ ...original, ...unsaved }))
+      fields[name].value = text;
+    if (Object.keys(unsaved).length) complain("The fields that you edited still have your text.");
+    unsaved = {};
   }
   dialog.showModal();
 });
@@ -86,8 +95,11 @@ async function save() {
     system_prompt: fields.system_prompt.value.trim(),
     sampling: Object.fromEntries(SAMPLING.map(number)),
   });
-  if (ok) dialog.close();
-  else complain(body.error.message);
+  if (ok) return dialog.close();
+  complain(body.error.message);
+  if (body.error.code !== "settings_changed") return;
+  const edited = Object.keys(original).filter((name) => fields[name].value !== original[name]);
+  unsaved = Object.fromEntries(edited.map((name) => [name, fields[name].value]));
 }
 
 onSubmit("edit", () => save().catch((error) => complain(error.message)));

@@ -85,7 +85,8 @@ function drawTerminal(terminal, hasTotal) {
     ? [element("div", "", LAST_SEEN.format(1000 * terminal.last_seen)), forget]
     : ["Now"];
   return row(
-    shownName,
+    // A long name is cut short on the screen, and may differ from another only at its end.
+    Object.assign(element("span", "", shownName), { title: shownName }),
     [
       branch,
       badge(state),

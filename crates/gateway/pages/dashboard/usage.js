@@ -14,6 +14,8 @@ const RETRY_AFTER_MS = 15_000;
 /** More would make the page slow. The file has them all. */
 const MAX_ROWS = 500;
 
+const WHAT_COUNTS = "Each question counts as a chat, and each failed try as a refusal or an error.";
+
 const OF_CALLERS = {
   chats: "Chats",
   prompt_tokens: "Prompt tokens",
@@ -61,7 +63,8 @@ function draw({ by, rows, total, missing, forgotten, time_zones }) {
       ? ` These are the last ${MAX_ROWS} rows. The file has all ${count(rows.length)}.`
       : "";
   const age = `Read at ${new Date().toLocaleTimeString()}, and again every minute.`;
-  setText(byId("usage-note"), `${age} Days end at midnight in ${time_zones.join(" or ")}.${cut}`);
+  const days = `Days end at midnight in ${time_zones.join(" or ")}.`;
+  setText(byId("usage-note"), `${age} ${days} ${WHAT_COUNTS}${cut}`);
   const warnings = [
     missing.length && `These totals are incomplete: no answer came from ${missing.join(" or ")}.`,
     forgotten.length &&
@@ -74,9 +77,9 @@ function draw({ by, rows, total, missing, forgotten, time_zones }) {
 const warn = (text) => setText(byId("usage-warning"), text);
 
 /** @param {{ param?: string, message: string }} error */
-function explain({ param, message }) {
+function explain({ param, message }, failure = "The totals cannot be read") {
   const label = param && form[param]?.labels[0].firstChild.textContent.trim();
-  warn(label ? `${label}: ${message}` : `The totals cannot be read: ${message}`);
+  warn(label ? `${label}: ${message}` : `${failure}: ${message}`);
 }
 
 /** The form would send an impossible date as no date at all, so it is refused here as the gateway would. */
@@ -115,5 +118,5 @@ onSubmit("usage-form", async () => {
   const { ok, body } =
     refusal() ?? (await download(`usage?${query()}&format=csv`, "draftmesh-usage.csv"));
   if (ok) await refresh();
-  else explain(body.error);
+  else explain(body.error, "The download failed");
 });
