@@ -66,3 +66,11 @@ export function ignoreSecondClicks() {
 }
 
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+/** A gateway says nothing while a body arrives, and allows this long. A small body needs less. */
+const UPLOAD_MS = 30_000;
+const LEAST_BYTES_PER_MS = 2;
+
+/** How much longer to wait for the answer to a request that has this `body`. */
+export const uploadMs = (body = "") =>
+  Math.min(UPLOAD_MS, Math.ceil(new Blob([body]).size / LEAST_BYTES_PER_MS));

@@ -60,6 +60,20 @@ test("a question that has yet to reach a server is sent as private once Private 
   assert.deepEqual(new Set(patron.asked.map(({ body }) => body.privacy)), new Set(["private"]));
 });
 
+test("Private ends a reply's open stream, and the reply goes on in a private one", async (t) => {
+  for (const reloads of [false, true]) {
+    const patron = await arrive(t, LONG / 2);
+    await patron.ask("A delicate matter");
+    await patron.hasBegun();
+    await patron.page.getByRole("switch").click();
+    if (reloads) await patron.page.reload();
+    await patron.getsExactlyTheRightReply();
+    const [first, ...later] = patron.asked;
+    assert.deepEqual(new Set(later.map(({ body }) => body.privacy)), new Set(["private"]));
+    await until("the open stream is erased", async () => (await patron.replay(first)) === 410);
+  }
+});
+
 test("on a phone, the notice about peers takes a tenth of the screen at most", async (t) => {
   const viewport = { width: 320, height: 568 };
   for (const locale of ["en-US", "es-MX"]) {
@@ -211,6 +225,23 @@ test("a key that the gateway offers is taken, and the unused one needs no erasin
   assert.match(stored, /"keys":\["offered-[^"]+"\]/);
 });
 
+test("a key that was answered with an offer is erased, since a proxy may have sent it twice", async (t) => {
+  const patron = await arrive(t, 10);
+  let copy;
+  const repeatAndOffer = async (route, request) => {
+    copy = { body: request.postDataJSON(), headers: request.headers() };
+    await patron.replay(copy, { "last-event-id": "0" });
+    await route.fulfill({ status: 503, json: {}, headers: { "x-draftmesh-key-prefix": "new-" } });
+  };
+  await patron.page.route(COMPLETIONS, repeatAndOffer, { times: 1 });
+  await patron.ask("Hello");
+  await patron.hasEnded();
+  await until("the copy has a token", async () => (await patron.replay(copy)) === 200);
+  await patron.press("End chat");
+  await patron.sees("Your chat has been erased.");
+  assert.equal(await patron.replay(copy), 410);
+});
+
 test("a reply that ends with an error says so, and is not asked for again", async (t) => {
   for (const code of ["stream_crashed_servers", "invalid_logits"]) {
     const patron = await arrive(t, 10);
@@ -256,6 +287,51 @@ test("a reply that is asked for again is kept, and never joined to another", asy
     await patron.sees("The service could not answer this");
     assert.equal(await patron.reply(), "Yes");
   }
+});
+
+test("a resume names its reply, so another under the same key is not joined to it", async (t) => {
+  const event = (id, content, finish_reason) =>
+    `id: ${id}\ndata: ${JSON.stringify({ choices: [{ delta: { content }, finish_reason }] })}\n\n`;
+  for (const reloads of [false, true]) {
+    const patron = await arrive(t, 10);
+    let [firstKey, isDown] = [null, true];
+    await patron.page.route(COMPLETIONS, (route, request) => {
+      const { "idempotency-key": key, "x-draftmesh-reply": tag } = request.headers();
+      if (!firstKey) {
+        firstKey = key;
+        return route.fulfill({ body: event(1, "Yes"), headers: { "x-draftmesh-reply": "first" } });
+      }
+      if (isDown) return route.abort();
+      if (tag) return route.fulfill({ status: 410, json: { error: { code: "stream_erased" } } });
+      const [other, same] = [event(2, "terday", "stop"), event(1, "Yes") + event(2, "!", "stop")];
+      return route.fulfill({ body: key === firstKey ? other : same });
+    });
+    await patron.ask("May I?");
+    await patron.sees("Reconnecting");
+    if (reloads) await patron.page.reload();
+    isDown = false;
+    await patron.hasEnded();
+    assert.equal(await patron.reply(), "Yes!");
+  }
+});
+
+test("the page leaves a gateway that says that it is cut off from the anchors", async (t) => {
+  const patron = await arrive(t, 10);
+  await patron.page.evaluate(() => {
+    const send = fetch;
+    globalThis.fetch = async (url, init) => {
+      if (init?.method !== "POST") return send(url, init);
+      globalThis.fetch = send;
+      const line = init.headers["X-Draftmesh-Fails-Over"] ? ": cut off\n" : ": ping\n";
+      const pull = async (output) => {
+        await new Promise((wake) => setTimeout(wake, 100));
+        output.enqueue(new TextEncoder().encode(line));
+      };
+      return new Response(new ReadableStream({ pull }));
+    };
+  });
+  await patron.ask("Hello");
+  await patron.getsExactlyTheRightReply();
 });
 
 test("a question that is too long goes back to its box, with advice that fits", async (t) => {

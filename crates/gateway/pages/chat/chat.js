@@ -87,6 +87,7 @@ async function write(turn, { isNew = false } = {}) {
     credential: chat.credential,
     body,
     key: turn.keys.at(-1),
+    tag: turn.tag,
     seen: turn.seen,
     isRepeat: turn.isRepeat,
     isUnused: isNew,
@@ -97,6 +98,8 @@ async function write(turn, { isNew = false } = {}) {
       body.privacy = turn.privacy;
       return key;
     },
+    onTag: (tag) => (turn.tag = tag),
+    onRepeatedToken: putOffErasure,
     onTrouble: (trouble) => setStatus({ trouble }),
     signal,
   });
@@ -249,8 +252,9 @@ function makePrivate() {
   if (chat.private) setText(spoken, say("private_stays"));
   chat.private = true;
   const turn = chat.unfinished;
-  // A request that has had no token may have yet to reach a server, so it must not be sent again as it is.
-  if (turn && turn.privacy !== "private" && (!turn.seen || turn.isRepeat)) {
+  // A stream keeps its level to its end, and any new peer may be given it. So it is erased, and a
+  // private stream with the same seed repeats the reply and goes on.
+  if (turn && turn.privacy !== "private") {
     writing.abort();
     eraser.add(chat.credential, [turn]);
     chat.newKey(turn);

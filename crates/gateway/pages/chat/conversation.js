@@ -144,7 +144,8 @@ export class Conversation {
 
   /** Saved before it is used, so that no stream can exist that this chat could not erase. */
   newKey(turn, { prefix = "", isLastUnused = false } = {}) {
-    if (isLastUnused) turn.keys.pop();
+    if (isLastUnused) (turn.refusedKeys ??= []).push(turn.keys.pop());
+    turn.tag = null;
     // A new stream is as private as the chat is now, whenever its question was asked.
     if (this.private && isShared(turn)) [this.wasShared, turn.privacy] = [true, "private"];
     turn.keys.push(prefix + secret());

@@ -5,7 +5,12 @@ import { sleep } from "../dom.js";
 import { erase } from "./service.js";
 import { inThisTab } from "./storage.js";
 
-/** @typedef {{ credential: string, key: string }} Stream */
+/**
+ * A key that `wasRefused` at its only use has a stream only if the browser or a proxy sent the
+ * request twice. It is erased all the same. That needs the directory if no cell has such a stream, so
+ * the patron waits for only one attempt, and the rest are made in the background.
+ * @typedef {{ credential: string, key: string, wasRefused?: boolean }} Stream
+ */
 
 /** @type {import("./storage.js").Stored<Stream[]>} */
 const unerased = inThisTab("draftmesh.unerased");
@@ -13,16 +18,19 @@ const unerased = inThisTab("draftmesh.unerased");
 /** Streams that the servers have yet to erase. The list holds no text, and outlives a reload. */
 export const eraser = {
   waiting: unerased.read() ?? [],
-  /** @type {Promise<boolean> | null} */
-  round: null,
+  /** @type {WeakMap<Stream, Promise<boolean>>} */
+  outcomes: new WeakMap(),
 
   /**
    * Begins to erase the streams of `turns`. Only the credential that opened them can.
    * @param {string} credential
-   * @param {{ keys: string[] }[]} turns
+   * @param {{ keys: string[], refusedKeys?: string[] }[]} turns
    */
   add(credential, turns) {
-    const streams = turns.flatMap(({ keys }) => keys).map((key) => ({ credential, key }));
+    const streams = turns.flatMap(({ keys, refusedKeys = [] }) => [
+      ...keys.map((key) => ({ credential, key })),
+      ...refusedKeys.map((key) => ({ credential, key, wasRefused: true })),
+    ]);
     this.keep([...this.waiting, ...streams]);
     this.drain();
   },
@@ -33,24 +41,28 @@ export const eraser = {
     unerased.write(waiting.length ? waiting : null);
   },
 
-  /** Resolves once none is waiting: to false if the gateway no longer took the credential. */
-  drain() {
-    if (!this.waiting.length) return true;
-    this.round ??= this.persist();
-    return this.round;
+  /** Resolves once those waiting are erased: to false if the gateway no longer took the credential. */
+  async drain() {
+    const outcomes = this.waiting.map((stream) => {
+      if (!this.outcomes.has(stream)) {
+        this.outcomes.set(stream, new Promise((report) => this.persist(stream, report)));
+      }
+      return this.outcomes.get(stream);
+    });
+    return (await Promise.all(outcomes)).every(Boolean);
   },
 
-  async persist() {
-    let allErased = true;
-    /** @param {Stream} stream */
-    const attempt = async (stream) => {
-      const status = await erase(stream.credential, stream.key);
-      if (status !== 204 && status !== 401) return sleep(1000);
-      allErased &&= status === 204;
-      this.keep(this.waiting.filter((other) => other !== stream));
-    };
-    while (this.waiting.length) await Promise.all(this.waiting.map(attempt));
-    this.round = null;
-    return allErased;
+  /**
+   * @param {Stream} stream
+   * @param {(isErased: boolean) => void} report
+   */
+  async persist(stream, report) {
+    let status;
+    while ((status = await erase(stream.credential, stream.key)) !== 204 && status !== 401) {
+      if (stream.wasRefused && status === 503) report(true);
+      await sleep(1000);
+    }
+    this.keep(this.waiting.filter((other) => other !== stream));
+    report(status === 204);
   },
 };

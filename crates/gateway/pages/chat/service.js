@@ -1,13 +1,12 @@
 // The gateway's API, as the chat page uses it. See docs/api.md.
 
-import { sleep } from "../dom.js";
+import { sleep, uploadMs } from "../dom.js";
 
 const COMPLETIONS = "v1/chat/completions";
 /** The gateway pings every 3 s, and takes at most 4 s to open a stream. */
 const SILENCE_MS = 10_000;
-/** The gateway says nothing while a body arrives, and allows this long. A small body needs less. */
-const UPLOAD_MS = 30_000;
-const LEAST_BYTES_PER_MS = 2;
+/** A resume sends this header of the first answer back, so that it can get no other reply. */
+const REPLY_TAG = "X-Draftmesh-Reply";
 const HEALTH_MS = 2000;
 /** Every key must be erased in the end, so a turn takes only so many that the gateway offers. */
 const MOST_OFFERS = 8;
@@ -56,14 +55,22 @@ export async function erase(credential, key) {
  * `shown` and `shownReasoning` return the answer and the reasoning so far. `newKey` records and
  * returns a new Idempotency-Key. `isRepeat` says that `key` came from it, and has not yet yielded a
  * token, and `isUnused` that it has never been sent. `onTrouble` hears "busy", "offline" or null.
+ * `tag` names the reply that `key` has given, and `onTag` records it. `onRepeatedToken` hears of each
+ * token with which a new stream catches up.
  */
-export async function* follow({ key, seen, isRepeat, isUnused, ...options }) {
+export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }) {
   const { credential, body, shown, shownReasoning, newKey, onTrouble, signal } = options;
   let [resumeAfter, text, reasoning] = [isRepeat ? 0 : seen, "", ""];
+  const onTag = (answered) => options.onTag?.((tag = answered));
+  /** The body names its seed, so a new stream repeats the old one, and then goes on. */
+  const startAgain = (offer) => {
+    [key, tag, resumeAfter, text, reasoning] = [newKey(offer), null, 0, "", ""];
+  };
   for (let failures = 0, offers = 0; ; failures++, isUnused = false) {
     let waitMs = Math.min(200 * 2 ** failures, 3000);
     try {
-      for await (const token of attempt({ credential, body, key, resumeAfter, signal })) {
+      const request = { credential, body, key, tag, resumeAfter, onTag, signal };
+      for await (const token of attempt(request)) {
         if (token === PING) {
           // A long prefill is silent too, so before the first token the gateway is asked why.
           const isStalled = resumeAfter > 0 || !(await isServing());
@@ -71,7 +78,7 @@ export async function* follow({ key, seen, isRepeat, isUnused, ...options }) {
           onTrouble(isStalled ? "offline" : null);
           continue;
         }
-        onTrouble(null);
+        onTrouble(token.id <= seen ? "offline" : null);
         resumeAfter = token.id;
         if (token.id <= seen) {
           // Collect the repeated text, to compare it with what is shown. It differs if the operator
@@ -81,6 +88,7 @@ export async function* follow({ key, seen, isRepeat, isUnused, ...options }) {
             token.id < seen ? all.startsWith(part) : all === part;
           const isSame = agrees(text, shown()) && agrees(reasoning, shownReasoning?.());
           if (!isSame || token.finish) throw new Refusal(409, {});
+          options.onRepeatedToken?.();
           continue;
         }
         [seen, failures, waitMs] = [token.id, 0, 200];
@@ -92,11 +100,10 @@ export async function* follow({ key, seen, isRepeat, isUnused, ...options }) {
     } catch (error) {
       signal.throwIfAborted();
       if (hasLapsed(error, resumeAfter)) {
-        // The body names its seed, so a new stream repeats the old one, and then goes on.
-        [key, resumeAfter, text, reasoning] = [newKey(), 0, "", ""];
+        startAgain();
       } else if (error.keyPrefix && offers++ < MOST_OFFERS) {
-        // A request that is answered with an offer has started nothing under an ordinary key.
-        [key, waitMs] = [newKey({ prefix: error.keyPrefix, isLastUnused: isUnused }), 0];
+        startAgain({ prefix: error.keyPrefix, isLastUnused: isUnused });
+        waitMs = 0;
       } else if (error.status === 429) {
         waitMs = Math.max(waitMs, 1000);
         onTrouble("busy");
@@ -118,24 +125,25 @@ function hasLapsed(error, resumeAfter) {
 }
 
 /** One connection's worth of tokens and pings. */
-async function* attempt({ credential, body, key, resumeAfter, signal }) {
+async function* attempt({ credential, body, key, tag, resumeAfter, onTag, signal }) {
   const connection = new AbortController();
   const hangUp = () => connection.abort();
   signal.addEventListener("abort", hangUp);
   const json = JSON.stringify(body);
-  const uploadMs = Math.min(UPLOAD_MS, new Blob([json]).size / LEAST_BYTES_PER_MS);
-  let watchdog = setTimeout(hangUp, SILENCE_MS + uploadMs);
+  let watchdog = setTimeout(hangUp, SILENCE_MS + uploadMs(json));
   try {
     const headers = {
       ...bearer(credential),
       "Content-Type": "application/json",
       "Idempotency-Key": key,
       "Last-Event-ID": resumeAfter,
+      ...(tag && { [REPLY_TAG]: tag }),
       // Ask for the operator's system prompt, which a request with an API key would otherwise not
       // get.
       "X-Draftmesh-Assistant": "1",
       // No later turn asks for less privacy, so a chat can begin while its level cannot be recorded.
       "X-Draftmesh-Repeats-Privacy": "1",
+      "X-Draftmesh-Fails-Over": "1",
     };
     const request = {
       method: "POST",
@@ -149,6 +157,8 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
       const keyPrefix = answer.headers.get("X-Draftmesh-Key-Prefix");
       throw new Refusal(answer.status, explained?.error ?? {}, keyPrefix);
     }
+    signal.throwIfAborted();
+    onTag(answer.headers.get(REPLY_TAG));
     const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let unfinished = ""; ;) {
       const { value, done } = await reader.read();
@@ -162,6 +172,8 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
         yield* tokensIn(event);
       }
       if (unfinished.endsWith(": ping\n")) yield PING;
+      // A load balancer can give the next attempt to a gateway that reaches the anchors.
+      if (/(^|\n): cut off\n$/.test(unfinished)) return;
     }
   } finally {
     clearTimeout(watchdog);
