@@ -190,6 +190,24 @@ test("an empty or a damaged logo is refused, and the old one stays", async (t) =
   assert.deepEqual(Buffer.from(await (await call("GET", "/assets/logo")).arrayBuffer()), image);
 });
 
+test("a save is given as long as a gateway allows for its upload", async (t) => {
+  const { page, dialog, press } = await signIn(t);
+  t.after(() => cluster.setPage({ system_prompt: "" }));
+  await press("Edit the chat page");
+  await dialog.getByLabel("System prompt").fill("Be brief. ".repeat(3000));
+  // The upload takes 25 s, so a request with a shorter limit is lost.
+  await page.evaluate(() => {
+    const [send, timeout] = [fetch, AbortSignal.timeout.bind(AbortSignal)];
+    AbortSignal.timeout = (ms) => Object.assign(timeout(ms), { ms });
+    globalThis.fetch = (url, init) =>
+      init?.body && init.signal.ms < 25_000 ? Promise.reject(new Error()) : send(url, init);
+  });
+  await press("Save");
+  const failure = dialog.getByText("did not answer");
+  await until("it has ended", async () => !(await dialog.isVisible()) || failure.isVisible());
+  assert(!(await dialog.isVisible()));
+});
+
 test("a search for a peer that finds none says so", async (t) => {
   const { page } = await signIn(t);
   await page.getByLabel("Find a terminal by name").fill("desk-12");

@@ -1,5 +1,7 @@
 // The operator's API. The key is kept for this tab alone.
 
+import { uploadMs } from "../dom.js";
+
 const KEY = "draftmesh.operator";
 
 export const isSignedIn = () => Boolean(sessionStorage.getItem(KEY));
@@ -16,8 +18,10 @@ export async function call(method, path, body) {
       Authorization: `Bearer ${sessionStorage.getItem(KEY)}`,
       "Content-Type": "application/json",
     };
-    const signal = AbortSignal.timeout(/^(status|history)/.test(path) ? 5000 : 15_000);
-    const request = { method, headers, body: JSON.stringify(body), signal };
+    const json = JSON.stringify(body);
+    const waitMs = /^(status|history)/.test(path) ? 5000 : 15_000;
+    const signal = AbortSignal.timeout(waitMs + uploadMs(json));
+    const request = { method, headers, body: json, signal };
     const answer = await fetch(`operator/${path}`, request);
     const isFile = answer.headers.get("Content-Type")?.startsWith("text/csv");
     return {
