@@ -14,9 +14,13 @@ const SILENCE_MS = 10_000;
 // A gateway says nothing while a body arrives, and allows this long for that. A small body needs less.
 const UPLOAD_MS = 30_000;
 const LEAST_BYTES_PER_MS = 2;
+// With this header, a gateway that cannot reach the reply's anchors sends CUT_OFF as its keep-alive.
+const FAILS_OVER = "x-draftmesh-fails-over";
+const CUT_OFF = /(^|\n): cut off\n$/;
+const HEALTH_MS = 2000;
 // Accepting this type gets keep-alives before an answer that is not streamed.
 const KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive";
-const NEWLINE = 0x0a;
+const [NEWLINE, BRACE] = new TextEncoder().encode("\n{");
 // The pause after each failure is twice the last. Twenty attempts then span at least half a minute.
 const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2000;
@@ -33,6 +37,22 @@ const RESPONSE_ID = /(?:^|\n)event: response\.created\n.*?"id":"(resp_\w+)"/;
 // Node.js 18, which Debian 12 has, lacks the global.
 const crypto = globalThis.crypto ?? (await import("node:crypto"));
 
+/** The gateway is alive, but cannot reach the anchors that have the reply. */
+class Outage extends Error {}
+
+/**
+ * Options that keep the `fetch` of Node.js 26 and later to HTTP/1.1. By HTTP/2 an abort leaves the
+ * connection open, so every attempt would go down one that has died. A caller's own `fetch` is left
+ * alone, since it may have a dispatcher that this would displace.
+ */
+function onlyHttp1(fetch, { dispatcher = globalThis[Symbol.for("undici.globalDispatcher.2")] }) {
+  const takesHttp2 = parseInt(globalThis.process?.versions?.undici) >= 8;
+  if (!takesHttp2 || fetch !== globalThis.fetch || !dispatcher?.compose) return {};
+  const interceptor = (dispatch) => (options, handler) =>
+    dispatch({ ...options, allowH2: false }, handler);
+  return { dispatcher: dispatcher.compose(interceptor) };
+}
+
 const isEvents = (response) =>
   response.headers.get("content-type")?.startsWith("text/event-stream");
 
@@ -45,7 +65,7 @@ const sleep = (ms, isInBackground) =>
 
 /** The real status, headers and body, which follow the keep-alives in `bytes`. */
 function afterKeepAlives(bytes) {
-  const start = bytes.findIndex((byte) => byte !== NEWLINE);
+  const start = bytes.indexOf(BRACE);
   const end = start < 0 ? -1 : bytes.indexOf(NEWLINE, start);
   const head = end < 0 ? null : JSON.parse(new TextDecoder().decode(bytes.subarray(start, end)));
   const body = bytes.subarray(end + 1);
@@ -91,6 +111,10 @@ class Call {
   closed = new AbortController();
   // The failures since a gateway last served it.
   failures = 0;
+  // How many of those came before the latest news of an outage, and so do not count.
+  excused = 0;
+  // Whether the last attempt was abandoned, so that its body may still be taking up the link.
+  sharesLink = false;
   // Events since the last one with an id. A repeat sends those again.
   unnumbered = 0;
   hasSteppedBack = false;
@@ -108,6 +132,7 @@ class Call {
     if (!this.isStreamed) this.headers.set("accept", `${KEEP_ALIVE_TYPE}, */*`);
     // A proxy that compresses may hold events and keep-alives back.
     this.headers.set("accept-encoding", "identity");
+    this.headers.set(FAILS_OVER, "1");
   }
 
   async send() {
@@ -117,15 +142,12 @@ class Call {
         const url = new URL(this.url.pathname + this.url.search, this.gateway);
         this.signals = [this.init.signal, this.attempt.signal, this.closed.signal].filter(Boolean);
         const init = { ...this.init, headers: this.headers, signal: AbortSignal.any(this.signals) };
-        const response = await this.unlessSilent(
-          this.shared.fetch.call(undefined, url, init),
-          this.uploadMs(),
-        );
+        const response = await this.unlessSilent(this.fetch(url, init), this.uploadMs());
         if (isEvents(response)) return response;
         const whole = await this.readWhole(response);
         if (!this.wantsRepeat(whole) || !(await this.mayRetry())) return whole;
       } catch (error) {
-        if (!(await this.mayRetry())) throw this.lastError(error);
+        if (!(await this.mayRetry(error))) throw this.lastError(error);
       }
     }
   }
@@ -138,19 +160,46 @@ class Call {
       this.withSameKey("DELETE", this.url, this.shared).goOnInBackground(this.shared);
     }
     if (prefix) this.headers.set("idempotency-key", prefix + crypto.randomUUID());
+    else if (response.status === 503 && this.excused) throw new Outage();
+    else if (response.status === 408) return this.sharesLink;
     return Boolean(prefix) || RETRIED_STATUSES.includes(response.status);
   }
 
   /** Waits for all of an answer that is not a stream, and leaves out any keep-alives. */
   async readWhole(response) {
     const [chunks, reader] = [[], response.body?.getReader()];
+    const isKeptAlive = response.headers.get("content-type") === KEEP_ALIVE_TYPE;
+    let tail = "";
     for (let chunk; reader && !(chunk = await this.unlessSilent(reader.read())).done;) {
       chunks.push(chunk.value);
+      tail = tail.slice(-16) + new TextDecoder().decode(chunk.value.subarray(-16));
+      if (isKeptAlive) await this.leaveIfCutOff(tail);
     }
     const bytes = new Uint8Array(await new Blob(chunks).arrayBuffer());
-    const isKeptAlive = response.headers.get("content-type") === KEEP_ALIVE_TYPE;
     const [head, body] = isKeptAlive ? afterKeepAlives(bytes) : [response, bytes];
     return new Response(body.length ? body : null, head);
+  }
+
+  /**
+   * Throws if `text` ends in news that the gateway is cut off, and another can be reached. In a general
+   * outage it stays, since a load balancer may then take no new connection. One address may lead to many.
+   */
+  async leaveIfCutOff(text) {
+    if (!CUT_OFF.test(text)) return;
+    const others = this.shared.gateways.filter((gateway) => gateway !== this.gateway);
+    const path = this.url.pathname.replace(/(.*)\/v1\/.*/, "$1/health");
+    for (const gateway of others.length ? others : [this.gateway]) {
+      const signal = AbortSignal.timeout(HEALTH_MS);
+      const init = { ...this.init, method: "GET", headers: {}, body: undefined, signal };
+      const answer = await this.fetch(new URL(path, gateway), init).catch(() => null);
+      answer?.arrayBuffer().catch(() => {});
+      if (answer && !RETRIED_STATUSES.includes(answer.status)) throw new Outage();
+    }
+  }
+
+  fetch(url, init) {
+    const { fetch } = this.shared;
+    return fetch(url, { ...init, ...onlyHttp1(fetch, init) });
   }
 
   /** Stops, and cancels the reply. It waits for one attempt on each gateway, and makes any more in the background. */
@@ -198,7 +247,7 @@ class Call {
         );
       } catch (error) {
         if (this.hasEnded) return;
-        if (!(await this.mayRetry())) throw this.lastError(error);
+        if (!(await this.mayRetry(error))) throw this.lastError(error);
       }
       this.stepBack();
       response = await this.send();
@@ -212,16 +261,17 @@ class Call {
     for (let chunk; !(chunk = await this.unlessSilent(reader.read())).done;) {
       const events = (partial + chunk.value).split("\n\n");
       partial = events.pop();
-      if (partial.endsWith(": ping\n")) this.failures = 0;
+      if (partial.endsWith(": ping\n")) this.failures = this.excused = 0;
       for (const event of events) {
         this.hasEnded ||= LAST_EVENT.test(event);
         if (toSkip-- > 0 && !this.isEarlyEnd(event)) continue;
         const id = event.match(/(?:^|\n)id: (\d+)/)?.[1];
         if (id) this.headers.set("last-event-id", id);
         this.responseId ??= event.match(RESPONSE_ID)?.[1];
-        [this.failures, this.unnumbered] = [0, id ? 0 : this.unnumbered + 1];
+        [this.failures, this.excused, this.unnumbered] = [0, 0, id ? 0 : this.unnumbered + 1];
         yield `${event}\n\n`;
       }
+      await this.leaveIfCutOff(partial);
     }
     if (this.hasEnded) return;
     throw new Error("the stream was cut short");
@@ -245,10 +295,14 @@ class Call {
     return LAST_EVENT.test(event) && !isExpected;
   }
 
-  /** `fetch` cannot tell a slow upload from silence, so one is allowed for once every gateway has failed. */
+  /** A slow upload looks like silence, so it gets more time whenever every gateway has failed. */
   uploadMs() {
-    if (this.failures < this.shared.gateways.length) return 0;
-    return Math.min(UPLOAD_MS, new Blob([this.init.body ?? ""]).size / LEAST_BYTES_PER_MS);
+    const rounds = Math.floor((this.failures - this.excused) / this.shared.gateways.length);
+    if (!rounds) return 0;
+    return Math.min(
+      UPLOAD_MS,
+      (rounds * new Blob([this.init.body ?? ""]).size) / LEAST_BYTES_PER_MS,
+    );
   }
 
   unlessSilent(promise, extraMs = 0) {
@@ -263,10 +317,14 @@ class Call {
   }
 
   /** Notes a failure. The gateway goes to the back of the list, for later requests too. */
-  async mayRetry() {
+  async mayRetry(error) {
     if (this.closed.signal.aborted) return false;
+    this.attempt.abort();
     this.shared.gateways.sort((a, b) => (a === this.gateway) - (b === this.gateway));
-    if (++this.failures >= this.shared.attempts) return false;
+    this.failures++;
+    this.sharesLink = Boolean(error);
+    if (error instanceof Outage) this.excused = this.failures;
+    if (this.failures - this.excused >= this.shared.attempts) return false;
     await sleep(
       Math.min(FIRST_PAUSE_MS * 2 ** (this.failures - 1), LONGEST_PAUSE_MS),
       this.isInBackground,

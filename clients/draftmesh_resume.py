@@ -32,6 +32,13 @@ except ImportError:  # Releases of the SDK before 3.
 
 # A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 SILENCE_S = 10
+# A gateway says nothing while a body arrives, and allows this long for that. A small body needs less.
+UPLOAD_S = 30
+LEAST_BYTES_PER_S = 2000
+# With this header, a gateway that cannot reach the reply's anchors sends CUT_OFF as its keep-alive.
+FAILS_OVER = "x-draftmesh-fails-over"
+CUT_OFF = b": cut off\n"
+KEEP_ALIVES = re.compile(rb"\A(\s|%b)*" % CUT_OFF)
 # Accepting this type gets keep-alives before an answer that is not streamed.
 KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive"
 CONNECT_S = 2
@@ -60,6 +67,10 @@ LAST_EVENT = re.compile(
 RESPONSE_ID = re.compile(rb'^event: response\.created\n.*?"id":"(resp_\w+)"', re.MULTILINE)
 
 
+class _Outage(httpx.ReadTimeout):
+    """The gateway is alive, but cannot reach the anchors that have the reply."""
+
+
 class _Call:
     """One request, and how much of its answer the caller has. It does no I/O."""
 
@@ -76,17 +87,17 @@ class _Call:
             self.headers["accept"] = f"{KEEP_ALIVE_TYPE}, */*"
         # A proxy that compresses may hold events and keep-alives back.
         self.headers["accept-encoding"] = "identity"
-        callers = request.extensions.get("timeout", {})
+        self.headers[FAILS_OVER] = "1"
+        self.callers_timeout = callers = request.extensions.get("timeout", {})
         # How long the caller would wait for one gateway's whole answer. A stream has no such limit.
         self.patience_s = (not self.is_streamed and callers.get("read")) or math.inf
-        self.timeout = {
-            **callers,
-            "connect": CONNECT_S,
-            "write": min(callers.get("write") or math.inf, SILENCE_S),
-            "read": min(self.patience_s, SILENCE_S),
-        }
+        self.timeout = dict(callers)
         # The failures since a gateway last served it, and how often the caller's timeout has passed.
         self.failures, self.timeouts = 0, 0.0
+        # How many of those failures came before the latest news of an outage, and so do not count.
+        self.excused = 0
+        # Whether the last attempt was abandoned, so that its body may still be taking up the link.
+        self.shares_link = False
         self.is_repeat = self.is_closed = self.has_stepped_back = self.has_ended = False
         # Whether the caller has had any of the answer.
         self.has_begun = False
@@ -99,6 +110,12 @@ class _Call:
     def attempt(self) -> httpx.Request:
         self.partial, self.to_skip, self.gateway = b"", self.unnumbered, self.gateways[0]
         self.began = time.monotonic()
+        # A slow upload looks like silence, so it gets more time whenever every gateway has failed.
+        rounds = (self.failures - self.excused) // len(self.gateways)
+        upload_s = min(UPLOAD_S, rounds * len(self.request.content) / LEAST_BYTES_PER_S)
+        self.allow_silence(SILENCE_S + upload_s)
+        # The handshake may queue behind the rest of the last attempt's body.
+        self.timeout["connect"] = min(CONNECT_S + upload_s, SILENCE_S)
         url = self.url.copy_with(
             scheme=self.gateway.scheme, host=self.gateway.host, port=self.gateway.port
         )
@@ -109,6 +126,11 @@ class _Call:
             content=self.request.content,
             extensions={"timeout": self.timeout},
         )
+
+    def allow_silence(self, seconds: float) -> None:
+        """This applies to the present attempt too, since httpx reads the timeout again for the body."""
+        self.timeout["write"] = min(self.callers_timeout.get("write") or math.inf, seconds)
+        self.timeout["read"] = min(self.patience_s, seconds)
 
     def wants_repeat(self, response: httpx.Response) -> bool:
         """Whether to ask again after `response`. It takes a key that is offered, if no one could tell."""
@@ -121,7 +143,11 @@ class _Call:
                 self.erasures.append(self.with_same_key("DELETE", self.url, self.attempts))
             self.headers["idempotency-key"] = f"{prefix}{uuid.uuid4()}"
             return True
-        return response.status_code in RETRIED_STATUSES
+        if response.status_code == 503 and self.excused:
+            raise _Outage("no gateway can reach the anchors")
+        return response.status_code in RETRIED_STATUSES or (
+            response.status_code == 408 and self.shares_link
+        )
 
     def may_retry(self, error: Exception | None = None) -> bool:
         """Notes a failure. The gateway goes to the back of the list, for later requests too."""
@@ -131,11 +157,15 @@ class _Call:
         self.gateways[:] = sorted(self.gateways, key=lambda gateway: gateway == self.gateway)
         self.is_repeat = True
         self.failures += 1
-        if isinstance(error, httpx.ReadTimeout):
+        self.shares_link = error is not None
+        if isinstance(error, _Outage):
+            self.excused = self.failures
+            self.timeouts += (time.monotonic() - self.began + self.pause_s()) / self.patience_s
+        elif isinstance(error, httpx.ReadTimeout):
             # A gateway that fell silent early has used up only part of the caller's timeout.
             took_s = max(time.monotonic() - self.began, self.timeout["read"])
             self.timeouts += min(took_s / self.patience_s, 1)
-        return self.failures < self.attempts and not self.has_timed_out()
+        return self.failures - self.excused < self.attempts and not self.has_timed_out()
 
     def has_timed_out(self) -> bool:
         """The caller's own timeout may be minutes long, so each gateway gets it only once."""
@@ -143,9 +173,26 @@ class _Call:
 
     def in_time(self, chunk: bytes) -> bytes:
         """Applies the caller's timeout at each keep-alive, since those keep httpx from doing so."""
-        if not chunk.strip() and time.monotonic() - self.began >= self.patience_s:
+        self.partial = KEEP_ALIVES.sub(b"", self.after_partial(chunk))[: len(CUT_OFF)]
+        if not self.partial and time.monotonic() - self.began >= self.patience_s:
             raise httpx.ReadTimeout("the answer did not come in time")
         return chunk
+
+    def after_partial(self, chunk: bytes) -> bytes:
+        """The unfinished text with `chunk` added. It notes whether that ends in news of an outage."""
+        text = self.partial + chunk
+        self.is_cut_off = text == CUT_OFF or text.endswith(b"\n" + CUT_OFF)
+        return text
+
+    def health_checks(self) -> Iterator[httpx.Request]:
+        """What to ask if the gateway is cut off. It is left only if another can be reached, since in
+        a general outage a load balancer may take no new connection. One address may lead to many."""
+        if not self.is_cut_off:
+            return
+        for gateway in [it for it in self.gateways if it != self.gateway] or [self.gateway]:
+            url = gateway.copy_with(path=self.url.path.rpartition("/v1/")[0] + "/health")
+            timeout = httpx.Timeout(CONNECT_S).as_dict()
+            yield httpx.Request("GET", url, extensions={"timeout": timeout})
 
     def pause_s(self) -> float:
         return min(FIRST_PAUSE_S * 2 ** min(self.failures - 1, 16), LONGEST_PAUSE_S)
@@ -199,14 +246,14 @@ class _Call:
 
     def new_events(self, chunk: bytes) -> bytes:
         """The whole events that `chunk` completes, and that the caller has not had."""
-        *events, self.partial = (self.partial + chunk).split(b"\n\n")
+        *events, self.partial = self.after_partial(chunk).split(b"\n\n")
         self.has_ended |= any(map(LAST_EVENT.search, events))
         if self.partial.endswith(b": ping\n"):
-            self.failures = 0
+            self.failures = self.excused = 0
         skipped = sum(not self.is_early_end(event) for event in events[: self.to_skip])
         self.to_skip -= skipped
         for event in events[skipped:]:
-            self.failures, self.unnumbered = 0, self.unnumbered + 1
+            self.failures, self.excused, self.unnumbered = 0, 0, self.unnumbered + 1
             if created := RESPONSE_ID.search(event):
                 self.response_id = created[1].decode()
             for line in event.split(b"\n"):
@@ -233,7 +280,7 @@ def _is_kept_alive(response: httpx.Response) -> bool:
 
 def _after_keep_alives(chunks: Iterable[bytes]) -> httpx.Response:
     """The real answer, which is a line of JSON with its status and headers, and then its body."""
-    line, newline, body = b"".join(chunks).lstrip().partition(b"\n")
+    line, newline, body = KEEP_ALIVES.sub(b"", b"".join(chunks)).partition(b"\n")
     head = json.loads(line) if newline else {}
     if head.get("length") != len(body):
         raise httpx.ReadError("the answer was cut short")
@@ -281,9 +328,11 @@ class ResumingTransport(httpx.BaseTransport):
             pool = self.repeat_pool if call.is_repeat else self.pool
             try:
                 response = pool.handle_request(call.attempt())
+                call.allow_silence(SILENCE_S)
                 if _is_kept_alive(response):
                     with contextlib.closing(response):
-                        response = _after_keep_alives(map(call.in_time, response.iter_bytes()))
+                        chunks = self.chunks(call, response)
+                        response = _after_keep_alives(map(call.in_time, chunks))
                 elif not _is_events(response):
                     response.read()
                 if not call.wants_repeat(response) or not call.may_retry():
@@ -294,6 +343,21 @@ class ResumingTransport(httpx.BaseTransport):
             finally:
                 self.erase_old_keys(call)
             time.sleep(call.pause_s())
+
+    def chunks(self, call: _Call, response: httpx.Response) -> Iterator[bytes]:
+        """The body, unless its gateway is cut off and another is not."""
+        for chunk in response.iter_bytes():
+            yield chunk
+            if any(map(self.passes, call.health_checks())):
+                raise _Outage("the gateway cannot reach the anchors")
+
+    def passes(self, health_check: httpx.Request) -> bool:
+        try:
+            response = self.repeat_pool.handle_request(health_check)
+        except httpx.TransportError:
+            return False
+        response.close()
+        return response.status_code not in RETRIED_STATUSES
 
     def erase_old_keys(self, call: _Call) -> None:
         while call.erasures:
@@ -338,7 +402,7 @@ class _Events(httpx.SyncByteStream):
         try:
             while _is_events(self.response):
                 try:
-                    for chunk in self.response.iter_bytes():
+                    for chunk in self.transport.chunks(self.call, self.response):
                         yield self.call.new_events(chunk)
                     raise httpx.ReadError("the stream was cut short")
                 except (httpx.TransportError, httpx.DecodingError) as error:
@@ -391,9 +455,12 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
             pool = self.repeat_pool if call.is_repeat else self.pool
             try:
                 response = await pool.handle_async_request(call.attempt())
+                call.allow_silence(SILENCE_S)
                 if _is_kept_alive(response):
                     try:
-                        chunks = [call.in_time(chunk) async for chunk in response.aiter_bytes()]
+                        chunks = [
+                            call.in_time(chunk) async for chunk in self.chunks(call, response)
+                        ]
                     finally:
                         await response.aclose()
                     response = _after_keep_alives(chunks)
@@ -407,6 +474,21 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
             finally:
                 self.canceller.erase_old_keys(call)
             await anyio.sleep(call.pause_s())
+
+    async def chunks(self, call: _Call, response: httpx.Response) -> AsyncIterator[bytes]:
+        async for chunk in response.aiter_bytes():
+            yield chunk
+            for health_check in call.health_checks():
+                if await self.passes(health_check):
+                    raise _Outage("the gateway cannot reach the anchors")
+
+    async def passes(self, health_check: httpx.Request) -> bool:
+        try:
+            response = await self.repeat_pool.handle_async_request(health_check)
+        except httpx.TransportError:
+            return False
+        await response.aclose()
+        return response.status_code not in RETRIED_STATUSES
 
     async def cancel(self, call: _Call) -> None:
         """A thread sends the cancellation, since this task may be cancelled any number of times."""
@@ -440,7 +522,7 @@ class _AsyncEvents(httpx.AsyncByteStream):
         try:
             while _is_events(self.response):
                 try:
-                    async for chunk in self.response.aiter_bytes():
+                    async for chunk in self.transport.chunks(self.call, self.response):
                         yield self.call.new_events(chunk)
                     raise httpx.ReadError("the stream was cut short")
                 except (httpx.TransportError, httpx.DecodingError) as error:

@@ -18,7 +18,9 @@ function failIfAsked({ refuses, breaks, times_out }) {
 }
 
 async function* events(attempt) {
-  if (attempt.events) yield new TextEncoder().encode(attempt.events);
+  for (const part of attempt.events.split(/(?<=: cut off\n)/)) {
+    if (part) yield new TextEncoder().encode(part);
+  }
   // An error would discard what the reader has yet to take.
   await new Promise(setImmediate);
   failIfAsked(attempt);
@@ -33,6 +35,7 @@ async function outcome(script) {
   let [made, text, cancellations, first] = [0, "", ""];
   const refusedKeys = new Set();
   const fetch = async (url, { method, headers, body, signal }) => {
+    if (url.pathname === "/health") return new Response("", { status: attempts[0].health });
     if (method === "DELETE" && refusedKeys.has(headers.get("idempotency-key"))) {
       cancellations += " DELETE of an old key";
       return new Response(null, { status: 204 });

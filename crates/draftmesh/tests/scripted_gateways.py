@@ -10,7 +10,7 @@ The erasure of a key that has had such an offer is answered outside the script.
 One that `tags` its events sends that reply tag, and one that is `tagged` must be asked with that tag.
 An attempt's `seen` is the Last-Event-ID that it must be asked with.
 `others` is how many other requests want a connection meanwhile. The first attempt also gives the
-request's `method`, `path`, `fields` and `key`, and its `caller`:
+status of any `health` check, the request's `method`, `path`, `fields` and `key`, and its `caller`:
 - One that is `slow` blocks its thread for a minute before it takes each event.
 - One that `leaves` closes the stream after the first event.
 - One that is `interrupted` stops waiting before any answer has come.
@@ -82,6 +82,8 @@ class Script:
         return httpx.MockTransport(lambda request: self.answer(request, limits.max_connections))
 
     def answer(self, request, max_connections):
+        if request.url.path == "/health":
+            return httpx.Response(self.attempts[0].get("health", 200))
         key = request.headers.get("idempotency-key")
         if request.method == "DELETE" and key in self.refused_keys:
             self.cancellations += " DELETE of an old key"

@@ -414,6 +414,18 @@ async fn our_fetch_sends_a_body_that_takes_longer_than_a_gateway_may_be_silent()
 }
 
 #[tokio::test]
+async fn our_python_transports_send_such_a_body_too_and_allow_no_longer_silence_after_it() {
+    let got = run(PYTHON, "sdk_slow_upload.py", Path::new("unused"), &Value::Null).await;
+    assert_eq!(got, json!({"events": vec!["data: [DONE]\n\n"; 2], "silences_s": [10.0, 10.0]}));
+}
+
+#[tokio::test]
+async fn our_fetch_avoids_http_2_and_keeps_the_callers_dispatcher() {
+    let got = run("node", "sdk_http_version.mjs", Path::new("unused"), &Value::Null).await;
+    assert_eq!(got, json!(["global by HTTP/1.1", "own by HTTP/1.1", "proxy by HTTP/2"]));
+}
+
+#[tokio::test]
 async fn closing_a_stream_of_any_api_through_our_transports_ends_its_reply() {
     for (interpreter, script) in [(PYTHON, "sdk_closing.py"), ("node", "sdk_closing.mjs")] {
         let got = ask_cluster(interpreter, script, &[], Route::Direct).await;
