@@ -305,3 +305,30 @@ async fn text_offsets_count_text_that_was_held_back() {
     assert_eq!(whole["choices"][0]["text"], "an ENvoy é\u{fffd}E!");
     assert_eq!(whole["choices"][0]["logprobs"]["text_offset"], json!([0, 4, 5, 9, 10, 11, 12]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_is_one_turn_of_the_assistant_wherever_it_was_cut_and_however_it_is_sent_back() {
+    let says = |role, content| json!({"role": role, "content": content});
+    let hello = says("user", "Hello");
+    for before in [vec![hello.clone()], vec![hello, says("assistant", "Well")]] {
+        for tokens in 1..=TEXTS.len() {
+            let mut ledger = calling_ledger();
+            ledger.texts.truncate(tokens);
+            let first = respond(&mut ledger, &[], json!({"input": before})).await;
+            let items = first["output"].as_array().unwrap();
+            let references = Vec::from_iter(items.iter().map(|item| json!({"id": item["id"]})));
+            for after in [vec![says("user", "Go on")], vec![]] {
+                let around =
+                    |items: &[Value]| json!({"input": ([&before, items, &after].concat())});
+                let by_id = json!({"previous_response_id": first["id"], "input": after});
+                for body in [by_id, around(items), around(&references)] {
+                    respond(&mut ledger, &[], body.clone()).await;
+                    let chat = ledger.latest.take().unwrap().chat.messages;
+                    assert_eq!(chat.len(), before.len() + 1 + after.len(), "{body}");
+                    assert_eq!(chat[before.len()].role, Role::Assistant);
+                    assert_eq!(chat[before.len()].content.is_empty(), tokens == 1);
+                }
+            }
+        }
+    }
+}

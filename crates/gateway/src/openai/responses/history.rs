@@ -15,7 +15,7 @@ use protocol::serving::{StreamAction, first_turn};
 use super::events::whole_copies;
 use super::id::ResponseId;
 use super::lookup::{StoredResponse, read_to_end};
-use super::request::{Conversation, Input, append};
+use super::request::{Conversation, Input, Turns};
 use super::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
@@ -61,24 +61,25 @@ pub(super) async fn resolve(
         .map(|(id, field)| read(StoredResponse::new(gateway, id, caller), field));
     let quoted: BTreeMap<_, _> = reads.buffered(READS_AT_ONCE).try_collect().await?;
 
-    let (mut messages, mut bytes) = (Vec::new(), 0);
+    let (mut turns, mut bytes) = (Turns::default(), 0);
     for input in inputs {
         let source = quotes(&input)?.map(|(id, _)| &quoted[&id]);
         let output = source.into_iter().flat_map(|source| &source.output);
         // A stored input has its calls inside their messages already, so it is not merged again.
-        let mut merged = 0;
-        let mut added: Vec<Message> = match input {
-            Input::Message(message) => vec![message],
+        let mut stored = Vec::new();
+        let items = match input {
+            Input::Message(message) => vec![Some(message)],
+            Input::Reasoning => vec![None],
             Input::PreviousResponse(_) => {
-                merged = source.map_or(0, |it| it.settings.input.len());
-                let input = source.into_iter().flat_map(|it| it.settings.input.clone());
-                input.chain(output.filter_map(|(_, message)| message.clone())).collect()
+                stored.extend(source.into_iter().flat_map(|it| it.settings.input.clone()));
+                output.map(|(_, message)| message.clone()).collect()
             }
             Input::Reference { id, field } => {
                 let item = output.into_iter().find(|(item, _)| *item == id);
-                item.ok_or_else(|| not_found(&field))?.1.iter().cloned().collect()
+                vec![item.ok_or_else(|| not_found(&field))?.1.clone()]
             }
         };
+        let added = Vec::from_iter(stored.iter().chain(items.iter().flatten()));
         bytes += protocol::encoded_len(&added);
         if bytes > MAX_BYTES {
             let message =
@@ -87,9 +88,13 @@ pub(super) async fn resolve(
                 .about("input"));
         }
         caller.permit.reserve_memory(source.map_or(0, |_| 2 * protocol::encoded_len(&added)))?;
-        messages.extend(added.drain(..merged));
-        added.into_iter().for_each(|message| append(&mut messages, message));
+        // A previous response is always the first input.
+        if !stored.is_empty() {
+            turns = Turns::after(stored);
+        }
+        items.into_iter().for_each(|item| turns.add(item));
     }
+    let messages = turns.finish();
     let (earlier, others): (Vec<_>, Vec<_>) =
         quoted.values().partition(|it| first_turn(&it.settings.input) == first_turn(&messages));
     let [earlier_privacy, quoted_privacy] = [earlier, others]
@@ -100,7 +105,7 @@ pub(super) async fn resolve(
 /// The response that an input quotes, and the field that names it.
 fn quotes(input: &Input) -> Result<Option<(ResponseId, &str)>, ApiError> {
     let (id, field) = match input {
-        Input::Message(_) => return Ok(None),
+        Input::Message(_) | Input::Reasoning => return Ok(None),
         Input::PreviousResponse(id) => (ResponseId::parse(id), "previous_response_id"),
         Input::Reference { id, field } => (ResponseId::of_item(id), field.as_str()),
     };

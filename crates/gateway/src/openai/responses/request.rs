@@ -111,15 +111,18 @@ pub(super) enum Input {
         id: String,
         field: String,
     },
+    /// Earlier reasoning, which the model is not shown.
+    Reasoning,
 }
 
 /// Reads a body that refers to no kept response.
 pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
     let (mut request, mut settings, inputs) = read(body)?;
-    let mut messages = Vec::new();
+    let mut turns = Turns::default();
     for input in inputs {
         match input {
-            Input::Message(message) => append(&mut messages, message),
+            Input::Message(message) => turns.add(Some(message)),
+            Input::Reasoning => turns.add(None),
             Input::PreviousResponse(_) => {
                 return Err(ApiError::unsupported("previous_response_id"));
             }
@@ -129,7 +132,7 @@ pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
     add_conversation(
         &mut request,
         &mut settings,
-        Conversation { messages, ..Conversation::default() },
+        Conversation { messages: turns.finish(), ..Conversation::default() },
     )?;
     Ok(request)
 }
@@ -167,14 +170,43 @@ pub(super) struct Conversation {
     pub(super) quoted_privacy: Privacy,
 }
 
-/// Adds a message to the conversation. The Responses API lists tool calls as separate items, but
-/// chat templates expect them inside the assistant's message, so they are merged into it.
-pub(super) fn append(messages: &mut Vec<Message>, message: Message) {
-    match messages.last_mut() {
-        Some(last) if last.role == Role::Assistant && !message.tool_calls.is_empty() => {
-            last.tool_calls.extend(message.tool_calls);
+/// Gathers items into messages. The Responses API lists a reply's reasoning, text and calls as separate
+/// items, but chat templates expect one message of the assistant's.
+#[derive(Default)]
+pub(super) struct Turns {
+    messages: Vec<Message>,
+    /// Whether the last item was reasoning. A reply that was cut there is still a turn, as in the other APIs.
+    ends_in_reasoning: bool,
+}
+
+impl Turns {
+    /// Goes on from `messages` that have been gathered already.
+    pub(super) fn after(messages: Vec<Message>) -> Self {
+        Self { messages, ends_in_reasoning: false }
+    }
+
+    /// Adds an item, for which `None` stands if it is reasoning.
+    pub(super) fn add(&mut self, item: Option<Message>) {
+        if item.as_ref().is_some_and(|it| matches!(it.role, Role::User | Role::System)) {
+            self.end_reply();
         }
-        _ => messages.push(message),
+        self.ends_in_reasoning = item.is_none();
+        let Some(message) = item else { return };
+        match self.messages.last_mut() {
+            Some(last) if last.role == Role::Assistant && !message.tool_calls.is_empty() => {
+                last.tool_calls.extend(message.tool_calls);
+            }
+            _ => self.messages.push(message),
+        }
+    }
+
+    pub(super) fn finish(mut self) -> Vec<Message> {
+        self.end_reply();
+        self.messages
+    }
+
+    fn end_reply(&mut self) {
+        self.messages.extend(self.ends_in_reasoning.then(|| Message::new(Role::Assistant, "")));
     }
 }
 
@@ -196,7 +228,7 @@ impl ResponseParams {
         let mut inputs =
             Vec::from_iter(params.previous_response_id.clone().map(Input::PreviousResponse));
         for (index, item) in items.into_iter().enumerate() {
-            inputs.extend(
+            inputs.push(
                 item.read(index).map_err(|member| missing(&format!("input[{index}].{member}")))?,
             );
         }
@@ -239,6 +271,8 @@ impl ResponseParams {
         let included = self.include.iter().any(|it| it == "message.output_text.logprobs");
         chat.logprobs = (included || top > 0).then_some(top);
         let (stop, privacy) = (chat.stop.clone(), request.privacy);
+        // Every release must compute the same digest, and the first left reasoning out.
+        let inputs = &Vec::from_iter(inputs.iter().filter(|it| !matches!(it, Input::Reasoning)));
         let hash = |echo| blake3::hash(&protocol::encode(&(&*chat, echo, privacy, inputs))).into();
         let digest = hash(&echo);
         let unsorted_digest = (unsorted_echo != echo).then(|| hash(&unsorted_echo));
@@ -272,9 +306,8 @@ impl ResponseParams {
 }
 
 impl InputItem {
-    /// Converts the item. If a required member is missing, the error is its name. Earlier reasoning
-    /// is dropped, as chat templates drop it.
-    fn read(self, index: usize) -> Result<Option<Input>, &'static str> {
+    /// Converts the item. If a required member is missing, the error is its name.
+    fn read(self, index: usize) -> Result<Input, &'static str> {
         let implied = if self.role.is_none() && self.id.is_some() {
             ItemKind::ItemReference
         } else {
@@ -294,14 +327,14 @@ impl InputItem {
                 tool_call_id: Some(self.call_id.or(self.name).ok_or("call_id")?),
                 ..Message::new(Role::Tool, self.output.ok_or("output")?.into_text())
             },
-            ItemKind::Reasoning => return Ok(None),
+            ItemKind::Reasoning => return Ok(Input::Reasoning),
             ItemKind::ItemReference => {
-                return Ok(Some(Input::Reference {
+                return Ok(Input::Reference {
                     id: self.id.ok_or("id")?,
                     field: format!("input[{index}].id"),
-                }));
+                });
             }
         };
-        Ok(Some(Input::Message(message)))
+        Ok(Input::Message(message))
     }
 }
