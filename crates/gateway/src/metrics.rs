@@ -20,6 +20,9 @@ pub(crate) struct Metrics {
     pub(crate) broken: Counter,
     pub(crate) responses: Family<[(&'static str, u16); 1], Counter>,
     pub(crate) tokens: Counter,
+    /// How often an answer has advanced in another way than by a token: a text was embedded, or a client
+    /// took a piece of a large body. It is not exported.
+    pub(crate) other_progress: Counter,
     pub(crate) moves: Counter,
     pub(crate) connections: Gauge,
     pub(crate) followed: Gauge,
@@ -52,6 +55,7 @@ impl Metrics {
             broken: add(ours, "broken_replies", "Replies cut short"),
             responses: add(ours, "responses", "HTTP responses"),
             tokens: add(ours, "tokens", "Tokens passed to clients"),
+            other_progress: Counter::default(),
             moves: add(ours, "moves", "Times a follow changed anchor"),
             connections: add(ours, "connections", "Clients connected"),
             followed: add(ours, "followed_streams", "Streams being followed"),

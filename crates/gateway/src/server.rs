@@ -100,7 +100,7 @@ pub(crate) async fn serve(
     drop(listener);
     server.closed.cancel();
     let replies = async { while connections.join_next().await.is_some() {} };
-    if !drain(replies, settings.drain, &metrics.tokens).await {
+    if !drain(replies, settings.drain, &metrics).await {
         tracing::warn!("stopping with replies that have stalled; raise --drain to wait longer");
     } else if timeout(settings.drain, service.finish_cancelling()).await.is_err() {
         tracing::warn!("stopping with streams not cancelled; raise --drain to wait longer");
@@ -187,7 +187,8 @@ async fn serve_http(
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
             drop(held);
-            Ok::<_, Infallible>(ChargedBody::wrap(response, guard))
+            let pieces_taken = gateway.service.metrics().other_progress.clone();
+            Ok::<_, Infallible>(ChargedBody::wrap(response, guard, pieces_taken))
         }
     });
     let connection = http1::Builder::new()

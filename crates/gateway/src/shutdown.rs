@@ -5,8 +5,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::metrics::Metrics;
 
 /// Whether the gateway is stopping, and whether a load balancer has yet to notice that.
 pub(crate) struct Shutdown {
@@ -57,20 +58,20 @@ impl Shutdown {
     }
 }
 
-/// Waits for `replies` to end, one `period` at a time. Returns false after a period in which the count
-/// of `tokens` that were passed to clients has not grown.
+/// Waits for `replies` to end, one `period` at a time. Returns false after a period in which none advanced.
 pub(crate) async fn drain(
     replies: impl Future<Output = ()>,
     period: Duration,
-    tokens: &Counter,
+    metrics: &Metrics,
 ) -> bool {
+    let progress = || (metrics.tokens.get(), metrics.other_progress.get());
     let mut replies = pin!(replies);
     loop {
-        let before = tokens.get();
+        let before = progress();
         if timeout(period, &mut replies).await.is_ok() {
             return true;
         }
-        if tokens.get() == before {
+        if progress() == before {
             return false;
         }
     }

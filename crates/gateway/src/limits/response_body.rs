@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 use axum::body::{Body, Bytes, HttpBody};
 use axum::response::Response;
 use hyper::body::{Frame, SizeHint};
+use prometheus_client::metrics::counter::Counter;
 
 use super::connections::RequestGuard;
 
@@ -19,12 +20,17 @@ pub(crate) struct ChargedBody {
     body: Body,
     /// What is left of the latest frame.
     unsent: Bytes,
+    pieces_taken: Counter,
     _guard: RequestGuard,
 }
 
 impl ChargedBody {
-    pub(crate) fn wrap(response: Response, guard: RequestGuard) -> Response<Self> {
-        response.map(|body| Self { body, unsent: Bytes::new(), _guard: guard })
+    pub(crate) fn wrap(
+        response: Response,
+        guard: RequestGuard,
+        pieces_taken: Counter,
+    ) -> Response<Self> {
+        response.map(|body| Self { body, unsent: Bytes::new(), pieces_taken, _guard: guard })
     }
 }
 
@@ -46,6 +52,7 @@ impl HttpBody for ChargedBody {
                 other => return Poll::Ready(other),
             }
         }
+        self.pieces_taken.inc();
         // Each piece is a copy, since a slice would keep the whole frame in memory.
         let length = self.unsent.len().min(PIECE_BYTES);
         let piece = Bytes::copy_from_slice(&self.unsent.split_to(length));

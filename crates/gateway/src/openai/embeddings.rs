@@ -100,6 +100,7 @@ pub(crate) async fn embed(
         let Embedding { vector, tokens, truncated } = embedding.ok_or_else(|| {
             ApiError::unreachable("the embedding model failed; the gateway's log says why")
         })?;
+        gateway.service.metrics().other_progress.inc();
         // Each text is counted at once, since the client may hang up before the last.
         gateway.service.metrics().usage.add(Count::PromptTokens(caller), tokens);
         let tally = Tally { embedding_tokens: tokens as u64, ..Tally::default() };

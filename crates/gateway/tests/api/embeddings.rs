@@ -10,6 +10,7 @@ use protocol::report::{GatewayReport, Report};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 use crate::rig::{Response, Rig, settle};
 
@@ -218,4 +219,24 @@ async fn once_the_ledger_has_a_record_it_alone_decides_which_gateways_serve() {
         queue.model.set_recorded(Some([recorded; 32]));
         assert_eq!(ask(&rig, &[], json!({"input": "a"})).await.unwrap().status, status);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_serves_a_batch_for_as_long_as_it_is_embedded_and_downloaded() {
+    let (mut rig, mut jobs) = start().await;
+    let response = ask(&rig, &[], json!({"input": vec!["a"; 20]}));
+    settle().await;
+    rig.stop();
+    for _ in 0..20 {
+        sleep(Duration::from_secs(25)).await;
+        let embedding = Embedding { vector: vec![0.125; 20_000], tokens: 1, truncated: false };
+        jobs.try_recv().expect("the batch goes on").answer.send(embedding).ok();
+    }
+    let (mut response, mut body) = (response.await.unwrap(), Vec::new());
+    while let Ok(chunk) = response.chunk().await {
+        // The client takes 20 kB a second.
+        sleep(Duration::from_micros(50) * chunk.len() as u32).await;
+        body.extend(chunk);
+    }
+    assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["data"][19]["index"], 19);
 }
