@@ -19,7 +19,13 @@ use self::inquiry::{Answer, BETWEEN_ATTEMPTS, ask_everyone, require};
 use crate::founding::plan::{self, NoSource, founders};
 use crate::membership::policy::Member;
 use crate::raft::Command;
-use crate::rpc::messages::{Order, Report};
+use crate::rpc::messages::{Call, Order, Report};
+
+/// Whether the first call on a replication `link`, which another replica has dialled, comes from a ledger.
+pub async fn caller_has_ledger(link: link::Link) -> bool {
+    let (_answers, mut calls) = link.split::<(), Call>();
+    calls.recv().await.is_ok_and(|call| call.ledger.is_some())
+}
 
 /// Founds a cluster of the anchors at `addresses` and all those in their settings, unless they
 /// already have a ledger. Returns once the cluster serves. After `wait`, fails with the last reason

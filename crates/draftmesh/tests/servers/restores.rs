@@ -249,3 +249,33 @@ async fn a_surviving_server_keeps_the_operator_key_that_has_replaced_the_backups
     assert_eq!(servers[1].read("operator-key"), key);
     assert!(said.contains("operator-key is revoked"), "{said}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unlisted_anchors_are_noticed_beside_an_empty_one_and_after_a_revocation() {
+    let mut first = pilot().await;
+    let safe = Safe::of(&first).await;
+    let (_image, others) = grow(&mut first).await;
+    let mut stranger = Server::bare();
+    let mut replacement = Server::bare();
+    replacement.name.clone_from(&first.name);
+
+    // The old cluster calls only the second server of this restore, as does the first server's new anchor.
+    first.stop().await;
+    let mut restoring = safe.restore(&stranger, &first.name);
+    let join = restoring.next_join().await.unwrap();
+    stranger.start();
+    until(async || stranger.is_accepted_by(&stranger).await).await;
+    let refusal = replacement.join(&join).await.expect_err("it joined a second cluster");
+    assert!(refusal.contains("is calling this server"), "{refusal}");
+    restoring.kill().await;
+    let refusal = safe.restore(&replacement, &stranger.name).refusal().await;
+    assert!(refusal.contains("is calling this server"), "{refusal}");
+    stranger.stop().await;
+
+    first.start();
+    until(async || serving(&first).await == Some(3)).await;
+    first.run(&revoke_for(&[&first, &others[0], &others[1]]).await).await;
+    first.stop().await;
+    let refusal = safe.restore(&replacement, "--no-standby").refusal().await;
+    assert!(refusal.contains("has revoked these certificates"), "{refusal}");
+}

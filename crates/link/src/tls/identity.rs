@@ -122,6 +122,11 @@ impl Identity {
         Some(read(&self.0.as_ref()?.replaced)?.elapsed())
     }
 
+    /// The oldest generation that is still valid, going by every certificate that this identity has met.
+    pub fn oldest_valid(&self) -> u32 {
+        self.0.as_ref().map_or(0, |member| member.floor.get())
+    }
+
     /// The certificate of the cluster's authority, in DER.
     pub fn authority(&self) -> &[u8] {
         self.0.as_ref().map_or(&[], |member| &member.authority)

@@ -31,6 +31,7 @@ use tokio::time::{interval, timeout};
 use toml::Table;
 
 use super::installation::{CONFIG, Installation, LINK_PORT, OPERATOR_KEY, has_model};
+use super::restore::UNFINISHED;
 use super::restrictions::{self, Restrictions};
 use super::{environment, named_files};
 
@@ -68,7 +69,8 @@ pub(super) struct NewCluster {
     pub models: Option<Vec<(PathBuf, String)>>,
 }
 
-/// The files that the settings name are encoded after it, where release 0.2 ignores them.
+/// Two more things are encoded after it, where release 0.2 ignores them: the files that the settings name,
+/// and whether the inviter is restoring a backup.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Bundle {
     pub settings: String,
@@ -211,7 +213,8 @@ async fn send(
         needs_bare_server: new.is_some(),
     };
     check_not_revoked(here, oldest_valid)?;
-    let bundle = protocol::encode(&(bundle, named_files::read(&here.path(CONFIG), &settings)?));
+    let named = named_files::read(&here.path(CONFIG), &settings)?;
+    let bundle = protocol::encode(&(bundle, named, here.file(UNFINISHED).exists()));
     io.write_u32(bundle.len().try_into()?).await?;
     io.write_all(&bundle).await?;
     for file in files {

@@ -3,6 +3,7 @@
 //! The server may not be bare. Whatever it has that the inviter lacks is kept, or else the command refuses.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -59,8 +60,14 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
          empty /etc/draftmesh and /var/lib/draftmesh, and run this again"
     );
     check_ledger(here, &offered, &settings, bundle.needs_bare_server).await?;
+    let (files, is_restore) = additions_in(&message, &settings);
     if !offered.awaits_founding() {
         check_keys(here, &offered)?;
+    } else if is_restore && !bundle.needs_bare_server {
+        // The old cluster may know this server's address, and not the inviter's.
+        let name = own_name(&settings).unwrap_or_default();
+        let own = old_cluster::listen_address(&name, Ipv4Addr::UNSPECIFIED.into());
+        old_cluster::check_no_anchor_calls(&offered.identity, &own, true).await?;
     }
     let (present, environment) =
         (here.read_settings().unwrap_or_default(), environment::read(here)?);
@@ -88,7 +95,6 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
         // A witness's settings bind no anchor, so a restore takes them from its folder.
         here.secrets().set_founding_access(here.secrets().saved_access()?.choice.and(kept))?;
     }
-    let files = files_in(&message, &settings);
     named_files::report_differences(here, &files, "the inviter's");
     named_files::write_missing(here, &files, &settings)?;
     if let Some(key) = &bundle.operator_key {
@@ -122,15 +128,16 @@ fn take_operator_key(here: &Installation, offered: &str) -> Result<()> {
     Ok(write_private(&path, offered)?)
 }
 
-/// The files that follow the [`Bundle`] in `message`, if they are ones that `settings` name.
-fn files_in(message: &[u8], settings: &Table) -> BTreeMap<String, SavedFile> {
-    let sent = protocol::decode::<(Bundle, BTreeMap<String, SavedFile>)>(message);
-    let mut files = sent.map(|(_, files)| files).unwrap_or_default();
+/// The files that follow the [`Bundle`] in `message`, if they are ones that `settings` name, and whether it
+/// comes from a restore.
+fn additions_in(message: &[u8], settings: &Table) -> (BTreeMap<String, SavedFile>, bool) {
+    let sent = protocol::decode::<(Bundle, BTreeMap<String, SavedFile>, bool)>(message);
+    let (mut files, is_restore) = sent.map(|it| (it.1, it.2)).unwrap_or_default();
     files.retain(|name, _| {
         named_files::is_named(settings, name)
             && ![SETTINGS, environment::FILE].contains(&name.as_str())
     });
-    files
+    (files, is_restore)
 }
 
 /// Refuses to replace the secrets of another cluster, or certificates that are later than the `offered` ones.

@@ -4,18 +4,23 @@
 //! cluster counts as lost only if nothing shows otherwise, and an anchor that cannot be asked is alive.
 
 use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use link::{Links, Purpose};
+use futures::{StreamExt, stream};
+use link::{Identity, Links, Purpose, Tcp};
 use protocol::Address;
 use protocol::maintenance::Inspection;
+use replication::operator::caller_has_ledger;
 use secrets::Folder;
 use tokio::time::timeout;
 
+use super::installation::LINK_PORT;
 use crate::maintenance::Session;
 
 /// An anchor keeps a silent connection open for longer than this.
@@ -24,6 +29,7 @@ const LISTENING_TIME: Duration = Duration::from_millis(700);
 const ATTEMPTS: usize = 3;
 /// A running anchor dials each missing member several times within this.
 const CALLING_TIME: Duration = Duration::from_secs(2);
+const MAX_CALLERS: usize = 256;
 
 /// The address of every member of the cluster, or of its service, that `folder` knows.
 pub(super) fn members_in(folder: &Folder) -> BTreeSet<Address> {
@@ -86,16 +92,45 @@ async fn ask(links: &Links, address: &Address) -> Result<Option<Inspection>> {
     outcome
 }
 
+/// Where the anchor of the server `name` would listen, which is on `usual` unless the name is an address.
+/// The name may resolve to a loopback address on that server itself.
+pub(super) fn listen_address(name: &str, usual: IpAddr) -> Address {
+    SocketAddr::new(name.parse().unwrap_or(usual), LINK_PORT).to_string()
+}
+
 /// Fails if an anchor dials this server at `own`. That finds the servers which joined after a backup was
-/// made, and whose addresses were lost with this one's disk.
-pub(super) async fn check_no_anchor_calls(links: &Links, own: &Address) -> Result<()> {
-    let Ok(mut incoming) = links.listen(own).await else { return Ok(()) };
-    let called = async { while incoming.next().await.0 != Purpose::Replication {} };
+/// made, and whose addresses were lost with this one's disk. If `empty_anchors_run`, those call too, and
+/// so only a caller that has a ledger counts.
+pub(super) async fn check_no_anchor_calls(
+    identity: &Identity,
+    own: &Address,
+    empty_anchors_run: bool,
+) -> Result<()> {
+    let (links, oldest_valid) =
+        (Links::new(Arc::new(Tcp), identity.clone()), identity.oldest_valid());
+    let Ok(incoming) = links.listen(own).await else { return Ok(()) };
+    let counts = async |(purpose, link)| {
+        purpose == Purpose::Replication && (!empty_anchors_run || caller_has_ledger(link).await)
+    };
+    let callers = stream::unfold(incoming, async |mut it| Some((it.next().await, it)));
+    let called = callers.map(counts).buffer_unordered(MAX_CALLERS).any(async |it| it);
     ensure!(
         timeout(CALLING_TIME, called).await.is_err(),
         "an anchor that the backup does not list is calling this server, and may have the ledger, so \
          nothing was changed. On a server that was added later, run `draftmesh anchors recover` if it \
          does not serve, and `draftmesh invite` for this one. If none has a ledger, stop them"
+    );
+    check_met_no_revocation(identity, oldest_valid)
+}
+
+/// A node that has revoked our certificate hangs up without a word, but first shows its own. This fails if
+/// `identity` has met one since `oldest_valid` was read from it.
+pub(super) fn check_met_no_revocation(identity: &Identity, oldest_valid: u32) -> Result<()> {
+    ensure!(
+        identity.oldest_valid() == oldest_valid,
+        "a server that has revoked these certificates is running, and may have the ledger, so nothing \
+         was changed. Run `draftmesh invite` there for this one. If no server has a ledger, stop every \
+         anchor and gateway"
     );
     Ok(())
 }

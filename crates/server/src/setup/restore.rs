@@ -5,14 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use link::{Links, Tcp};
+use link::{Identity, Links, Tcp};
 use protocol::Address;
 use protocol::keys::KeyAction;
 use protocol::usage::latest_copies;
@@ -35,7 +34,7 @@ use crate::maintenance::{LONGEST_SILENCE, Session};
 use crate::secrets::keys::{self, describe, patiently};
 
 /// The file that holds an [`Unfinished`], from the first change until the cluster serves.
-const UNFINISHED: &str = "unfinished-restore";
+pub(super) const UNFINISHED: &str = "unfinished-restore";
 
 /// What a restore that was interrupted tells the next one.
 #[derive(Default, Serialize, Deserialize)]
@@ -122,7 +121,7 @@ impl Restore {
         );
         check_cluster_is_lost(
             backup,
-            &latest_links(backup, &folder)?,
+            &latest_identity(backup, &folder)?,
             &old_cluster::members_in(&folder),
         )
         .await?;
@@ -193,15 +192,14 @@ impl Restore {
         }
         let mut members = unfinished.members.clone();
         members.extend(addresses(&cluster.machines(), LINK_PORT));
-        let links = latest_links(backup, &folder)?;
+        let identity = latest_identity(backup, &folder)?;
         let check = async || {
             check_no_ledger(here, settings)?;
-            check_cluster_is_lost(backup, &links, &members).await
+            check_cluster_is_lost(backup, &identity, &members).await
         };
-        // An anchor that has answered with no ledger calls this server too, and cannot be told from others.
-        if !check().await? {
-            old_cluster::check_no_anchor_calls(&links, &self.own_listen_address()).await?;
-        }
+        let own =
+            old_cluster::listen_address(&cluster.servers[0].name, cluster.inviting.listen.ip());
+        old_cluster::check_no_anchor_calls(&identity, &own, check().await?).await?;
         named_files::report_differences(here, &backup.files, "the backup's");
         let export = self.agree(backup, &folder)?;
         cluster.prepare()?;
@@ -241,12 +239,6 @@ impl Restore {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Where this server's anchor would be reached. Its own name may resolve to a loopback address here.
-    fn own_listen_address(&self) -> Address {
-        let given = self.cluster.servers[0].name.parse::<IpAddr>();
-        SocketAddr::new(given.unwrap_or(self.cluster.inviting.listen.ip()), LINK_PORT).to_string()
     }
 
     /// Says what would be restored, and returns that once the operator has agreed.
@@ -427,8 +419,8 @@ fn check_no_ledger(here: &Installation, settings: &Table) -> Result<()> {
     Ok(())
 }
 
-/// Links with the certificates that a surviving anchor is the likelier to accept.
-fn latest_links(backup: &Backup, folder: &Folder) -> Result<Links> {
+/// The certificates that a surviving anchor is the likelier to accept.
+fn latest_identity(backup: &Backup, folder: &Folder) -> Result<Identity> {
     let mut identity = backup.identity()?;
     if folder.exists() {
         ensure!(
@@ -439,15 +431,17 @@ fn latest_links(backup: &Backup, folder: &Folder) -> Result<Links> {
             identity = folder.identity(Role::Anchor)?;
         }
     }
-    Ok(Links::new(Arc::new(Tcp), identity))
+    Ok(identity)
 }
 
 /// Does [`old_cluster::check_is_lost`] for the members that the backup lists, and `more`.
 async fn check_cluster_is_lost(
     backup: &Backup,
-    links: &Links,
+    identity: &Identity,
     more: &BTreeSet<Address>,
 ) -> Result<bool> {
+    let (links, oldest_valid) =
+        (&Links::new(Arc::new(Tcp), identity.clone()), identity.oldest_valid());
     let members =
         backup.anchors.iter().chain(&backup.rest_of_service).chain(more).cloned().collect();
     let has_answer = old_cluster::check_is_lost(links, &members).await?;
@@ -455,5 +449,6 @@ async fn check_cluster_is_lost(
     let former = Vec::from_iter(backup.former_members.difference(&members).cloned());
     let former = Session::open_some(links, &former).await;
     former.iter().try_for_each(|it| old_cluster::check_has_no_ledger(&it.address, &it.found))?;
+    old_cluster::check_met_no_revocation(identity, oldest_valid)?;
     Ok(has_answer || !former.is_empty())
 }
