@@ -121,9 +121,14 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
     let secrets = crate::secrets::keys::open(&flags.secrets).context("cannot use --secrets")?;
     let identity = secrets.followed_identity(Role::Gateway).context("cannot use --secrets")?;
     let keys = Keyring::of(secrets.operator_keys().context("cannot use --secrets")?);
-    // An earlier release may have left a revocation here that no ledger has, and a gateway cannot commit it.
+    // An earlier release may have left a revocation here that no ledger has yet.
     let old_keys = crate::upgrade::old_keys(&flags.secrets).context("cannot use --secrets")?;
     let keys = keys.keeping_revocations(&old_keys.unwrap_or_default());
+    let anchors = crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
+    // This fails only if an anchor that shares the folder has just imported the keys, and deleted their file.
+    if let Ok(Some(old)) = crate::upgrade::OldKeys::read(&flags.secrets) {
+        tokio::spawn(old.pass_on(identity.clone(), secrets.clone(), anchors.clone()));
+    }
     tokio::spawn(record_keys(keys.clone(), secrets.clone()));
     let (layout, layouts) = watch::channel(secrets.gateway_layout().map(Arc::new));
     tokio::spawn(record_layout(layouts, secrets.clone()));
@@ -136,7 +141,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         trusted_proxies: flags.trusted_proxies,
         allowed_origins: flags.allow_origins,
         listen: flags.listen.to_string(),
-        anchors: crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?,
+        anchors,
         anchor_list: flags.anchors.is_empty().then(|| secrets.clone()),
         cluster: secrets.cluster().context("cannot use --secrets")?,
         last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),

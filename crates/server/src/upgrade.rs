@@ -1,5 +1,7 @@
 //! Gives an anchor, and the commands that read its secrets folder, what an earlier release has left.
 
+mod revocations;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,6 +13,8 @@ use replication::Disk;
 use secrets::{Export, Folder};
 use tokio::time::sleep;
 use upgrade::{KEY_FILES, LoadedModel};
+
+pub(crate) use self::revocations::OldKeys;
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 

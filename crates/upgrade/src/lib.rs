@@ -132,3 +132,10 @@ pub fn read_keys(own: &str, gateways: &str) -> serde_json::Result<Export> {
     grants.merge(serde_json::from_str::<Vec<Grant>>(gateways).unwrap_or_default());
     Ok(convert::export(grants))
 }
+
+/// The revocations that a command wrote in the first of those files, and that no ledger had committed.
+pub fn read_pending_revocations(own: &str) -> serde_json::Result<Export> {
+    let mut grants: Grants = serde_json::from_str(own)?;
+    grants.0.retain(|_, grant| grant.status == old::keys::Status::Revoking);
+    Ok(convert::export(grants))
+}

@@ -266,6 +266,24 @@ async fn a_recovery_upgrades_without_a_voter_which_then_joins_by_itself() {
     site.assert_old_files_go(&old).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_only_a_gateways_machine_holds_reaches_the_new_ledger() {
+    let check = async |fixture| {
+        let mut site = Site::of(fixture).await;
+        site.servers[0].start();
+        site.stop().await;
+        site.servers[1..].iter_mut().for_each(Server::start);
+        let [gateway_only, other, _] = &mut site.servers[..] else { unreachable!() };
+        until(async || other.try_run("anchors recover --yes").await.status.success()).await;
+        let is_listed = async || other.run("secrets list DIR").await.contains("doomed");
+        assert!(is_listed().await);
+        gateway_only.gateway = gateway_only.command("gateway").spawn().ok();
+        until(async || !is_listed().await).await;
+        site.assert_nothing_is_lost(1).await;
+    };
+    join_all(["format-5-three-stopped", "format-9-three-stopped"].map(check)).await;
+}
+
 /// The servers are killed as soon as a file has changed in any of their data folders, again and again.
 async fn assert_outlasts_kills(fixture: &str) {
     let mut site = Site::of(fixture).await;
