@@ -1,8 +1,9 @@
-//! Commits the daily totals that `draftmesh restore` has left in the secrets folder.
+//! Commits the daily totals and the terminals that `draftmesh restore` has left in the secrets folder.
 
 use std::time::Duration;
 
 use ledger::Ledger;
+use protocol::terminals::PAGE_ROWS;
 use protocol::usage::{Request, in_parts};
 use secrets::Folder;
 use tokio::task::spawn_blocking;
@@ -12,14 +13,23 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 
 pub(crate) async fn commit(folder: Folder, ledger: Ledger) {
     let reader = folder.clone();
-    let sheets = match spawn_blocking(move || reader.restored_usage()).await {
-        Ok(Ok(sheets)) => sheets,
-        Ok(Err(error)) => return tracing::warn!(%error, "cannot restore the daily totals"),
+    let read =
+        move || reader.restored_usage().and_then(|it| Ok((it, reader.restored_terminals()?)));
+    let (sheets, terminals) = match spawn_blocking(read).await {
+        Ok(Ok(both)) => both,
+        Ok(Err(error)) => {
+            return tracing::warn!(%error, "cannot restore the daily totals and the terminals");
+        }
         Err(_) => return,
     };
     ledger.joined().await;
     for part in in_parts(sheets) {
         while ledger.usage(Request::Keep(part.clone())).await.is_err() {
+            sleep(BETWEEN_ATTEMPTS).await;
+        }
+    }
+    for part in terminals.chunks(PAGE_ROWS) {
+        while ledger.restore_terminals(part.into()).await.is_err() {
             sleep(BETWEEN_ATTEMPTS).await;
         }
     }

@@ -15,6 +15,7 @@ mod named_files;
 mod old_cluster;
 mod restore;
 mod restrictions;
+mod saved_terminals;
 mod saved_usage;
 mod sites;
 mod waiting;

@@ -189,7 +189,6 @@ async fn counting<T>(gateway: &Server, key: &str, work: impl Future<Output = T>)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the backup lacked the list of terminals")]
 async fn the_list_of_terminals_is_restored_with_the_totals() {
     let lost = pilot().await;
     let mut terminal = lost.terminal(&lost.read("join-token"), "--name front-desk");

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::Address;
+use protocol::integrity::checksum;
 use protocol::serving::Refusal;
-use protocol::terminals::{ListRequest, ListRow, PAGE_ROWS, Presence};
+use protocol::terminals::{ListChanges, ListRequest, ListRow, PAGE_ROWS, Presence, Sighting};
+use protocol::usage::{BatchId, Supply};
 use replication::Preview;
 
 use super::Ledger;
@@ -18,6 +20,15 @@ impl Ledger {
     pub fn terminal_list(&self) -> (TerminalList, Duration) {
         let state = self.local.state();
         (state.terminal_list().clone(), state.clocks().expiry())
+    }
+
+    /// Adds a backup's rows to the list. That is harmless to repeat if all their tokens are inherited ones.
+    pub async fn restore_terminals(&self, sightings: Vec<Sighting>) -> Result<(), Refusal> {
+        // This process numbers its own batches under its boot id, so these need another sender.
+        let batch = BatchId { sender: checksum(&sightings), number: 1 };
+        let terminals = ListChanges { now_ms: u64::MAX, sightings, ..ListChanges::default() };
+        let command = Command::NoteSupply(batch, Supply { terminals, ..Supply::default() });
+        self.try_commit(command).await.map(drop).ok_or(Refusal::Unavailable)
     }
 
     /// Whether any other anchor had peers when it was last heard from.

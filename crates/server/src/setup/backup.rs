@@ -35,7 +35,7 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     let certificates = certificates(&folder).context("cannot use --secrets")?;
     let is_piped = file == Path::new("-");
     let keys = Keys::at(&secrets, anchors.clone())?;
-    let ((export, doubt), (totals, failures), peer_access) = tokio::try_join!(
+    let ((export, doubt), (totals, terminals, failures), peer_access) = tokio::try_join!(
         keys.latest(),
         saved_usage::read(&secrets, &anchors),
         restrictions::in_force(&secrets, &anchors),
@@ -46,7 +46,9 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
         );
     }
     for reason in failures {
-        eprintln!("Warning: the backup may lack some of the daily totals: {reason:#}");
+        eprintln!(
+            "Warning: the backup may lack some of the daily totals and terminals: {reason:#}"
+        );
     }
     let (anchors, layout) = (folder.anchors(), folder.layout().unwrap_or_default());
     let everyone = layout.parts().flat_map(|(_, addresses)| addresses);
@@ -56,6 +58,7 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
         export,
         peer_access,
         daily_totals: SavedUsage(totals),
+        terminals,
         rest_of_service: everyone.filter(|it| !anchors.contains(it)).cloned().collect(),
         anchors,
         former_members: BTreeSet::new(),

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::named_files::SavedFile;
+use super::saved_terminals::SavedTerminals;
 
 const MAGIC: &str = "draftmesh backup ";
 const VERSION: u32 = 1;
@@ -40,6 +41,8 @@ pub(super) struct Backup {
     pub peer_access: AccessChoice,
     #[serde(default)]
     pub daily_totals: SavedUsage,
+    #[serde(default)]
+    pub terminals: SavedTerminals,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
     /// Where the members of any other cells and of the directory were.
@@ -161,6 +164,7 @@ pub(super) mod tests {
             export: Export { page, ..Export::of([key]) },
             peer_access: AccessChoice::default(),
             daily_totals: SavedUsage::default(),
+            terminals: SavedTerminals::default(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
             former_members: BTreeSet::new(),

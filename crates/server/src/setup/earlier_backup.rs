@@ -23,6 +23,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         export: export @ Export { ledger: _, keys: _, page },
         peer_access,
         daily_totals: SavedUsage(totals),
+        terminals,
         anchors,
         rest_of_service,
         former_members,
@@ -74,6 +75,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
     }
     new.daily_totals.0 =
         latest_copies(new.daily_totals.0.into_iter().chain(totals.iter().cloned()));
+    new.terminals.carry_over(terminals);
     let members = anchors.iter().chain(rest_of_service).chain(former_members);
     let former =
         members.filter(|it| !new.anchors.contains(it) && !new.rest_of_service.contains(it));

@@ -1,5 +1,6 @@
 //! Carries the daily totals from every cell into a backup, and from a backup into a running service.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Error, Result, ensure};
@@ -7,44 +8,59 @@ use futures::future::join_all;
 use link::Links;
 use protocol::cells::{Layout, Stage};
 use protocol::usage::{Day, Request, Sheet, SheetId, in_parts, latest_copies};
-use protocol::{Address, ClusterId};
+use protocol::{Address, CellId, ClusterId};
 use secrets::Folder;
 use secrets::remote::Reading;
 use tokio::time::Instant;
 
+use super::saved_terminals::{self, SavedTerminals};
 use crate::maintenance::{LONGEST_SILENCE, known_anchors, links};
 use crate::secrets::keys::patiently;
 use crate::service::layout_held_by;
 
 /// A cell, or a cluster on its own.
 struct Cluster {
-    name: String,
-    /// `None` for a cluster on its own.
+    /// This and `id` are `None` for a cluster on its own.
+    cell: Option<CellId>,
     id: Option<ClusterId>,
     anchors: Vec<Address>,
     is_serving: bool,
 }
 
-/// All the totals that can be had, and an error for each cluster that did not answer.
-pub(super) async fn read(secrets: &Path, anchors: &[Address]) -> Result<(Vec<Sheet>, Vec<Error>)> {
-    let folder = Folder::at(secrets);
+/// All the totals and terminals that can be had, and an error for each cluster that did not answer.
+pub(super) async fn read(
+    secrets: &Path,
+    anchors: &[Address],
+) -> Result<(Vec<Sheet>, SavedTerminals, Vec<Error>)> {
+    let (folder, mut lists) = (Folder::at(secrets), BTreeMap::new());
     let (mut copies, mut failures) = (folder.restored_usage()?, Vec::new());
+    let is_restored = folder.restored_terminals()?.is_empty();
     if let Ok(anchors) = known_anchors(anchors, secrets) {
         let links = links(secrets)?;
         let clusters = clusters(&links, &folder, anchors).await;
         let readings = clusters.iter().map(|cluster| {
-            patiently(Instant::now() + LONGEST_SILENCE, async || cluster.read(&links).await)
+            patiently(Instant::now() + LONGEST_SILENCE, async || {
+                Ok((
+                    cluster.read(&links).await?,
+                    saved_terminals::read(&links, &cluster.anchors).await?,
+                ))
+            })
         });
         for (cluster, outcome) in clusters.iter().zip(join_all(readings).await) {
             match outcome {
-                Ok(sheets) => copies.extend(sheets),
+                Ok((sheets, terminals)) => {
+                    copies.extend(sheets);
+                    lists.insert(cluster.cell, terminals);
+                }
                 Err(error) => {
-                    failures.push(error.context(format!("{} did not answer", cluster.name)))
+                    let name = cluster.cell.map_or("the cluster".into(), |it| it.to_string());
+                    failures.push(error.context(format!("{name} did not answer")))
                 }
             }
         }
     }
-    Ok((latest_copies(copies), failures))
+    let is_whole = is_restored && failures.is_empty() && !lists.is_empty();
+    Ok((latest_copies(copies), SavedTerminals::of(lists, is_whole), failures))
 }
 
 /// Has a cluster that serves keep `sheets`.
@@ -69,10 +85,10 @@ pub(super) async fn add(secrets: &Path, sheets: &[Sheet]) -> Result<()> {
 async fn clusters(links: &Links, folder: &Folder, anchors: Vec<Address>) -> Vec<Cluster> {
     let Some(Layout { cells, .. }) = layout_held_by(links, &anchors).await.or(folder.layout())
     else {
-        return vec![Cluster { name: "the cluster".into(), id: None, anchors, is_serving: true }];
+        return vec![Cluster { cell: None, id: None, anchors, is_serving: true }];
     };
     Vec::from_iter(cells.into_iter().map(|(id, cell)| Cluster {
-        name: id.to_string(),
+        cell: Some(id),
         id: Some(cell.description.cluster),
         anchors: cell.description.anchors,
         is_serving: cell.stage == Stage::Serving,
