@@ -95,7 +95,8 @@ impl Session {
 
     /// Opens one to every anchor and witness, as the first of `known` that serves lists them.
     pub(crate) async fn open_all(links: &Links, known: &[Address]) -> Result<Vec<Self>> {
-        Self::open_each(links, Self::find_serving(links, known).await?.anchors.values()).await
+        let anchors = Self::find_serving(links, known).await?.anchors;
+        Self::open_each(links, anchors.values()).await.context("nothing was changed")
     }
 
     /// The same, but leaves out the witnesses.
@@ -123,7 +124,7 @@ impl Session {
     ) -> Result<Vec<Self>> {
         let open = |address| retrying(async move || Self::open(links, address).await);
         let sessions = addresses.map(open);
-        let advice = "nothing was changed; start it, or run `draftmesh anchors remove`";
+        let advice = "start it, or run `draftmesh anchors remove`";
         try_join_all(sessions).await.map_err(|error| anyhow!("{error:#}; {advice}"))
     }
 

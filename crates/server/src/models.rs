@@ -80,14 +80,18 @@ struct Cluster {
 }
 
 impl Cluster {
+    /// Fails unless every anchor of every turn answers, so that one which is down leaves no cell changed.
     async fn turns(&self) -> Result<Vec<Turn>> {
         let chosen = Vec::from_iter(self.cell.iter().copied().map(CellId));
-        cell_by_cell::turns(&chosen, &self.anchors, &self.secrets).await
+        let turns = cell_by_cell::turns(&chosen, &self.anchors, &self.secrets).await?;
+        try_join_all(turns.iter().map(|turn| self.open(turn)))
+            .await
+            .context("nothing was changed")?;
+        Ok(turns)
     }
 
     /// A drained cell that is changing its model is given time to finish, since its anchors restart for that.
     async fn open(&self, turn: &Turn) -> Result<Vec<Session>> {
-        turn.cell.iter().for_each(|cell| println!("In {cell}:"));
         let (links, began) = (links(&self.secrets)?, Instant::now());
         let has_settled = |it: &Session| it.found.intended_model == Some(it.found.model);
         loop {
@@ -106,8 +110,8 @@ pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) 
     cli::drafters::resolve("the draft model", &mut files)?;
     let vocabularies = files.iter().map(|file| draft_vocabulary(file));
     let vocabularies = vocabularies.collect::<Result<Vec<_>>>()?;
-    for turn in cluster.turns().await? {
-        let mut sessions = cluster.open(&turn).await?;
+    cell_by_cell::take_turns(&cluster.turns().await?, async |turn| {
+        let mut sessions = cluster.open(turn).await?;
         for (file, &vocabulary) in files.iter().zip(&vocabularies) {
             ensure!(
                 sessions.iter().all(|session| session.found.vocabulary == vocabulary),
@@ -115,9 +119,9 @@ pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) 
                 name(file)
             );
         }
-        install_drafts(&mut sessions, &files).await?;
-    }
-    Ok(())
+        install_drafts(&mut sessions, &files).await
+    })
+    .await
 }
 
 async fn install_drafts(sessions: &mut [Session], files: &[PathBuf]) -> Result<()> {
@@ -170,10 +174,12 @@ pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     convert_afresh([&mut flags.file].into_iter().chain(&mut flags.draft_model))?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
     let turns = flags.cluster.turns().await?;
-    for turn in &turns {
+    cell_by_cell::take_turns(&turns, async |turn| {
         let mut sessions = flags.cluster.open(turn).await?;
+        let place = turn.cell.map(|cell| format!(" in {cell}")).unwrap_or_default();
+        let unchanged = || format!("the model was not changed{place}");
         let (change, same_vocabulary) =
-            flags.prepare(&mut sessions).await.context("the model was not changed")?;
+            flags.prepare(&mut sessions).await.with_context(unchanged)?;
         let Some(cell) = turn.cell.filter(|_| turn.can_be_spared) else {
             return flags.carry_out(sessions, change, same_vocabulary, turn).await;
         };
@@ -182,15 +188,15 @@ pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
         let directory = Directory::find(&[], &flags.cluster.secrets)?;
         let changes = Changes { directory, wait: Duration::MAX };
         if change.to != change.from {
-            cell_by_cell::take_out(&changes, cell).await.context("the model was not changed")?;
+            cell_by_cell::take_out(&changes, cell).await.with_context(unchanged)?;
         }
         let outcome = flags.carry_out(sessions, change, same_vocabulary, turn).await;
         outcome.with_context(|| {
             format!("{cell} stays drained until this succeeds, or you resume it")
         })?;
-        cell_by_cell::put_back(&changes, cell).await?;
-    }
-    Ok(())
+        cell_by_cell::put_back(&changes, cell).await
+    })
+    .await
 }
 
 /// A change of model lets the running replies finish, so it is when an earlier release's conversions
@@ -268,8 +274,9 @@ impl TargetFlags {
 /// Orders the change. Any anchor can take the order, and repeating it is harmless.
 async fn order(sessions: &mut [Session], change: ModelChange) -> Result<()> {
     // An anchor that has been set up anew since its trial has lost the files, and its link too.
-    let inspected =
-        ask_all(sessions, Request::Inspect).await.context("the model was not changed")?;
+    let inspected = ask_all(sessions, Request::Inspect)
+        .await
+        .context("the model was not changed in this cluster")?;
     let request = Request::ChangeModel(change, inspected.iter().map(|found| found.id).collect());
     let mut outcome = Ok(None);
     for session in sessions {

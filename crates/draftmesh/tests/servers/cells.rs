@@ -197,7 +197,6 @@ async fn certificates_are_revoked_in_the_whole_service_or_nowhere() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it changed a cell, and said that it had not")]
 async fn a_change_of_model_that_says_that_nothing_was_changed_has_changed_no_cell() {
     let mut service = Service::start().await;
     service.second[2].stop().await;

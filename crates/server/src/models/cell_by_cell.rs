@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use model::Fingerprint;
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Layout, Stage};
+use protocol::cluster::names;
 use protocol::{Address, CellId};
 
 use crate::maintenance::{Session, known_anchors, links};
@@ -80,6 +81,24 @@ fn in_order(layout: &Layout, chosen: &[CellId]) -> Result<Vec<Turn>> {
     Ok(turns)
 }
 
+/// Does `change` for each of `turns`. If one fails, the error names the cells that have been changed.
+pub(super) async fn take_turns(
+    turns: &[Turn],
+    change: impl AsyncFn(&Turn) -> Result<()>,
+) -> Result<()> {
+    for (index, turn) in turns.iter().enumerate() {
+        let [done, left] = [&turns[..index], &turns[index..]]
+            .map(|part| names(&Vec::from_iter(part.iter().filter_map(|it| it.cell))));
+        change(turn).await.map_err(|error| match index {
+            0 => error,
+            _ => error.context(format!(
+                "the change is complete in {done}, but not in {left}; run this again"
+            )),
+        })?;
+    }
+    Ok(())
+}
+
 /// Fails if a cell that is not among `turns` would be left with another model under the new one's `name`.
 pub(super) async fn check_name(
     turns: &[Turn],
@@ -124,6 +143,20 @@ mod tests {
     use protocol::cells::{Cell, CellDescription};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_failure_in_a_later_cell_names_the_cells_that_were_changed() {
+        let turns = [0, 1].map(|id| Turn {
+            anchors: Vec::new(),
+            cell: Some(CellId(id)),
+            can_be_spared: true,
+            is_drained: false,
+        });
+        let change =
+            async |turn: &Turn| (turn.cell == Some(CellId(0))).then_some(()).context("no room");
+        let error = take_turns(&turns, change).await.unwrap_err().to_string();
+        assert!(error.contains("complete in cell-0, but not in cell-1"), "{error}");
+    }
 
     #[test]
     fn the_default_cells_are_changed_and_one_that_is_drained_comes_first() {
