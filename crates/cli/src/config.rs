@@ -35,9 +35,12 @@ const OPERATORS_COMMANDS: [(&str, &str); 10] = [
 ];
 
 /// The flags that default to a setting of another name, each with that setting's table and name.
-const BORROWED: [(&str, &str, &str); 2] = [
+const BORROWED: [(&str, &str, &str); 5] = [
     ("anchor-metrics", "anchor", "metrics-listen"),
+    ("configured-url", "status", "url"),
     ("gateway-metrics", "gateway", "metrics-listen"),
+    ("on-directory", "anchor", "directory"),
+    ("on-witness", "anchor", "witness"),
 ];
 
 /// The settings that an earlier release had, each with its table and the reason why it has gone.

@@ -2,15 +2,17 @@
 
 use std::fs;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hyper::{Method, Request, StatusCode, Uri, header};
+use secrets::Folder;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::https;
+use crate::setup::GATEWAY_PORT;
 
 const USUAL_URL: &str = "http://127.0.0.1:8080";
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +35,15 @@ pub(crate) struct OperatorApi {
     /// Also trust this certificate authority, such as the secrets folder's authority.pem
     #[arg(long, value_name = "FILE")]
     authority: Option<PathBuf>,
+    /// The `url` in the settings, whatever was typed
+    #[arg(long, hide = true)]
+    configured_url: Option<String>,
+    /// The settings are a witness's
+    #[arg(long, hide = true)]
+    on_witness: bool,
+    /// The settings are those of a node of a directory
+    #[arg(long, hide = true)]
+    on_directory: bool,
 }
 
 impl OperatorApi {
@@ -52,15 +63,26 @@ impl OperatorApi {
         path: &str,
         query: &[(&str, Option<String>)],
     ) -> Result<T> {
-        let (url, key) = self.url_and_key()?;
-        let request = Request::builder()
-            .method(method)
-            .uri(address(&url, path, query)?)
-            .header(header::AUTHORIZATION, format!("Bearer {key}"))
-            .body(String::new())
-            .context("the operator's key must be one line of text")?;
-        let answer =
-            https::exchange(request, https::trust(self.authority.as_deref())?, None, TIMEOUT).await;
+        let (mut url, key) = self.url_and_key()?;
+        let request = |url: &str| {
+            Request::builder()
+                .method(&method)
+                .uri(address(url, path, query)?)
+                .header(header::AUTHORIZATION, format!("Bearer {key}"))
+                .body(String::new())
+                .context("the operator's key must be one line of text")
+        };
+        let trust = https::trust(self.authority.as_deref())?;
+        let mut answer = https::exchange(request(&url)?, trust.clone(), None, TIMEOUT).await;
+        let mut others = self.other_gateways(&url).into_iter();
+        while answer.is_err()
+            && let Some(other) = others.next()
+        {
+            // Every gateway's certificate names localhost, but it may name no server.
+            answer =
+                https::exchange(request(&other)?, trust.clone(), Some("localhost"), TIMEOUT).await;
+            url = other;
+        }
         let (status, body) = answer.with_context(|| {
             format!(
                 "no answer from {url}; give --url a running gateway, and --authority the cluster's \
@@ -87,6 +109,28 @@ impl OperatorApi {
             }
             _ => bail!("--url: {url} answered {status}"),
         }
+    }
+
+    /// The gateways to try if the one at `url` does not answer.
+    ///
+    /// A witness or a node of a directory has no gateway, so its settings have the `url` of the server that
+    /// invited it. That may be down or long gone, and the secrets folder lists the present servers.
+    fn other_gateways(&self, url: &str) -> Vec<String> {
+        let is_inviters =
+            (self.on_witness || self.on_directory) && self.configured_url.as_deref() == Some(url);
+        let secrets = self.authority.as_deref().and_then(Path::parent).filter(|_| is_inviters);
+        let servers = secrets.map(Folder::at).map_or(Vec::new(), |folder| match folder.layout() {
+            Some(layout) => {
+                layout.cells.into_values().flat_map(|it| it.description.anchors).collect()
+            }
+            None => folder.anchors(),
+        });
+        let port = url.parse().ok().and_then(|it: Uri| it.port_u16()).unwrap_or(GATEWAY_PORT);
+        let hosts = servers.iter().filter_map(|server| Some(server.rsplit_once(':')?.0));
+        let mut urls = Vec::from_iter(hosts.map(|host| format!("https://{host}:{port}")));
+        // The latest cells come first, since the inviter's whole cell may be silent.
+        urls.reverse();
+        urls
     }
 
     fn url_and_key(&self) -> Result<(String, String)> {

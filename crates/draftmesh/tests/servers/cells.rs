@@ -211,7 +211,6 @@ async fn a_change_of_model_that_says_that_nothing_was_changed_has_changed_no_cel
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it asked only the server that invited it")]
 async fn status_works_on_a_machine_of_the_directory_while_its_inviter_is_off() {
     let mut first = cluster("--stand-in").await;
     let directory = set_up(&mut first[0], "cells init", [""; 3]).await;
