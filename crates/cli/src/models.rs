@@ -15,7 +15,7 @@ const MOST_DRAFT_THREADS: NonZero<u16> = NonZero::new(8).unwrap();
 
 /// The flags that choose a target model. Anchors and `generate` give the same replies only if they
 /// have the same flags.
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Choice {
     /// Build the stand-in model from this text. Every anchor and peer needs the same
     #[arg(long, value_name = "FILE")]

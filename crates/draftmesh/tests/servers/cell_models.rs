@@ -3,9 +3,11 @@
 use std::fs;
 
 use futures::future::join_all;
+use gguf_rs_lib::format::GGUFTensorType::{F16, Q4_0, Q8_0};
 
-use crate::rig::{Server, small_model, until};
-use crate::service::{Service, ask, names};
+use crate::offers::random_models::Recipe;
+use crate::rig::{Server, cluster, small_model, until};
+use crate::service::{Service, ask, names, set_up};
 use crate::setting_up::SettingUp;
 
 /// Restarts `cell` with a stand-in that has learnt only `sentence`.
@@ -42,7 +44,6 @@ async fn a_restarted_cell_does_not_serve_other_weights_under_another_cells_name(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the cell was added with its old model")]
 async fn a_removed_cell_that_is_invited_with_another_model_serves_that_or_is_refused() {
     let Service { first, second, directory: _directory, .. } = Service::start().await;
     first[0].run("cells remove 1").await;
@@ -50,5 +51,22 @@ async fn a_removed_cell_that_is_invited_with_another_model_serves_that_or_is_ref
     if SettingUp::begin(&first[0], &invite).outcome().await.is_ok() {
         let list = first[0].run("cells list").await;
         assert!(list.contains("SmolLM2"), "the cell was added with its old model:\n{list}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_invitation_can_be_repeated_with_the_same_models_and_with_no_others() {
+    let [target, draft, other] = [Q8_0, Q4_0, F16].map(|it| Recipe::new("llama", &[it]).write());
+    let [target, draft, other] = [&target, &draft, &other].map(|it| it.path().display());
+    let mut first = cluster("--stand-in").await;
+    let _directory = set_up(&mut first[0], "cells init", [""; 3]).await;
+    let invite = |target, draft| format!("cells invite --model {target} --draft-model {draft}");
+    let second = set_up(&mut first[0], &invite(&target, &draft), [""; 3]).await;
+    for (target, draft, is_same) in
+        [(&target, &draft, true), (&other, &draft, false), (&target, &other, false)]
+    {
+        let again = format!("{} {}", invite(target, draft), names(&second, [""; 3]));
+        let outcome = SettingUp::begin(&first[0], &again).outcome().await;
+        assert_eq!(outcome.is_ok(), is_same, "{outcome:?}");
     }
 }

@@ -2,7 +2,7 @@
 
 #[path = "../../../cpu/tests/backend/files.rs"]
 #[expect(dead_code, reason = "the backend's own tests use the rest")]
-mod random_models;
+pub(crate) mod random_models;
 
 use std::fs;
 

@@ -4,6 +4,7 @@
 //! what those machines have done already, so a command that was interrupted can simply be run again.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -115,6 +116,13 @@ pub(crate) async fn invite(mut flags: NewCell, wait: Duration) -> Result<()> {
     let founded = founders.founded(&links, false).await?;
     if founded.is_none() {
         founders.check_unlisted(service.layout.parts())?;
+    } else {
+        ensure!(
+            flags.is_running(&links).await?,
+            "those machines are a cluster already, which has other models, so nothing was changed. If it \
+             is a cell, `draftmesh model` changes them. Otherwise stop its services, empty /etc/draftmesh \
+             and /var/lib/draftmesh, and run this again"
+        );
     }
     let advice = gateway_names::add(here, &own, &machine::names(&founders.machines)).await;
     let has_other_model = models.is_some();
@@ -132,6 +140,28 @@ pub(crate) async fn invite(mut flags: NewCell, wait: Duration) -> Result<()> {
 }
 
 impl NewCell {
+    /// Whether the cluster on the machines has the models that were asked for. An interrupted run may have
+    /// founded it, but it may also be a cell that was removed.
+    async fn is_running(&self, links: &Links) -> Result<bool> {
+        let found =
+            await_anchor(links, &self.founders.addresses()[0], |it| it.draft_models.is_complete)
+                .await?;
+        let wanted = if self.model.is_some() || self.stand_in {
+            let choice = cli::models::Choice { model: self.model.clone(), ..Default::default() };
+            model::fingerprint(&mut *choice.load(None)?.model)
+        } else {
+            let own = self.founders.inviting.installation.secrets().anchors();
+            Session::find_serving(links, &own).await?.model
+        };
+        for file in &self.draft_model {
+            let digest = blake3::Hasher::new().update_reader(File::open(file)?)?.finalize();
+            if found.draft_models.files.iter().all(|offered| digest != offered.digest) {
+                return Ok(false);
+            }
+        }
+        Ok(found.model == wanted)
+    }
+
     /// The files of the models that the flags name, with their names. `None` stands for this server's own.
     fn models(&mut self, own: &Table) -> Result<Option<Vec<(PathBuf, String)>>> {
         if self.model.is_none() && !self.stand_in {
