@@ -9,13 +9,12 @@ Only the cell had them, and a report named as missing only the cells that were s
 ## Fix
 The directory copies each cell's totals every 20 s and its terminals every ten minutes, and `forget` hands those over. It adds an empty sheet for each day that may be short, which every form of the report shows.
 
-Copying to another cell would have made each hold every other's sheets, and condense its own early. The list of terminals is still in no backup.
+Copying to another cell would have made each hold every other's sheets, and condense its own early.
+
+A backup has every cell's list of terminals, and the restored ledger takes it in. Their tokens are recorded as inherited ones, so a repeated restore counts none twice.
 
 ## Cost
 The directory keeps up to 16 MiB of sheets, and every cell's terminals.
 
 ## Test
-`a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short` and `a_terminal_that_only_a_forgotten_cell_had_seen_stays_on_the_list`.
-
-## Still open
-The list of terminals is in no backup. `the_list_of_terminals_is_restored_with_the_totals` shows it, and is expected to fail.
+`a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short`, `a_terminal_that_only_a_forgotten_cell_had_seen_stays_on_the_list` and `the_list_of_terminals_is_restored_with_the_totals`.

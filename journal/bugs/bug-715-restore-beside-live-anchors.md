@@ -1,16 +1,18 @@
-# Bug 715: `restore` founds a second cluster beside serving anchors
+# Bug 715: `restore` founded a second cluster beside serving anchors
 
 ## How it showed
 An independent check of the operator's tools found it. A key that the first cluster had revoked worked in the second.
 
 ## Cause
-`restore` did not look for servers that had joined after the backup.
+`restore` did not look for servers that had joined after the backup. The first fix listened for their calls, but missed one that hung up on a revoked certificate. It also did not listen while an anchor with no ledger ran, since that calls too.
 
 ## Fix
-It also asks the members that a surviving folder or the command names, and listens for anchors that dial this server (`setup/old_cluster.rs`). Listening adds a short wait.
+It asks the members that the backup, a surviving folder or the command names. It then always listens, as does each `join` of a restore (`setup/old_cluster.rs`). A call says whether it comes from a ledger. A node that refuses our certificate first shows its own, which proves a later revocation.
+
+A cluster that has no address in common with the backup, any folder or the new machines cannot be found: no message passes between the two, so it looks exactly like one that is lost.
+
+## Cost
+Each of those commands waits 2 s.
 
 ## Test
-`a_pilots_backup_is_not_restored_beside_the_servers_that_joined_later`
-
-## Still open
-A live anchor at an address that nothing records is missed if it also refuses the backup's certificate, or if another anchor answers with no ledger. This was found by reading, and has no test.
+`a_pilots_backup_is_not_restored_beside_the_servers_that_joined_later` and `unlisted_anchors_are_noticed_beside_an_empty_one_and_after_a_revocation`
