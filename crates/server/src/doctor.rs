@@ -64,6 +64,7 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
         links::check(session, is_own, gateway_port, &flags, &mut findings).await;
     }
     disk::check(&flags.data, &mut findings);
+    disk::check_secrets(&flags.secrets, &mut findings);
     let running = own.map(|own| (own.model, own.vocabulary));
     let best = sessions.iter().map(|it| it.found.clone()).max_by_key(|found| found.serving);
     sessions.retain(|session| !session.found.is_witness);

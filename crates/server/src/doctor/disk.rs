@@ -42,6 +42,16 @@ pub(super) fn check(data: &Path, findings: &mut Findings) {
     }
 }
 
+/// A folder that cannot be written misses every later revocation, and may be on another disk than the ledger.
+pub(super) fn check_secrets(secrets: &Path, findings: &mut Findings) {
+    let written = tempfile::tempfile_in(secrets)
+        .and_then(|mut file| file.write_all(&[0; 4096]).and_then(|()| file.sync_data()));
+    if let Err(error) = written {
+        let finding = format!("cannot write in {}: {error}", secrets.display());
+        findings.fail("disk", finding, "run this as root; if you did, free some space");
+    }
+}
+
 fn median_sync(folder: &Path) -> io::Result<Duration> {
     let mut file = tempfile::tempfile_in(folder)?;
     let sync = |_| {
@@ -50,4 +60,18 @@ fn median_sync(folder: &Path) -> io::Result<Duration> {
     };
     let mut times = (0..SYNCS).map(sync).collect::<io::Result<Vec<_>>>()?;
     Ok(*times.select_nth_unstable(SYNCS / 2).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secrets_folder_that_cannot_be_written_is_a_fault() {
+        let (folder, mut findings) = (tempfile::tempdir().unwrap(), Findings::default());
+        check_secrets(folder.path(), &mut findings);
+        assert_eq!(findings.faults, 0);
+        check_secrets("/proc".as_ref(), &mut findings);
+        assert_eq!(findings.faults, 1);
+    }
 }
