@@ -89,6 +89,18 @@ fn the_addresses_of_two_clusters_add_neither() {
 }
 
 #[test]
+fn a_cluster_is_added_although_one_of_its_addresses_has_no_anchor() {
+    let mut service = Service::apart();
+    service.run(add(0));
+    // A node of the directory closes a cell's link, as a witness does.
+    let with_witness = [addresses(1), addresses(DIRECTORY).split_off(2)].concat();
+    assert_eq!(
+        service.run(operate(CellsRequest::Add(with_witness))).unwrap().added,
+        Some(CellId(1))
+    );
+}
+
+#[test]
 fn a_recovered_directory_learns_from_the_cells_the_orders_that_it_has_lost() {
     let mut service = Service::joined();
     let old = service.disks[nodes(DIRECTORY).start as usize].copy();
@@ -131,5 +143,18 @@ fn a_forgotten_cell_is_added_again_only_once_its_replies_have_expired() {
         assert_eq!(operate(again.clone()).await, Err(CellsError::HasErasedReplies(CellId(1))));
         assert_eq!(insist(DIRECTORY, again).await.added, Some(CellId(2)));
         assert_eq!(open(1, request).await, Err(Refusal::Erased));
+    });
+}
+
+#[test]
+fn a_client_is_told_if_the_only_default_cell_has_been_forgotten() {
+    let mut service = with_gateways(Service::with(Setup::TWO_MODELS));
+    service.cut_power(nodes(0));
+    service.run(async {
+        change(0, CellChange::Forget).await;
+        for request in [Request::chat(0), Request::chat(0).keyed("a")] {
+            let said = request.send(1).await.text().await;
+            assert!(said.contains("draftmesh cells default"), "{said}");
+        }
     });
 }
