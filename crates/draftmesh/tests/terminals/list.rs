@@ -178,6 +178,8 @@ async fn missing_terminals_stay_listed_with_their_reasons_through_a_crash_of_eve
     {
         assert!(!library.terminals(refused).await.status.success(), "{refused:?}");
     }
+    // The terminals that `until_saved` paused count as missing only once they have failed to check in.
+    library.until_list(|list| list.counts.get(&State::Missing) == Some(&6)).await;
     assert!(library.terminals(&["--forget", "--state=missing"]).await.status.success());
     library.kill_and_restart_every_server().await;
     assert_eq!(names(&library.until_list(|list| list.is_complete).await), ["working"]);
