@@ -22,6 +22,7 @@ mod frame;
 mod memory;
 mod pool;
 mod resident;
+mod silence;
 mod small_blocks;
 #[cfg(unix)]
 mod stack;
@@ -78,7 +79,8 @@ pub struct Limits {
     /// For work that can be refused instead of done. Once past its `priority_time`, such a call runs
     /// only on idle processors, and is stopped when it has lasted this long by the clock.
     pub timeout: Option<Duration>,
-    /// On Unix, a worker that gets under 5 ms of a processor in this long is taken to have hung.
+    /// On Unix, a worker that gets under 5 ms of a processor in this long is taken to have hung. Unless it
+    /// runs only on idle processors, it gets a tenth of this, or three tenths once its priority is lowered.
     pub silence: Duration,
     /// How far the heap may grow during the call, its response included. A service that keeps memory
     /// from call to call needs a caller that adds up [`Usage::heap_growth`].

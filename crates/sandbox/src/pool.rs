@@ -4,6 +4,7 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use crate::budget::Budget;
+use crate::silence::Priority;
 use crate::system::Connection;
 use crate::worker::{self, Instance, Worker};
 use crate::{Limits, SERVICE_VARIABLE, Service, Stopped};
@@ -119,7 +120,14 @@ impl<S: Service> Pool<S> {
         // Clear the environment, which may hold keys.
         command.env_clear().env(SERVICE_VARIABLE, S::NAME).stderr(Stdio::null());
         let process = Connection::spawn(command, S::NAME)?;
-        worker::call::<()>(&process, &self.setup, self.setup_limits, None, |_| {})?;
+        worker::call::<()>(
+            &process,
+            &self.setup,
+            self.setup_limits,
+            Priority::Starting,
+            None,
+            |_| {},
+        )?;
         Ok(process)
     }
 

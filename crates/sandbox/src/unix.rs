@@ -18,10 +18,9 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::ptr::null_mut;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use libc::c_int;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -34,6 +33,7 @@ use rustix::stdio::{dup2_stdin, stdin};
 
 use crate::child::{self, CHECK_PERIOD};
 use crate::frame::tag;
+use crate::silence::TICK;
 use crate::{Limits, stack};
 
 /// What a worker costs besides its heap: its page tables, the start of its stack, and its copies of the
@@ -52,10 +52,17 @@ static LOWERED_PRIORITY: OnceLock<i32> = OnceLock::new();
 /// The parent's end of a process's socket.
 pub(crate) struct Connection {
     socket: UnixStream,
-    /// Shared by a template and all the workers that it has been asked for.
-    is_retired: Arc<AtomicBool>,
+    family: Arc<Family>,
+    has_started: AtomicBool,
     /// Only a template is a child of this process.
     template: Option<Child>,
+}
+
+/// What is known of a template and all the workers that it has been asked for.
+#[derive(Default)]
+struct Family {
+    started: AtomicU64,
+    hung: AtomicU64,
 }
 
 impl Connection {
@@ -63,7 +70,8 @@ impl Connection {
         let (socket, theirs) = socket_pair()?;
         command.arg0(format!("sandbox: {service}"));
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
-        Ok(Self { socket, is_retired: Arc::default(), template: Some(command.spawn()?) })
+        let (family, has_started) = Default::default();
+        Ok(Self { socket, family, has_started, template: Some(command.spawn()?) })
     }
 
     /// Asks this template for a worker, by sending it the worker's end of a new socket.
@@ -73,8 +81,9 @@ impl Connection {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&sockets));
+        self.socket.set_write_timeout(Some(Limits::SILENCE))?;
         sendmsg(&self.socket, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
-        Ok(Self { socket, is_retired: self.is_retired.clone(), template: None })
+        Ok(Self { socket, family: self.family.clone(), has_started: false.into(), template: None })
     }
 
     pub(crate) fn input(&self) -> impl Write {
@@ -85,23 +94,36 @@ impl Connection {
         &self.socket
     }
 
-    /// Makes reading fail once the process has been silent for this long.
-    pub(crate) fn allow_silence(&self, silence: Duration) -> io::Result<()> {
-        self.socket.set_read_timeout(Some(silence))
-    }
-
     /// Ends the process: at once if it is idle, and within a [`CHECK_PERIOD`] of CPU time if not.
     pub(crate) fn hang_up(&self) {
         _ = self.socket.shutdown(Shutdown::Both);
     }
 
-    /// Has the pool give no more work to this worker's template, or to that template's idle workers.
-    pub(crate) fn retire(&self) {
-        self.is_retired.store(true, Relaxed);
+    /// Notes that the process has spoken.
+    pub(crate) fn note_start(&self) {
+        if !self.has_started.swap(true, Relaxed) {
+            self.family.started.fetch_add(1, Relaxed);
+        }
     }
 
+    /// Until this worker has started, a count that grows for as long as its template forks others.
+    pub(crate) fn forks_ahead(&self) -> Option<u64> {
+        (!self.has_started.load(Relaxed)).then(|| self.family.started.load(Relaxed))
+    }
+
+    pub(crate) fn note_hang(&self) {
+        self.family.hung.fetch_add(1, Relaxed);
+    }
+
+    /// Whether the pool should give no more work to this worker's template, or to its idle workers.
+    /// Whatever has stopped one of them may have stopped the others too.
     pub(crate) fn is_retired(&self) -> bool {
-        self.is_retired.load(Relaxed)
+        self.family.hung.load(Relaxed) > 0
+    }
+
+    /// Whether the busy ones should be given up too. Starting again costs less than waiting for each in turn.
+    pub(crate) fn have_siblings_hung(&self) -> bool {
+        self.family.hung.load(Relaxed) > 1
     }
 
     /// Whether a process that ended without giving a reason had crashed. Here it has not, since its
@@ -122,7 +144,8 @@ impl Drop for Connection {
 /// The parent's end of a new socket, and the other process's.
 fn socket_pair() -> io::Result<(UnixStream, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
-    ours.set_write_timeout(Some(Limits::SILENCE))?;
+    ours.set_read_timeout(Some(TICK))?;
+    ours.set_write_timeout(Some(TICK))?;
     Ok((ours, theirs))
 }
 

@@ -52,18 +52,23 @@ impl Connection {
         &self.output
     }
 
-    /// Does nothing, since a worker sends no heartbeats here.
-    pub(crate) fn allow_silence(&self, _silence: Duration) -> io::Result<()> {
-        Ok(())
-    }
-
     /// Ends the process.
     pub(crate) fn hang_up(&self) {
         _ = self.process().kill();
     }
 
-    /// Does nothing, since there is no template.
-    pub(crate) fn retire(&self) {}
+    // There is no template here, and a worker sends no heartbeats, so none is ever taken to have hung.
+    pub(crate) fn note_start(&self) {}
+
+    pub(crate) fn forks_ahead(&self) -> Option<u64> {
+        None
+    }
+
+    pub(crate) fn note_hang(&self) {}
+
+    pub(crate) fn have_siblings_hung(&self) -> bool {
+        false
+    }
 
     pub(crate) fn is_retired(&self) -> bool {
         false

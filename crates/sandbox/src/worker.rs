@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::budget::Share;
 use crate::frame::{self, tag};
+use crate::silence::{Priority, Silence};
 use crate::system::{Connection, REUSED_BYTES};
 use crate::{Limits, Service, Stopped, Usage};
 
@@ -60,7 +61,8 @@ impl<S: Service> Worker<S> {
         let answer = match &mut self.instance {
             Instance::InThisProcess(service) => Ok((service.handle(request), Usage::default())),
             Instance::Process(process, share) => {
-                call(process, &request, limits, between_slices, |bytes| share.grow(bytes))
+                let priority = if self.is_spent { Priority::Lowered } else { Priority::Usual };
+                call(process, &request, limits, priority, between_slices, |bytes| share.grow(bytes))
                     .map_err(|stopped| if share.is_evicted() { Stopped::Evicted } else { stopped })
             }
         };
@@ -105,20 +107,22 @@ pub(crate) fn call<Response: DeserializeOwned>(
     process: &Connection,
     request: &impl Serialize,
     limits: Limits,
+    priority: Priority,
     mut between_slices: Option<&mut dyn FnMut()>,
     mut make_room: impl FnMut(usize),
 ) -> Result<(Response, Usage), Stopped> {
-    let mut has_spoken = false;
+    let silence = Silence::new(process, limits, priority);
     let mut exchange = || -> io::Result<_> {
-        process.allow_silence(limits.silence)?;
-        let (mut input, mut output) = (process.input(), BufReader::new(process.output()));
+        let mut input = silence.watch(process.input());
+        let mut output = BufReader::new(silence.watch(process.output()));
         input
             .write_all(&frame::append(Vec::new(), &(limits, between_slices.is_some(), request))?)?;
         loop {
             let message = frame::read_bytes(&mut output)?;
-            has_spoken = true;
+            process.note_start();
             return Ok(match message {
                 [tag::HEARTBEAT] => {
+                    silence.note_heartbeat();
                     if let Some(wait) = &mut between_slices {
                         wait();
                         input.write_all(&[0])?;
@@ -142,10 +146,6 @@ pub(crate) fn call<Response: DeserializeOwned>(
         }
     };
     exchange().unwrap_or_else(|error| {
-        // It may never have been forked, and whatever has stopped it may have stopped the idle ones too.
-        if error.kind() == io::ErrorKind::WouldBlock && !has_spoken {
-            process.retire();
-        }
         Err(if process.has_crashed() { Stopped::Crashed } else { error.into() })
     })
 }

@@ -24,6 +24,7 @@ fn init() {
 #[derive(Serialize, Deserialize)]
 enum Order {
     Nothing,
+    Read(Vec<u8>),
     Keep(usize),
     Sleep(Duration),
     Spin,
@@ -63,7 +64,7 @@ impl Service for Unruly {
         }
         match order {
             Order::UseStack(bytes) => use_stack(bytes),
-            Order::Nothing => {}
+            Order::Nothing | Order::Read(_) => {}
             Order::Keep(bytes) => self.0.push(vec![1; bytes]),
             Order::Sleep(time) => std::thread::sleep(time),
             Order::Spin => while black_box(true) {},
@@ -310,6 +311,34 @@ fn idle_workers_that_have_all_hung_hold_up_only_one_call() {
     workers.into_iter().for_each(|worker| pool.put_back(worker));
     let call = || pool.call(0, Order::Nothing, LIMITS);
     while_stopped(one, || while_stopped(other, || call().or_else(|_| call()))).unwrap();
+}
+
+/// A request that is larger than a socket's buffer cannot even be sent.
+#[test]
+fn a_hung_worker_at_its_usual_priority_is_given_up_in_a_fraction_of_the_longest_silence() {
+    let pool = pool(usize::MAX);
+    for bytes in [0, 4 << 20] {
+        let mut worker = pool.take(0).unwrap();
+        let waited = while_stopped(process_of(&mut worker), || {
+            let began = Instant::now();
+            worker.call(Order::Read(vec![0; bytes]), LIMITS).unwrap_err();
+            began.elapsed()
+        });
+        assert!(waited < Limits::SILENCE * 4 / 10, "a gateway gives up before {waited:?}");
+    }
+}
+
+#[test]
+fn once_two_workers_have_hung_no_call_waits_for_those_that_were_started_with_them() {
+    let pool = pool(usize::MAX);
+    let mut workers = [(); 5].map(|()| pool.take(0).unwrap());
+    let processes = workers.each_mut().map(process_of);
+    for (index, (worker, process)) in workers.iter_mut().zip(processes).enumerate() {
+        let silence = if index < 2 { Limits::SILENCE } else { Duration::from_secs(86_400) };
+        let call = || worker.call(Order::Nothing, Limits { silence, ..LIMITS });
+        assert!(matches!(while_stopped(process, call), Err(Stopped::Unavailable(_))));
+    }
+    pool.call(0, Order::Nothing, LIMITS).unwrap();
 }
 
 /// The call lasts longer than a worker may be silent, and is never silent for that long.

@@ -120,26 +120,6 @@ async fn such_a_request_reaches_no_more_though_the_anchors_restart_at_once() {
     assert!(matches!(rig.all_heard().await[..], [(_, FromGateway::Cancel(_))]));
 }
 
-/// An anchor whose template worker is hung says that it is working for the 10 s that it waits.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was refused beside two idle anchors")]
-async fn a_request_is_served_although_the_first_anchor_asked_waits_for_a_hung_worker() {
-    let mut rig = Rig::start().await;
-    let response = rig.ask(&[], json!({}));
-    let (held_up, began) = (rig.hear_open().await, Instant::now());
-    while began.elapsed() < Duration::from_secs(10) && !response.is_finished() {
-        rig.say(held_up.anchor, ToGateway::Working(vec![held_up.request_id]));
-        sleep(Duration::from_millis(100)).await;
-        for (anchor, message) in rig.all_heard().await {
-            if let FromGateway::Open { request_id, .. } = message {
-                rig.say(anchor, ToGateway::Opened { request_id, outcome: Ok(vec![opened()]) });
-            }
-        }
-    }
-    rig.answer(&held_up, Ok(opened()));
-    assert_eq!(response.await.unwrap().status, 200, "it was refused beside two idle anchors");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_request_is_not_blamed_for_the_loss_of_a_site() {
     let mut rig = Rig::start().await;

@@ -53,6 +53,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A worker that has hung and one that waits for a processor are both silent. So each that a reply loses
 /// doubles the silence that the next is allowed, up to this many times, until the reply has its mask.
 const MOST_SILENCE_DOUBLINGS: u32 = 8;
+const PEER_SILENCE_DOUBLINGS: u32 = 3;
 /// A peer gives up once its worker has been unavailable this many times in a row.
 const PEER_START_ATTEMPTS: u32 = 10;
 
@@ -270,7 +271,9 @@ impl Session {
         let any_or_fresh = if is_fresh { Start::Fresh } else { Start::Any };
         let start = self.room.map_or(any_or_fresh, Start::WithRoom);
         let gives_way = self.is_extended() || is_fresh && self.overruns > ORDINARY_OVERRUNS;
-        let silence = Limits::SILENCE * (1 << self.lost_workers.min(MOST_SILENCE_DOUBLINGS));
+        // A whole peer runs at the lowest priority, so its workers may always wait long for a processor.
+        let doublings = if self.is_optional { PEER_SILENCE_DOUBLINGS } else { self.lost_workers };
+        let silence = Limits::SILENCE * (1 << doublings.min(MOST_SILENCE_DOUBLINGS));
         let call = |limits: Limits, paths| {
             let priority_time = if gives_way { Duration::ZERO } else { limits.priority_time };
             Call { limits: Limits { priority_time, silence, ..limits }, start, position, paths }
