@@ -64,7 +64,6 @@ fn grammar_workers(anchor: &Node) -> Vec<Pid> {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it times real processes, so it needs an idle machine"]
-#[should_panic(expected = "it waited for the hung worker")]
 async fn a_reply_pauses_for_under_5_s_if_its_anchors_grammar_workers_hang() {
     let mut workers = Vec::new();
     let pause = pause_beside(3, async |_, owner| {
@@ -79,7 +78,6 @@ async fn a_reply_pauses_for_under_5_s_if_its_anchors_grammar_workers_hang() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it times real processes, so it needs an idle machine"]
-#[should_panic(expected = "it waited for its key's costly replies")]
 async fn a_reply_pauses_for_under_a_second_when_dozens_of_its_keys_others_turn_costly() {
     let pause_among = async |others| {
         pause_beside(1, async |cluster, _| {

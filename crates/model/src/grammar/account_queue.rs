@@ -6,7 +6,8 @@
 //!
 //! Within an account, ordinary calls are short, and take turns. A reply that has overrun lately may make
 //! a long call, for which no other may have to wait. So each such call begins at once, on a thread of its
-//! own, and is run in [slices](super::slices). A reply that waits for a worker holds no thread.
+//! own, and is run in [slices](super::slices). An ordinary call that proves long joins those, and gives up
+//! its place. A reply that waits for a worker holds no thread.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
@@ -18,6 +19,9 @@ use super::workers::Reply;
 
 /// The most ordinary calls that one account's replies make at once.
 const ORDINARY_CALLS: usize = 4;
+/// An ordinary call becomes a costly one at this many heartbeats. The first may come at any moment, since
+/// a worker's timer runs on from call to call.
+const ORDINARY_HEARTBEATS: u32 = 2;
 /// A thread ends after it has had nothing to do for this long.
 const IDLE_TIME: Duration = Duration::from_secs(2);
 
@@ -134,17 +138,7 @@ impl AccountQueue {
     fn serve(self: &Arc<Self>) {
         let mut next = self.next_turn(self.state());
         while let Some(Turn { reply, is_costly, .. }) = next {
-            if is_costly {
-                let had = reply.session().slices;
-                self.slices.run(had, |wait| {
-                    reply.make_call(Some(&mut || {
-                        reply.session().slices += 1;
-                        wait();
-                    }));
-                });
-            } else {
-                reply.make_call(None);
-            }
+            let is_costly = self.make_call(&reply, is_costly);
             let mut session = reply.session();
             session.is_queued = session.has_call();
             let unfinished = session.is_queued.then(|| Turn::new(&reply, &session));
@@ -155,6 +149,33 @@ impl AccountQueue {
             state.turns.extend(unfinished);
             next = self.next_turn(state);
         }
+    }
+
+    /// Makes a reply's next call, and says whether that ended as a costly one.
+    fn make_call(self: &Arc<Self>, reply: &Reply, is_costly: bool) -> bool {
+        let (had, mut heartbeats) = (reply.session().slices, 0);
+        let mut slice = is_costly.then(|| self.slices.wait(had));
+        reply.make_call(Some(&mut || {
+            heartbeats += 1;
+            if let Some(slice) = &mut slice {
+                reply.session().slices += 1;
+                slice.wait_for_next();
+            } else if heartbeats == ORDINARY_HEARTBEATS {
+                self.give_up_ordinary_place();
+                slice = Some(self.slices.wait(had));
+            }
+        }));
+        slice.is_some()
+    }
+
+    fn give_up_ordinary_place(self: &Arc<Self>) {
+        let mut state = self.state();
+        state.ordinary_calls -= 1;
+        state.costly_calls += 1;
+        if state.needs_a_thread() {
+            self.add_thread(&mut state);
+        }
+        self.has_work.notify_one();
     }
 
     /// Waits for a turn that may begin. `None` if the thread should end.

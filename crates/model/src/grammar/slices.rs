@@ -26,16 +26,31 @@ struct State {
     arrivals: u64,
 }
 
+/// A call's right to compute. Dropping it passes that on.
+pub(super) struct Slice<'a> {
+    slices: &'a Slices,
+    had: u32,
+}
+
+impl Slice<'_> {
+    /// Ends this slice, and blocks until the call's next.
+    pub(super) fn wait_for_next(&mut self) {
+        self.had += 1;
+        wait_for_slice(self.slices.end_slice(), self.had);
+    }
+}
+
+impl Drop for Slice<'_> {
+    fn drop(&mut self) {
+        self.slices.end_slice().hand_out();
+    }
+}
+
 impl Slices {
-    /// Makes a `call` for a reply that has had so many slices already. After each slice, the call
-    /// must call the function that it is given, which blocks until its next.
-    pub(super) fn run(&self, mut had: u32, call: impl FnOnce(&mut dyn FnMut())) {
+    /// Blocks until a call may have its first slice, for a reply that has had so many already.
+    pub(super) fn wait(&self, had: u32) -> Slice<'_> {
         wait_for_slice(self.state(), had);
-        call(&mut || {
-            had += 1;
-            wait_for_slice(self.end_slice(), had);
-        });
-        self.end_slice().hand_out();
+        Slice { slices: self, had }
     }
 
     fn end_slice(&self) -> MutexGuard<'_, State> {
@@ -74,6 +89,13 @@ mod tests {
     use std::thread;
 
     use super::*;
+
+    impl Slices {
+        fn run(&self, had: u32, call: impl FnOnce(&mut dyn FnMut())) {
+            let mut slice = self.wait(had);
+            call(&mut || slice.wait_for_next());
+        }
+    }
 
     /// The costly calls end only after the cheap one has, so this would hang if it waited for any.
     #[test]
