@@ -65,11 +65,10 @@ impl GrammarLimits {
         }
     }
 
-    /// The most that all workers may hold together: about 740 MiB with a small vocabulary. Beside
-    /// a full KV cache, that keeps an anchor with the stand-in under 1.5 GiB, unless its ledger is
-    /// nearly full too (bug 436).
+    /// The most that all workers may hold together: about 670 MiB with a small vocabulary. That keeps
+    /// an anchor with the stand-in under 1.5 GiB, even if its KV cache and its ledger are full.
     pub(super) fn total_bytes(self) -> usize {
-        45 * self.reply_bytes
+        41 * self.reply_bytes
     }
 
     /// Enough time to compile and try nearly every real schema. A worker that needs more goes on at
@@ -167,5 +166,18 @@ impl Credit {
 
     fn spend(&mut self, time: Duration) {
         self.left = self.left.saturating_sub(time);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_grammars_leave_room_for_an_anchor_with_a_full_ledger() {
+        // This is the most that such an anchor has been measured to hold. Runs differ by a few percent.
+        let (measured, stand_ins_vocabulary) = (811 << 20, 4096);
+        let grammars = GrammarLimits::new(stand_ins_vocabulary).total_bytes();
+        assert!(grammars + measured + measured / 20 <= 1536 << 20);
     }
 }
