@@ -1,13 +1,17 @@
-# Bug 783: the loss of an anchor that is alone on its site pauses replies for longer (open)
+# Bug 783: the loss of an anchor that was alone on its site paused replies for longer
 
-## How it showed
-An independent review of the promises found that this fault is allowed 8 s, where any other anchor's loss is allowed 1 to 3 s.
+An independent review of the promises found that this fault was allowed 8 s, where any other anchor's loss is allowed 1 to 3 s. With 424 streams on three anchors, the simulated pause was under 3 s, but over 1.
 
 ## Cause
-KV blocks never cross sites, so that anchor's streams have no standby, and the others must prefill them again.
+KV blocks never cross sites, so that anchor's streams had no standby, and the others had to prefill them again.
 
-## What was tried
-The fault was simulated with 424 streams of about 480 tokens on three anchors, at the reference cost. The pause was under 3 s. The two survivors have about 68,000 tokens to prefill, which should take well over 1 s. No cure was built. Mirroring across sites would break the promise that blocks stay on their site, and needs far more bandwidth between sites than tokens do. A standby on another site could prefill each stream as it runs, but that doubles the cluster's prefill, and needs measuring first.
+## Fix
+Such a stream now has a standby on another site, which prefills its text as it runs, as one on a slow link does ([bug 76](bug-76-long-failover-on-gigabit-ethernet.md)). Its owner is not told of that standby, so no block crosses sites.
+This needs ledger version 21, since an earlier release would send the blocks.
+
+## Cost
+Most of such an anchor's tokens are computed twice. Bug 76 measured that for a whole cluster at the peak: 400 streams reached their 150th token after 10.3 s, against 8.0 s. It was not measured again.
+`--link-gbit 0` turns it off, as it does mirroring.
 
 ## Test
-`the_crash_of_an_anchor_that_is_alone_on_its_site_pauses_replies_for_under_a_second` is expected to fail.
+`the_crash_of_an_anchor_that_is_alone_on_its_site_pauses_replies_for_under_a_second` fails without the fix. It also checks that no block was sent.

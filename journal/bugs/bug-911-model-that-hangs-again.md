@@ -1,7 +1,17 @@
-# Bug 911 (open): a model that hangs again keeps its streams
+# Bug 911: a model that hung again kept its streams
 
-If an anchor's model hangs a third time within about a minute, its replies pause for the whole hang, up to twice the length of the earlier ones.
+An independent check of the core hung one anchor's model for 12 s, three times within a minute. The third hang paused its replies for the whole 12 s, against a limit of 5.
 
-An independent check of the core found it. After two stalls within a minute, `end_stall` takes the model for slow and waits twice as long, even if other anchors are fast. No fix has been tried since it was found.
+## Cause
+After two stalls within a minute, an anchor took its model for slow and waited longer, even if other anchors were fast. That leniency exists so that streams do not move for ever when every anchor is slow.
 
-**Test.** `replies_leave_an_anchor_within_5_s_however_often_its_model_hangs` is expected to fail. The third hang pauses a reply for 12.4 s.
+## Fix
+It is now granted only if the streams would not all fit on other anchors that are fast, and have not had to rejoin since the earlier stall began. Otherwise the stall does not raise any expectation, so the next is noticed as soon as the first.
+A repeated stall still counts towards the speed that the anchor reports, or one that is slow for good would keep being given streams.
+
+## Cost
+An anchor whose every pass takes over 3 s, beside fast ones, now leaves and rejoins with each pass. If the other anchors have also hung or restarted between two stalls, nothing tells that from a slow model, and the anchor waits as before.
+
+## Test
+`replies_leave_an_anchor_within_5_s_however_often_its_model_hangs` fails without the fix. `replies_finish_although_every_anchors_passes_suddenly_take_many_seconds` guards the reason for the leniency.
+On real anchors, the three hangs now pause replies for 3.3, 3.4 and 3.2 s.

@@ -147,8 +147,7 @@ struct MainLoop {
 impl MainLoop {
     async fn run(mut self) -> Result<Infallible, Error> {
         let mut watchdog = Watchdog::new();
-        let ledger = self.ledger.clone();
-        let mut stalls = StallDetector::new(move |is_stalled| ledger.report_stall(is_stalled));
+        let mut stalls = StallDetector::new(self.ledger.clone());
         loop {
             self.catch_up();
             let has_imported = self.import_blocks(&mut stalls).await?;
@@ -169,13 +168,13 @@ impl MainLoop {
             // The exports are queued behind the pass, so the model runs them while the next pass is
             // being planned.
             self.export_blocks();
-            let Watched { outcome: (output, time), was_disturbed } =
+            let Watched { outcome: (output, time), was_disturbed, shows_speed } =
                 self.attend_until(pass).await?;
             if was_disturbed {
                 self.engine.note_disturbed_pass();
             }
             let progress = self.engine.advance(output, time, now());
-            if !was_disturbed {
+            if shows_speed {
                 self.speed.record(&progress.counts, time, now());
             }
             self.metrics.count_pass(&progress.counts, time);
@@ -194,7 +193,7 @@ impl MainLoop {
     async fn draft_and_plan(
         &mut self,
         watchdog: &Watchdog,
-        stalls: &mut StallDetector<impl Fn(bool)>,
+        stalls: &mut StallDetector,
     ) -> Result<Option<PassPlan>, Error> {
         // While the ledger cannot commit, more tokens would only pile up in memory.
         if self.ledger.is_backlogged() {
@@ -207,7 +206,7 @@ impl MainLoop {
         }
         while let Some(plan) = self.engine.plan_drafts(now()) {
             let pass = watchdog.limit(plan.tokens(), stalls.watch(self.runner.draft(plan)));
-            let Watched { outcome: output, was_disturbed } = self.attend_until(pass).await?;
+            let Watched { outcome: output, was_disturbed, .. } = self.attend_until(pass).await?;
             if was_disturbed {
                 self.engine.note_disturbed_pass();
             }
@@ -222,11 +221,11 @@ impl MainLoop {
     async fn time_empty_pass(
         &mut self,
         watchdog: &Watchdog,
-        stalls: &mut StallDetector<impl Fn(bool)>,
+        stalls: &mut StallDetector,
     ) -> Result<(), Error> {
         let pass = self.runner.time_empty_pass(self.engine.kv_cache().capacity());
         let timed = self.attend_until(watchdog.limit(1, stalls.watch(pass))).await?;
-        if !timed.was_disturbed {
+        if timed.shows_speed {
             self.speed.record_empty(timed.outcome, now());
             self.report_load();
         }
@@ -242,10 +241,7 @@ impl MainLoop {
     }
 
     /// Imports the KV blocks of streams that have come here. Says whether there were any.
-    async fn import_blocks(
-        &mut self,
-        stalls: &mut StallDetector<impl Fn(bool)>,
-    ) -> Result<bool, Error> {
+    async fn import_blocks(&mut self, stalls: &mut StallDetector) -> Result<bool, Error> {
         let (mut has_imported, mut spent) = (false, Duration::ZERO);
         while spent < IMPORTS_BETWEEN_PASSES.max(2 * self.engine.usual_pass())
             && let Some(imports) = self.engine.kv_cache().take_imports()
@@ -355,7 +351,7 @@ impl MainLoop {
     }
 
     /// Computes KV blocks for streams that may move here: those that an outage has interrupted, and
-    /// those whose blocks the link is too slow to bring.
+    /// those whose blocks are on another site, or that the link is too slow to bring.
     fn stand_by(&mut self) {
         if let Some(interrupted) = &mut self.interrupted {
             // The last call lists nothing, so that none of these streams counts as mirrored later.
@@ -365,7 +361,10 @@ impl MainLoop {
             return self.engine.prefill_as_standby(streams, now());
         }
         let is_link_slow = self.engine.outruns_link(self.kv_transfer.tokens_per_s);
-        let streams = if is_link_slow { self.ledger.standby_streams() } else { Vec::new() };
+        let streams = match self.kv_transfer.tokens_per_s > 0.0 {
+            true => self.ledger.standby_streams(is_link_slow),
+            false => Vec::new(),
+        };
         for standby in &streams {
             if !standby.mirrored && self.engine.has_prefilled_as_standby(standby.stream) {
                 self.ledger.report_mirrored(standby.stream, self.redirects.anchor);

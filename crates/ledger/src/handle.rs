@@ -9,6 +9,7 @@ mod keys;
 mod leases;
 mod peers;
 mod roster;
+mod stalls;
 mod streams;
 mod terminal_list;
 mod usage;

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::command::Session;
 use crate::local::Local;
+use crate::placement::are_apart;
 use crate::state::Running;
 
 /// A change to what this anchor runs.
@@ -100,7 +101,9 @@ impl OwnershipChanges {
             kept
         });
         for (id, stream) in state.streams_of(anchor).filter(|(_, stream)| ours(stream)) {
-            let (epoch, standby) = (stream.epoch, stream.placement.standby);
+            // KV blocks never cross sites.
+            let standby = stream.placement.standby.filter(|&it| !are_apart(&state, anchor, it));
+            let epoch = stream.epoch;
             // Tokens that followed a damaged reply would be committed as if they were sound.
             let is_new = self.held.get(&id).is_none_or(|(held, _)| *held != epoch);
             if is_new && !stream.is_intact() {

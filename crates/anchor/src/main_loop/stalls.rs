@@ -7,6 +7,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use ledger::Ledger;
 use tokio::time::{Instant, sleep};
 
 /// No work is overdue before this. With a failover on top, replies pause for under 5 s.
@@ -17,12 +18,27 @@ const SLACK: u32 = 4;
 const TICK: Duration = Duration::from_millis(100);
 /// If a tick takes this long, the process was not running.
 const PAUSE: Duration = Duration::from_millis(500);
-/// If the model is overdue twice within this time, and finishes both times, it is slow and not hung.
+/// If the model is overdue twice within this time, and finishes both times, it may just be slow.
 const MEMORY: Duration = Duration::from_secs(60);
 
-pub(super) struct StallDetector<Report> {
-    /// Is told when the model becomes overdue, and when it has finished after all.
-    report: Report,
+/// What the detector needs of the ledger, whose methods of the same names these are.
+pub(super) trait Cluster {
+    fn report_stall(&self, is_stalled: bool);
+    fn can_rely_on_others(&self, period: Duration, longest_pass: Duration) -> bool;
+}
+
+impl Cluster for Ledger {
+    fn report_stall(&self, is_stalled: bool) {
+        self.report_stall(is_stalled);
+    }
+
+    fn can_rely_on_others(&self, period: Duration, longest_pass: Duration) -> bool {
+        self.can_rely_on_others(period, longest_pass)
+    }
+}
+
+pub(super) struct StallDetector<C = Ledger> {
+    cluster: C,
     last_pass: Duration,
     /// When the model last finished work that was overdue, and how long that had taken.
     last_stall: Option<(Instant, Duration)>,
@@ -33,13 +49,15 @@ pub(super) struct StallDetector<Report> {
 /// How some work of the model went.
 pub(super) struct Watched<T> {
     pub outcome: T,
-    /// Its duration says nothing about what such work costs.
+    /// Later work must not be expected to take as long.
     pub was_disturbed: bool,
+    /// Its duration counts towards the speed that this anchor reports.
+    pub shows_speed: bool,
 }
 
-impl<Report: Fn(bool)> StallDetector<Report> {
-    pub(super) fn new(report: Report) -> Self {
-        Self { report, last_pass: Duration::from_secs(1), last_stall: None, leniency: None }
+impl<C: Cluster> StallDetector<C> {
+    pub(super) fn new(cluster: C) -> Self {
+        Self { cluster, last_pass: Duration::from_secs(1), last_stall: None, leniency: None }
     }
 
     /// Waits for a pass of the target model, which has just begun and should take `expected`. It is
@@ -90,26 +108,37 @@ impl<Report: Fn(bool)> StallDetector<Report> {
                 None if uptime >= patience && !is_overdue => {
                     tracing::warn!("the model is overdue, so this anchor gives up its streams");
                     is_overdue = true;
-                    (self.report)(true);
+                    self.cluster.report_stall(true);
                 }
                 None => {}
             }
         };
-        let is_exception = is_overdue && self.end_stall(uptime);
-        Watched { outcome, was_disturbed: was_paused || is_exception }
+        let (is_repeated, is_tolerated) =
+            if is_overdue { self.end_stall(uptime) } else { (true, true) };
+        Watched {
+            outcome,
+            was_disturbed: was_paused || !is_tolerated,
+            shows_speed: !was_paused && is_repeated,
+        }
     }
 
-    /// Notes that overdue work has finished after `time`. Returns whether that was an exception. If it
-    /// was not, the model is given longer, or its streams would move for ever and never finish.
-    fn end_stall(&mut self, time: Duration) -> bool {
-        (self.report)(false);
+    /// Notes that overdue work has finished after `time`. Returns whether that has happened before lately,
+    /// and whether the model is therefore given longer. It is only if the other anchors would do no better,
+    /// since its streams would then move for ever and never finish.
+    fn end_stall(&mut self, time: Duration) -> (bool, bool) {
+        self.cluster.report_stall(false);
         let now = Instant::now();
         let earlier = self.last_stall.replace((now, time));
-        let Some((_, earlier)) = earlier.filter(|&(ended, _)| now < ended + MEMORY + time) else {
-            return true;
+        let Some((ended, earlier)) = earlier.filter(|&(ended, _)| now < ended + MEMORY + time)
+        else {
+            return (false, false);
         };
-        self.leniency = Some((now + MEMORY, 2 * earlier.min(time)));
-        false
+        let (since_it_began, shorter) = (now - ended + earlier, earlier.min(time));
+        let is_tolerated = !self.cluster.can_rely_on_others(since_it_began, shorter / SLACK);
+        if is_tolerated {
+            self.leniency = Some((now + MEMORY, 2 * shorter));
+        }
+        (true, is_tolerated)
     }
 }
 
@@ -122,6 +151,17 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+
+    /// A cluster with no other anchor, which gives its reports to this function.
+    impl<F: Fn(bool)> Cluster for F {
+        fn report_stall(&self, is_stalled: bool) {
+            self(is_stalled);
+        }
+
+        fn can_rely_on_others(&self, _: Duration, _: Duration) -> bool {
+            false
+        }
+    }
 
     /// For each pass, given by its expected and its real seconds, whether it was reported as overdue
     /// and whether it was disturbed.

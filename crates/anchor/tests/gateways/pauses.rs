@@ -108,9 +108,8 @@ fn without_shared_memory_three_crashes_in_turn_pause_replies_for_under_5_s() {
     assert!(pause < Duration::from_secs(5), "all the text was prefilled again, in {pause:?}");
 }
 
-/// KV blocks never cross sites, so these streams have no standby.
+/// KV blocks never cross sites, so these streams' standbys must prefill them ahead.
 #[test]
-#[should_panic(expected = "its streams were prefilled again")]
 fn the_crash_of_an_anchor_that_is_alone_on_its_site_pauses_replies_for_under_a_second() {
     let mut cluster =
         Cluster::start_with(|it| it.ledger.site = it.ledger.id.to_string().parse().unwrap());
@@ -119,6 +118,8 @@ fn the_crash_of_an_anchor_that_is_alone_on_its_site_pauses_replies_for_under_a_s
     let pause = cluster
         .with_gateway(0, async |gateway| longest_pause(gateway, begun, Instant::now()).await);
     assert!(pause < Duration::from_secs(1), "its streams were prefilled again, in {pause:?}");
+    let sent = |anchor| cluster.metrics.read(anchor, r#"draftmesh_kv_tokens_total{op="sent"}"#);
+    assert_eq!([0, 1].map(sent), [0.0; 2]);
 }
 
 async fn recover_two() {

@@ -52,7 +52,6 @@ fn an_anchor_that_slows_down_loses_its_streams_and_gets_new_ones_once_it_is_fast
 }
 
 #[test]
-#[should_panic(expected = "hang 3 paused a reply")]
 fn replies_leave_an_anchor_within_5_s_however_often_its_model_hangs() {
     const HANG: Duration = Duration::from_secs(12);
     let mut cluster = Cluster::start();
@@ -83,4 +82,22 @@ fn replies_leave_an_anchor_within_5_s_however_often_its_model_hangs() {
     for (hang, pause) in (1..).zip(pauses) {
         assert!(pause < Duration::from_secs(5), "hang {hang} paused a reply for {pause:?}");
     }
+}
+
+/// No anchor would do better than another, so a reply must not be passed between them for ever.
+#[test]
+fn replies_finish_although_every_anchors_passes_suddenly_take_many_seconds() {
+    let mut cluster = Cluster::start();
+    let slowdowns = cluster.slowdowns.clone();
+    cluster.with_gateway(0, async move |gateway| {
+        let mut short = long(0);
+        short.chat.max_tokens = Some(10);
+        gateway.open(short.clone()).await.unwrap();
+        gateway.follow(0).await;
+        gateway.until(|it| it.replies[&0].tokens.len() >= 4).await;
+        let factor = Duration::from_secs(5).div_duration_f64(Cost::reference().pass(1, 0));
+        slowdowns.lock().unwrap().extend((0..3).map(|anchor| (AnchorId(anchor), factor)));
+        gateway.until_all_end().await;
+        assert_eq!(gateway.replies[&0].tokens, truth_of(&short));
+    });
 }

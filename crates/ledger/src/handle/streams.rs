@@ -1,6 +1,6 @@
 //! Opening streams, committing their tokens, and reading them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
 use protocol::cells::Routing;
@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, Outcome};
 use crate::local::Applier;
-use crate::placement::Tombstones;
+use crate::placement::{Tombstones, are_apart};
 use crate::state::{Running, Stream};
 use crate::{Follower, Lookup, NO_LEASE, StreamRequest};
 
@@ -198,10 +198,15 @@ impl Ledger {
         streams.filter(|&stream| state.streams().reply(stream).is_none()).collect()
     }
 
-    /// The streams that this anchor may prefill as their standby.
-    pub fn standby_streams(&self) -> Vec<StandbyStream> {
+    /// The streams that this anchor may prefill as their standby. Unless its link is too slow to bring
+    /// their KV blocks, those are only the streams that run on other sites.
+    pub fn standby_streams(&self, is_link_slow: bool) -> Vec<StandbyStream> {
         let (has_joined, state) = (self.has_joined(), self.local.state());
-        let streams = state.streams().running().iter();
+        let owners = state.anchors().members().map(|member| member.id);
+        let owners =
+            owners.filter(|&owner| is_link_slow || are_apart(&state, owner, self.local.anchor));
+        let streams =
+            BTreeMap::from_iter(owners.flat_map(|owner| state.streams_of(owner))).into_iter();
         let streams = streams.filter(|(_, it)| has_joined && it.may_prefill_on(self.local.anchor));
         streams.map(|(_, stream)| as_standby(stream)).collect()
     }

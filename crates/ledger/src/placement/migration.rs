@@ -167,6 +167,7 @@ impl Plan<'_> {
             if there < (1.0 - self.policy.imbalance) * here
                 && (holding.private_streams == 0 || hosts.contains(&standby) || !from.is_fast())
                 && to.has_room(holding.reserved)
+                && !are_apart(state, owner, standby)
                 && self.is_worth_the_risk(stream, standby)
                 && self.departures.is_due(stream)
                 && self.has_time(standby, stream)

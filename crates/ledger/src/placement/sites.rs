@@ -1,7 +1,8 @@
 //! What placement does differently when the anchors are on several sites.
 //!
 //! Tokens cross sites, but KV blocks never do: they are thousands of times as large. So a lost site takes
-//! its streams' standbys with it, and the other sites prefill those streams again.
+//! its streams' standbys with it, and the other sites prefill those streams again. Only an anchor that is
+//! alone on its site has standbys elsewhere, which compute the blocks themselves as its streams run.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ pub(super) const FAR_SHARE_OF_PEERS: f32 = 2.0 / 3.0;
 /// it a [suspect](super::crashing_streams).
 const LOSSES_TO_LEAVE: usize = 2;
 
-pub(super) fn are_apart(state: &State, one: AnchorId, other: AnchorId) -> bool {
+pub(crate) fn are_apart(state: &State, one: AnchorId, other: AnchorId) -> bool {
     let both = state.anchors().get(one).zip(state.anchors().get(other));
     both.is_some_and(|(one, other)| one.member.site.is_apart_from(&other.member.site))
 }

@@ -54,6 +54,9 @@ impl Plan<'_> {
         let working =
             standby.filter(|it| self.loads.anchors.get(it).is_some_and(|it| it.available));
         let (Some(standby), Some(best)) = (working, best) else { return working != best };
+        if are_apart(self.state, owner, standby) && !are_apart(self.state, owner, best) {
+            return true;
+        }
         let load = &self.loads.anchors[&owner];
         let gain = self.burden(owner, standby).saturating_sub(self.burden(owner, best));
         let is_uneven = gain > (load.holding.context / 4).max(2 * UNMIRRORED_TOKENS);
@@ -63,13 +66,18 @@ impl Plan<'_> {
     /// The best standby for a stream of `owner`: the other anchor on its site with the least burden. The
     /// copies that an anchor gets from all owners count too. Otherwise every owner would pick the emptiest
     /// anchor, whose traffic would then grow with the size of the cluster.
+    ///
+    /// An anchor that is alone on its site gets a standby on another, from ledger version 21. An earlier
+    /// release would send KV blocks there.
     fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
         let received = |standby| -> u64 {
             self.loads.anchors.values().filter_map(|it| it.copies.get(&standby)).sum()
         };
-        let is_neighbour = |&id: &AnchorId| id != owner && !are_apart(self.state, id, owner);
-        let others = self.loads.available().map(|(id, _)| id).filter(is_neighbour);
-        others.min_by_key(|&standby| self.burden(owner, standby) + received(standby) / 2)
+        let is_far = |id| are_apart(self.state, id, owner);
+        let is_allowed =
+            |&id: &AnchorId| id != owner && (self.state.version() >= 21 || !is_far(id));
+        let others = self.loads.available().map(|(id, _)| id).filter(is_allowed);
+        others.min_by_key(|&id| (is_far(id), self.burden(owner, id) + received(id) / 2))
     }
 
     /// How costly it would be for `standby` to take over from `owner`, in tokens: all the copies
