@@ -7,6 +7,8 @@ All of them finished. But [A15](verdicts.md) counts any unstreamed reply of over
 ## Cause
 A request may ask for as many tokens as the context holds, and that is more than an anchor can make in 90 s. A client that does not stream is sent nothing until all of them are there.
 
+A pass takes 22 ms at the reference cost, and a private stream with no drafts gets one token from each. So 8,000 tokens take 176 s on an idle cluster.
+
 ## What was tried
 Nothing was built, since each way to keep the limit breaks another promise.
 

@@ -18,3 +18,4 @@ On three anchors, the second stream of a prompt gets no discount, so fewer reque
 ## Test
 `after_every_round_each_anchors_streams_could_be_placed_without_it` runs seeded mixes of shared prompts, choices, drains and restarts on three to five anchors, and crashes each anchor in a copy of every state.
 It failed without the fix, as did `a_failover_does_not_change_what_the_streams_reserve` and `streams_that_share_their_prompts_in_pairs_all_fit_on_the_survivors`.
+On real anchors, the case that showed the bug now pauses replies for 1.3 s.
