@@ -15,7 +15,6 @@ use crate::service::Service;
 const CATCHING_UP: Duration = Duration::from_secs(15);
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a key works that is not listed")]
 async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
     let Service { first, mut directory, second: _second, .. } = Service::start().await;
     let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
@@ -42,7 +41,6 @@ async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the link's target is still the old backup")]
 async fn a_backup_to_a_link_replaces_the_links_target() {
     let (server, safe) = (pilot().await, tempfile::tempdir().unwrap());
     let (target, link) = (safe.path().join("backup"), server.path("/backup"));

@@ -81,13 +81,25 @@ impl Identity {
 
     /// The generation of `node`, if it is a certificate of this cluster, with its key.
     pub fn verify(&self, node: &str) -> Result<Generation, BadCertificate> {
-        let certificate = CertificateDer::from(certificate_in(node)?);
-        if let Some(member) = &self.0 {
-            let now = member.clock.current_time().unwrap_or_else(UnixTime::now);
-            verifier(&member.authority)?.verify_client_cert(&certificate, &[], now)?;
+        let certificate = certificate_in(node)?;
+        self.verify_issuer(&certificate)?;
+        if self.0.is_some() {
             public_acceptor(ByName::of_node(node)?)?;
         }
         Ok(Generation::of(&certificate))
+    }
+
+    /// Fails unless this cluster's authority has issued `certificate`, which is in DER.
+    pub fn verify_issuer(&self, certificate: &[u8]) -> Result<(), BadCertificate> {
+        if let Some(member) = &self.0 {
+            let now = member.clock.current_time().unwrap_or_else(UnixTime::now);
+            verifier(&member.authority)?.verify_client_cert(
+                &CertificateDer::from(certificate),
+                &[],
+                now,
+            )?;
+        }
+        Ok(())
     }
 
     /// Uses the certificate in `node` from now on, as do all clones and their acceptors.
@@ -108,6 +120,11 @@ impl Identity {
     /// How long ago [`replace`](Self::replace) was last called, if it has been.
     pub(crate) fn since_replaced(&self) -> Option<Duration> {
         Some(read(&self.0.as_ref()?.replaced)?.elapsed())
+    }
+
+    /// The oldest generation that is still valid, going by every certificate that this identity has met.
+    pub fn oldest_valid(&self) -> u32 {
+        self.0.as_ref().map_or(0, |member| member.floor.get())
     }
 
     /// The certificate of the cluster's authority, in DER.

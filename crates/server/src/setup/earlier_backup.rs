@@ -21,7 +21,9 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         made_at_s: _,
         is_current: _,
         export: export @ Export { ledger: _, keys: _, page },
+        peer_access,
         daily_totals: SavedUsage(totals),
+        terminals,
         anchors,
         rest_of_service,
         former_members,
@@ -54,6 +56,11 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
     if let Some((name, value)) = restrictions(earlier)?.beyond(restrictions(&new)?).first() {
         bail!("it has `{name} = \"{value}\"`, which this server lacks");
     }
+    if let Some((name, value)) =
+        Restrictions::from(*peer_access).beyond(new.peer_access.into()).first()
+    {
+        bail!("it has `{name} = \"{value}\"`, which no longer binds the service");
+    }
     if installation::own_name(&settings(earlier)?) != installation::own_name(&settings(&new)?) {
         check_other_servers_files(earlier, &new)?;
     }
@@ -68,6 +75,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
     }
     new.daily_totals.0 =
         latest_copies(new.daily_totals.0.into_iter().chain(totals.iter().cloned()));
+    new.terminals.carry_over(terminals);
     let members = anchors.iter().chain(rest_of_service).chain(former_members);
     let former =
         members.filter(|it| !new.anchors.contains(it) && !new.rest_of_service.contains(it));

@@ -3,6 +3,7 @@
 //! The server may not be bare. Whatever it has that the inviter lacks is kept, or else the command refuses.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -59,12 +60,19 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
          empty /etc/draftmesh and /var/lib/draftmesh, and run this again"
     );
     check_ledger(here, &offered, &settings, bundle.needs_bare_server).await?;
+    let (files, is_restore) = additions_in(&message, &settings);
     if !offered.awaits_founding() {
         check_keys(here, &offered)?;
+    } else if is_restore && !bundle.needs_bare_server {
+        // The old cluster may know this server's address, and not the inviter's.
+        let name = own_name(&settings).unwrap_or_default();
+        let own = old_cluster::listen_address(&name, Ipv4Addr::UNSPECIFIED.into());
+        old_cluster::check_no_anchor_calls(&offered.identity, &own, true).await?;
     }
     let (present, environment) =
         (here.read_settings().unwrap_or_default(), environment::read(here)?);
-    Restrictions::of(&present, &environment).impose(&mut settings, &environment, "this server")?;
+    let own = Restrictions::of(&present, &environment);
+    let kept = own.impose(&mut settings, &environment, "this server")?;
 
     let mut io = BufReader::with_capacity(BUFFER_BYTES, io);
     let staged = here.models().stage()?;
@@ -84,12 +92,13 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     keys::open(&here.secrets_path())?.fill(&bundle.secrets)?;
     if offered.awaits_founding() {
         here.secrets().forget_cluster();
+        // A witness's settings bind no anchor, so a restore takes them from its folder.
+        here.secrets().set_founding_access(here.secrets().saved_access()?.choice.and(kept))?;
     }
-    let files = files_in(&message, &settings);
     named_files::report_differences(here, &files, "the inviter's");
     named_files::write_missing(here, &files, &settings)?;
     if let Some(key) = &bundle.operator_key {
-        write_private(&here.file(OPERATOR_KEY), key)?;
+        take_operator_key(here, key)?;
     }
     bundle.server_key.save(&here.data())?;
     replace_settings(here, &settings)?;
@@ -98,15 +107,37 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     Ok(io.shutdown().await?)
 }
 
-/// The files that follow the [`Bundle`] in `message`, if they are ones that `settings` name.
-fn files_in(message: &[u8], settings: &Table) -> BTreeMap<String, SavedFile> {
-    let sent = protocol::decode::<(Bundle, BTreeMap<String, SavedFile>)>(message);
-    let mut files = sent.map(|(_, files)| files).unwrap_or_default();
+/// Writes the inviter's operator key, unless this server has one that works.
+fn take_operator_key(here: &Installation, offered: &str) -> Result<()> {
+    let (path, keys) = (here.file(OPERATOR_KEY), here.secrets().export()?.keys);
+    if let Some(own) = text_file::read(&path).ok().filter(|own| own.trim() != offered.trim()) {
+        if keys.find(own.trim()).is_some() {
+            println!(
+                "This server keeps its own {CONFIG}/{OPERATOR_KEY}, which differs from the inviter's."
+            );
+            return Ok(());
+        }
+        // Another machine's folder may yet bring that key to a restore.
+        if !keys.knows(own.trim()) {
+            write_private(&path.with_added_extension("former"), &own)?;
+            println!(
+                "This server had another operator key, which is now in {CONFIG}/{OPERATOR_KEY}.former."
+            );
+        }
+    }
+    Ok(write_private(&path, offered)?)
+}
+
+/// The files that follow the [`Bundle`] in `message`, if they are ones that `settings` name, and whether it
+/// comes from a restore.
+fn additions_in(message: &[u8], settings: &Table) -> (BTreeMap<String, SavedFile>, bool) {
+    let sent = protocol::decode::<(Bundle, BTreeMap<String, SavedFile>, bool)>(message);
+    let (mut files, is_restore) = sent.map(|it| (it.1, it.2)).unwrap_or_default();
     files.retain(|name, _| {
         named_files::is_named(settings, name)
             && ![SETTINGS, environment::FILE].contains(&name.as_str())
     });
-    files
+    (files, is_restore)
 }
 
 /// Refuses to replace the secrets of another cluster, or certificates that are later than the `offered` ones.
