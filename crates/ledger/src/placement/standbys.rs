@@ -53,7 +53,9 @@ impl Plan<'_> {
         }
         let working =
             standby.filter(|it| self.loads.anchors.get(it).is_some_and(|it| it.available));
-        let (Some(standby), Some(best)) = (working, best) else { return working != best };
+        let (Some(standby), Some(best)) = (working, best) else {
+            return working.is_none() && best.is_some();
+        };
         if are_apart(self.state, owner, standby) && !are_apart(self.state, owner, best) {
             return true;
         }
@@ -74,8 +76,9 @@ impl Plan<'_> {
             self.loads.anchors.values().filter_map(|it| it.copies.get(&standby)).sum()
         };
         let is_far = |id| are_apart(self.state, id, owner);
-        let is_allowed =
-            |&id: &AnchorId| id != owner && (self.state.version() >= 21 || !is_far(id));
+        // The streams of an anchor that is draining are about to be prefilled by their new owners.
+        let may_be_far = self.state.version() >= 21 && self.loads.anchors[&owner].available;
+        let is_allowed = |&id: &AnchorId| id != owner && (may_be_far || !is_far(id));
         let others = self.loads.available().map(|(id, _)| id).filter(is_allowed);
         others.min_by_key(|&id| (is_far(id), self.burden(owner, id) + received(id) / 2))
     }

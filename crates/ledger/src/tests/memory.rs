@@ -12,7 +12,7 @@ use crate::local::Replay;
 
 /// The ledger is given this fraction of the default room, and what it takes is multiplied again.
 const SCALE: u64 = 16;
-/// What an anchor's 1.5 GiB leave, beside its grammars' 740 MiB.
+/// What an anchor's 1.5 GiB leave, beside its grammars and a margin.
 const OWN_MIB: u64 = 1536 - 740;
 const IS_CHILD: &str = "DRAFTMESH_TEST_MEASURES_MEMORY";
 
