@@ -11,6 +11,7 @@ use link::{Identity, Incoming, Link, Links, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::Address;
+use protocol::cells::operating::SecretsOrigin;
 use replication::Disk;
 use tokio::task::JoinSet;
 
@@ -70,7 +71,7 @@ impl Voter {
         };
         let mut parts = JoinSet::new();
         let directory = (settings.role == Role::Directory).then(|| {
-            let origin = secrets.as_ref().and_then(secrets::Folder::origin);
+            let origin = secrets.as_ref().map_or(SecretsOrigin::Unchecked, secrets::Folder::origin);
             let (directory, work) = Directory::new(ledger.clone(), links, origin, registry);
             parts.spawn(async { match work.await {} });
             directory

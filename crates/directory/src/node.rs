@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledger::Ledger;
 use link::{Link, Links};
 use prometheus_client::registry::Registry;
-use protocol::ClusterId;
+use protocol::cells::operating::SecretsOrigin;
 use protocol::cells::{RouteRequest, Routing};
 use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::page::PageRefusal;
@@ -25,18 +25,18 @@ pub struct Directory {
     cells: Arc<CurrentLinks>,
     routes: Routes,
     lender: Lender,
-    origin: Option<ClusterId>,
+    origin: SecretsOrigin,
 }
 
 impl Directory {
     /// Also returns the work that must run for as long as the node does.
     ///
-    /// `origin` is the cluster whose keys this node's secrets were copied from, if that is known. No other
+    /// `origin` says which cluster's keys this node's secrets were copied from. No other
     /// cluster may found a service here, since the first would go on with the same keys and miss its revocations.
     pub fn new(
         ledger: Ledger,
         links: Links,
-        origin: Option<ClusterId>,
+        origin: SecretsOrigin,
         registry: &mut Registry,
     ) -> (Self, impl Future<Output = Infallible> + use<>) {
         let metrics = Metrics::new(registry);

@@ -7,14 +7,16 @@ use ledger::DirectoryCommand;
 use link::Link;
 use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
-use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
+use protocol::cells::operating::{
+    CellChange, CellsError, CellsRequest, SecretsOrigin, ServiceStatus,
+};
 use protocol::{Address, CellId, ClusterId};
 
 use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
 use crate::{copies, hand_over, model_names};
 
 /// Answers each request, until the link ends. `origin` is as for [`Directory::new`](crate::Directory::new).
-pub(crate) async fn serve(cells: &CurrentLinks, origin: Option<ClusterId>, link: Link) {
+pub(crate) async fn serve(cells: &CurrentLinks, origin: SecretsOrigin, link: Link) {
     let version = link.version();
     let (mut answers, mut requests) = link.split();
     while let Ok(request) = requests.recv().await
@@ -26,7 +28,7 @@ pub(crate) async fn serve(cells: &CurrentLinks, origin: Option<ClusterId>, link:
 
 async fn answer(
     cells: &CellLinks,
-    origin: Option<ClusterId>,
+    origin: SecretsOrigin,
     request: CellsRequest,
 ) -> Result<ServiceStatus, CellsError> {
     if !cells.ledger.has_joined() || cells.ledger.catch_up().await.is_err() {
@@ -86,7 +88,7 @@ async fn cluster_at(cells: &CellLinks, anchors: &[Address]) -> Result<CellStatus
 /// Only records the cell. The leader then enrols it.
 async fn add(
     cells: &CellLinks,
-    origin: Option<ClusterId>,
+    origin: SecretsOrigin,
     anchors: &[Address],
 ) -> Result<ClusterId, CellsError> {
     let status = cluster_at(cells, anchors).await?;
@@ -99,7 +101,7 @@ async fn add(
         return Err(CellsError::SameId(other));
     }
     let enrolled = status.copy;
-    if layout.is_new() && enrolled.is_none() && origin.is_some_and(|origin| origin != cluster) {
+    if layout.is_new() && enrolled.is_none() && !origin.admits(cluster) {
         return Err(CellsError::NotFirst);
     }
     if layout.cell_of(cluster).is_none() {

@@ -149,7 +149,6 @@ fn a_directory_with_a_services_secrets_takes_no_new_cluster_before_a_cell_of_tha
 }
 
 #[test]
-#[should_panic(expected = "a new cluster founded a second service")]
 fn a_directory_whose_secrets_were_copied_by_hand_takes_no_new_cluster_before_a_cell() {
     let scratch = tempfile::tempdir().unwrap();
     let [of_cell, copy] = ["cell", "copy"].map(|name| Folder::at(scratch.path().join(name)));

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use link::{Links, Tcp};
+use protocol::cells::operating::SecretsOrigin;
 use replication::operator;
 use secrets::{Folder, KeyLimits, Kind, Role, create_folder, write_private};
 
@@ -62,6 +63,7 @@ pub(super) fn ensure_another(data: &str, name: &str) -> Result<String> {
         files.retain(|(name, _)| name.ends_with(".pem"));
         Folder::at(&path).fill(&files)?;
     }
+    Folder::at(&path).set_origin(SecretsOrigin::Unchecked)?;
     forget_cluster(Path::new(&path));
     Ok(path)
 }

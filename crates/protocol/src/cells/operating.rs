@@ -6,7 +6,25 @@ use serde::{Deserialize, Serialize};
 
 use super::Layout;
 use super::enrolment::CellStatus;
-use crate::{Address, CellId};
+use crate::{Address, CellId, ClusterId};
+
+/// Whose secrets a directory has, and so which cluster may found a service there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SecretsOrigin {
+    /// They were copied from this cluster.
+    Cluster(ClusterId),
+    /// The command that made them also adds the first cell, so that needs no check.
+    Unchecked,
+    /// They were copied before any cluster was founded, so a service may be using them by now.
+    Unknown,
+}
+
+impl SecretsOrigin {
+    /// Whether `cluster`, which no directory has enrolled, may be the first cell.
+    pub fn admits(self, cluster: ClusterId) -> bool {
+        [Self::Unchecked, Self::Cluster(cluster)].contains(&self)
+    }
+}
 
 /// A request to a node of the directory. Each can be repeated without harm, and is answered with a
 /// [`ServiceStatus`] or a [`CellsError`].
@@ -100,9 +118,10 @@ pub enum CellsError {
     SeveralClusters(Address),
     /// The cluster would found a second service with the keys of the first.
     #[error(
-        "this directory's secrets are those of another cluster, which no revocation would reach; add \
+        "this directory's secrets may be those of another cluster, which no revocation would reach; add \
          that cluster first, or any cell of its service. If all of them are gone, `draftmesh restore` \
-         a backup"
+         a backup. If there never was another, found the directory anew, with a folder that `draftmesh \
+         secrets copy` makes from that of one of this cluster's anchors"
     )]
     NotFirst,
     /// The cluster was this cell, and would serve replies that have been reported as erased.

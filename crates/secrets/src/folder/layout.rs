@@ -1,6 +1,7 @@
 //! A folder's record of the service that its cluster is part of.
 
 use protocol::cells::Layout;
+use protocol::cells::operating::SecretsOrigin;
 use protocol::{Address, ClusterId};
 
 use super::{ANCHORS, CLUSTER, EXPORT, Folder, GATEWAY_LAYOUT, LAYOUT};
@@ -25,16 +26,26 @@ impl Folder {
 
     /// The only cluster that can found a service with these secrets, and leave out no other that has them.
     /// For the secrets of several cells it is their directory, since none of the cells could.
-    pub fn origin(&self) -> Option<ClusterId> {
-        match self.layout().filter(|layout| !layout.cells.is_empty()) {
+    pub fn origin(&self) -> SecretsOrigin {
+        let cluster = match self.layout().filter(|layout| !layout.cells.is_empty()) {
             Some(layout) if layout.cells.len() > 1 => Some(layout.directory.cluster),
             Some(layout) => layout.cells.values().next().map(|cell| cell.description.cluster),
-            None => serde_json::from_str(&self.read_own(ORIGIN).ok()?).ok()?,
-        }
+            None => match serde_json::from_str(&self.read_own(ORIGIN).unwrap_or_default()) {
+                Ok(recorded) => recorded,
+                Err(_) => return SecretsOrigin::Unknown,
+            },
+        };
+        cluster.map_or(SecretsOrigin::Unchecked, SecretsOrigin::Cluster)
     }
 
-    fn set_origin(&self, origin: Option<ClusterId>) -> Result<(), Error> {
-        self.write(ORIGIN, &(serde_json::to_string(&origin).expect("it is a number") + "\n"))
+    /// Records that, for as long as the folder has no layout with a cell in it.
+    pub fn set_origin(&self, origin: SecretsOrigin) -> Result<(), Error> {
+        let cluster = match origin {
+            SecretsOrigin::Cluster(cluster) => Some(cluster),
+            SecretsOrigin::Unchecked => None,
+            SecretsOrigin::Unknown => return Ok(()),
+        };
+        self.write(ORIGIN, &(serde_json::to_string(&cluster).expect("it is a number") + "\n"))
     }
 
     /// The layout that a gateway starts from: the later of the anchor's and its own.
@@ -71,7 +82,11 @@ impl Folder {
         new.make()?;
         new.set_founding_access(self.saved_access()?.choice)?;
         new.fill(&self.files_for_new_cluster(&[])?)?;
-        new.set_origin(new.origin().or(self.cluster()?))
+        let own = self.cluster()?.or(self.export()?.ledger.map(|ledger| ledger.cluster));
+        new.set_origin(match new.origin() {
+            known @ SecretsOrigin::Cluster(_) => known,
+            _ => own.map_or(SecretsOrigin::Unknown, SecretsOrigin::Cluster),
+        })
     }
 
     /// Forgets the service, so that a cluster which is founded from this folder is on its own.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use link::{Links, Network, Tcp, ToAnchors};
 use protocol::Address;
+use protocol::cells::operating::SecretsOrigin;
 use secrets::{Contents, Role, is_later, write_private, write_public};
 use tokio::fs::File;
 use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
@@ -94,6 +95,9 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
         here.secrets().forget_cluster();
         // A witness's settings bind no anchor, so a restore takes them from its folder.
         here.secrets().set_founding_access(here.secrets().saved_access()?.choice.and(kept))?;
+    }
+    if bundle.needs_bare_server {
+        here.secrets().set_origin(SecretsOrigin::Unchecked)?;
     }
     named_files::report_differences(here, &files, "the inviter's");
     named_files::write_missing(here, &files, &settings)?;
