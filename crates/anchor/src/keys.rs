@@ -107,6 +107,10 @@ async fn answer(
             ledger.inherit_choice(choice);
             Ok(Reply::AccessChoice(choice))
         }
+        Request::ReadMembers => {
+            let folder = folder()?;
+            Ok(Reply::Members(spawn_blocking(move || folder.anchors()).await?))
+        }
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { .. } | Request::Change(_)

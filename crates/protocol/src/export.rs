@@ -10,7 +10,7 @@ use crate::cluster::{LedgerId, MembershipId};
 use crate::holdings::{Holdings, Withdrawals};
 use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
 use crate::page::Page;
-use crate::{AccessChoice, StreamId, usage};
+use crate::{AccessChoice, Address, StreamId, usage};
 
 /// A copy of a ledger's keys and page, or what a ledger is to begin with.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -94,6 +94,8 @@ pub enum Request {
     ReadAccessChoice,
     /// Has a founding take this choice over too. This needs link version 15.
     InheritAccessChoice(AccessChoice),
+    /// Asks for the members that the anchor's secrets folder lists. This needs link version 15, and no ledger.
+    ReadMembers,
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -128,6 +130,8 @@ pub enum Reply {
     Certificates(Vec<Vec<u8>>),
     /// To `ReadAccessChoice` and `InheritAccessChoice`.
     AccessChoice(AccessChoice),
+    /// To `ReadMembers`.
+    Members(Vec<Address>),
 }
 
 #[cfg(test)]

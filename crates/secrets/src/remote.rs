@@ -5,7 +5,7 @@ mod holdings;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{select_ok, try_join_all};
+use futures::future::{join_all, select_ok, try_join_all};
 use link::{Identity, Links, Purpose, Receiver, Sender};
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
@@ -116,6 +116,19 @@ async fn ask_for_choice(
     };
     let choice = |reply| if let Reply::AccessChoice(it) = reply { Some(it) } else { None };
     connection.ask(&request, choice).await
+}
+
+/// `anchors`, and then any other member that the folder of one of them lists. A service's layout has only a
+/// cell's anchors, so this finds its witnesses.
+pub async fn with_other_members(links: &Links, anchors: &[Address]) -> Vec<Address> {
+    let listed = |reply| if let Reply::Members(it) = reply { Some(it) } else { None };
+    let ask = async |address| {
+        holdings::open(links, address).await.ok()??.ask(&Request::ReadMembers, listed).await.ok()
+    };
+    let others = BTreeSet::from_iter(
+        join_all(anchors.iter().map(ask)).await.into_iter().flatten().flatten(),
+    );
+    anchors.iter().cloned().chain(others.into_iter().filter(|it| !anchors.contains(it))).collect()
 }
 
 async fn ask_for_folders(

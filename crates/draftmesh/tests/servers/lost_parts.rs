@@ -1,5 +1,6 @@
 //! The runbooks for a service that has lost a cell, its directory, or everything.
 
+use crate::restores::Safe;
 use crate::rig::{Server, answer_to, until};
 use crate::service::{Service, ask, names, set_up};
 
@@ -115,4 +116,39 @@ async fn a_services_backup_is_restored_only_once_every_part_is_lost() {
     first[1].until_status_says("All 3 anchors are serving.\n").await;
     assert_eq!(ask(&first[1], &key).await.0, 200);
     first[2].run("secrets revoke DIR later").await;
+}
+
+async fn service_whose_second_cell_has_a_witness() -> (Service, [Server; 1]) {
+    let (mut service, mut witness) = (Service::start().await, [Server::bare()]);
+    service.second[0].invite(&format!("invite --witness {}", witness[0].name), &mut witness).await;
+    for server in &service.second {
+        until(async || server.secrets().anchors().contains(&witness[0].address())).await;
+    }
+    (service, witness)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_not_restored_beside_another_cells_witness() {
+    let (Service { mut first, mut directory, mut second, .. }, _witness) =
+        service_whose_second_cell_has_a_witness().await;
+    let safe = Safe::of(&first[0]).await;
+    for machines in [&mut first, &mut directory, &mut second] {
+        lose(machines).await;
+    }
+    let refusal = safe.restore(&first[0], "--no-standby").refusal().await;
+    assert!(refusal.contains("still has the service's keys"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_is_recovered_from_its_witness_by_a_command_in_another_cell() {
+    let (Service { first, directory: _directory, mut second, .. }, _witness) =
+        service_whose_second_cell_has_a_witness().await;
+    stop(&mut second).await;
+    for server in &mut second {
+        server.lose_data().await;
+        server.start();
+        until(async || first[0].is_accepted_by(server).await).await;
+    }
+    first[0].run("anchors recover --cell 1 --yes").await;
+    until(async || first[0].http("GET /health", "", "").await.1["anchors_serving"] == 6).await;
 }

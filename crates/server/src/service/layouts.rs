@@ -9,6 +9,7 @@ use protocol::Address;
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Layout, Part};
 use secrets::Folder;
+use secrets::remote::with_other_members;
 
 use crate::maintenance::{Session, known_anchors, links};
 
@@ -47,7 +48,14 @@ pub(crate) async fn addresses_of(
     Ok(match part {
         Part::Directory => layout.directory_nodes,
         Part::Cell(id) => {
-            layout.cells.remove(&id).ok_or(CellsError::Unknown(id))?.description.anchors
+            let cell = layout.cells.remove(&id).ok_or(CellsError::Unknown(id))?;
+            let (folder, mut known) = (Folder::at(secrets), cell.description.anchors);
+            if folder.membership().is_some_and(|it| it.ledger.cluster == cell.description.cluster) {
+                known.extend(Vec::from_iter(
+                    folder.anchors().into_iter().filter(|it| !known.contains(it)),
+                ));
+            }
+            with_other_members(&links(secrets)?, &known).await
         }
     })
 }

@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use protocol::Address;
+use secrets::remote::with_other_members;
 use secrets::{Folder, SavedUsage};
 
 use super::backup_file::{Backup, Certificates};
 use super::installation::{JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
 use super::named_files::{self, SavedFile};
 use super::{earlier_backup, environment, restrictions, saved_usage};
+use crate::maintenance::links;
 use crate::secrets::keys::Keys;
 
 /// The flags of `draftmesh backup`.
@@ -51,7 +53,8 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
         );
     }
     let (anchors, layout) = (folder.anchors(), folder.layout().unwrap_or_default());
-    let everyone = layout.parts().flat_map(|(_, addresses)| addresses);
+    let listed = Vec::from_iter(layout.parts().flat_map(|(_, addresses)| addresses).cloned());
+    let everyone = with_other_members(&links(&secrets)?, &listed).await;
     let mut backup = Backup {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
@@ -59,7 +62,7 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
         peer_access,
         daily_totals: SavedUsage(totals),
         terminals,
-        rest_of_service: everyone.filter(|it| !anchors.contains(it)).cloned().collect(),
+        rest_of_service: everyone.into_iter().filter(|it| !anchors.contains(it)).collect(),
         anchors,
         former_members: BTreeSet::new(),
         certificates,
