@@ -111,6 +111,7 @@ async fn answer(
             let folder = folder()?;
             Ok(Reply::Members(spawn_blocking(move || folder.anchors()).await?))
         }
+        Request::ReadEmbeddingModels => Ok(Reply::EmbeddingModels(ledger.embedding_models())),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { .. } | Request::Change(_)

@@ -1,4 +1,4 @@
-//! Commits the daily totals and the terminals that `draftmesh restore` has left in the secrets folder.
+//! Commits the daily totals and the other records that `draftmesh restore` has left in the secrets folder.
 
 use std::time::Duration;
 
@@ -13,12 +13,17 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 
 pub(crate) async fn commit(folder: Folder, ledger: Ledger) {
     let reader = folder.clone();
-    let read =
-        move || reader.restored_usage().and_then(|it| Ok((it, reader.restored_terminals()?)));
-    let (sheets, terminals) = match spawn_blocking(read).await {
-        Ok(Ok(both)) => both,
+    let read = move || -> Result<_, secrets::Error> {
+        Ok((
+            reader.restored_usage()?,
+            reader.restored_terminals()?,
+            reader.restored_embedding_models()?,
+        ))
+    };
+    let (sheets, terminals, embedding_models) = match spawn_blocking(read).await {
+        Ok(Ok(records)) => records,
         Ok(Err(error)) => {
-            return tracing::warn!(%error, "cannot restore the daily totals and the terminals");
+            return tracing::warn!(%error, "cannot restore the backup's records");
         }
         Err(_) => return,
     };
@@ -30,6 +35,11 @@ pub(crate) async fn commit(folder: Folder, ledger: Ledger) {
     }
     for part in terminals.chunks(PAGE_ROWS) {
         while ledger.restore_terminals(part.into()).await.is_err() {
+            sleep(BETWEEN_ATTEMPTS).await;
+        }
+    }
+    for (name, digest) in embedding_models {
+        while !matches!(ledger.record_embedding_model(name.clone(), digest).await, Ok(Some(_))) {
             sleep(BETWEEN_ATTEMPTS).await;
         }
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
-use protocol::export::Export;
+use protocol::export::{EmbeddingDigests, Export};
 use protocol::usage::Today;
 use protocol::{Address, AnchorId, ClusterId, PeerAccess, SavedAccess, Site};
 use replication::OldFormats;
@@ -77,6 +77,8 @@ pub struct Settings {
     pub peer_access: PeerAccess,
     /// What its secrets folder says was kept from them when it started.
     pub saved_access: SavedAccess,
+    /// A backup's record of the embedding models, which outranks what any gateway has.
+    pub restored_embedding_models: EmbeddingDigests,
     /// The most tokens that this anchor can cache.
     pub cache_tokens: u64,
     /// The size of its KV blocks. A stream reserves whole ones. An anchor takes it from its model.
@@ -140,6 +142,7 @@ impl Settings {
             peer_address: Address::new(),
             peer_access: PeerAccess::FULL,
             saved_access: SavedAccess::default(),
+            restored_embedding_models: EmbeddingDigests::new(),
             cache_tokens,
             block_tokens: 0,
             kept_copies: false,

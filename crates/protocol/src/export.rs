@@ -3,6 +3,8 @@
 //!
 //! Every secrets folder and every backup has an [`Export`]. A ledger imports one only as it is founded.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeCount;
@@ -11,6 +13,9 @@ use crate::holdings::{Holdings, Withdrawals};
 use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
 use crate::page::Page;
 use crate::{AccessChoice, Address, StreamId, usage};
+
+/// The digest of the files that each embedding model's name means.
+pub type EmbeddingDigests = BTreeMap<String, [u8; 32]>;
 
 /// A copy of a ledger's keys and page, or what a ledger is to begin with.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,6 +101,8 @@ pub enum Request {
     InheritAccessChoice(AccessChoice),
     /// Asks for the members that the anchor's secrets folder lists. This needs link version 15, and no ledger.
     ReadMembers,
+    /// Asks for the digests of the embedding models in the anchor's replica. This needs link version 15.
+    ReadEmbeddingModels,
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -132,6 +139,8 @@ pub enum Reply {
     AccessChoice(AccessChoice),
     /// To `ReadMembers`.
     Members(Vec<Address>),
+    /// To `ReadEmbeddingModels`.
+    EmbeddingModels(EmbeddingDigests),
 }
 
 #[cfg(test)]

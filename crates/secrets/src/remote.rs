@@ -9,7 +9,7 @@ use futures::future::{join_all, select_ok, try_join_all};
 use link::{Identity, Links, Purpose, Receiver, Sender};
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
-use protocol::export::{Reply, Request, ServerChange};
+use protocol::export::{EmbeddingDigests, Reply, Request, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::{AccessChoice, Address, usage};
 
@@ -122,13 +122,31 @@ async fn ask_for_choice(
 /// cell's anchors, so this finds its witnesses.
 pub async fn with_other_members(links: &Links, anchors: &[Address]) -> Vec<Address> {
     let listed = |reply| if let Reply::Members(it) = reply { Some(it) } else { None };
-    let ask = async |address| {
-        holdings::open(links, address).await.ok()??.ask(&Request::ReadMembers, listed).await.ok()
-    };
-    let others = BTreeSet::from_iter(
-        join_all(anchors.iter().map(ask)).await.into_iter().flatten().flatten(),
-    );
+    let lists = ask_each(links, anchors, Request::ReadMembers, listed).await;
+    let others = BTreeSet::from_iter(lists.concat());
     anchors.iter().cloned().chain(others.into_iter().filter(|it| !anchors.contains(it))).collect()
+}
+
+/// The embedding models that any of `nodes` has on record. A record never changes, so this needs no quorum.
+pub async fn read_embedding_models(links: &Links, nodes: &[Address]) -> EmbeddingDigests {
+    let digests = |reply| if let Reply::EmbeddingModels(it) = reply { Some(it) } else { None };
+    ask_each(links, nodes, Request::ReadEmbeddingModels, digests)
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// The answers of those of `nodes` that have link version 15, and give one.
+async fn ask_each<T>(
+    links: &Links,
+    nodes: &[Address],
+    request: Request,
+    expect: fn(Reply) -> Option<T>,
+) -> Vec<T> {
+    let ask =
+        async |node| holdings::open(links, node).await.ok()??.ask(&request, expect).await.ok();
+    join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn ask_for_folders(

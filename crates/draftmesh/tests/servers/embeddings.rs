@@ -1,8 +1,14 @@
 //! What an operator is told of a gateway's embedding model.
 
 use std::fs;
+use std::sync::Arc;
 
-use crate::rig::{pilot, until};
+use link::{Links, Purpose, Tcp};
+use protocol::serving::{FromGateway, ToGateway};
+use secrets::Role;
+
+use crate::restores::{Safe, complete};
+use crate::rig::{Server, pilot, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn doctor_says_whether_a_gateways_embedding_model_is_ready() {
@@ -24,4 +30,39 @@ async fn doctor_says_whether_a_gateways_embedding_model_is_ready() {
     until(async || says("the embedding model cannot be loaded", false).await).await;
     std::os::unix::fs::symlink(files, folder).unwrap();
     until(async || says("has its model ready", true).await).await;
+}
+
+/// The digest that the ledger has for the name "mini", after a gateway has offered this one.
+async fn offer_digest(server: &Server, digest: [u8; 32]) -> [u8; 32] {
+    let links = Links::new(Arc::new(Tcp), server.secrets().identity(Role::Gateway).unwrap());
+    let ask = async || {
+        let (mut requests, mut news) =
+            links.dial(&server.address(), Purpose::Gateway).await.ok()?.split();
+        let request =
+            FromGateway::RecordEmbeddingModel { request_id: 0, name: "mini".into(), digest };
+        requests.send(&request).await.ok()?;
+        loop {
+            if let ToGateway::EmbeddingModel { outcome, .. } = news.recv().await.ok()? {
+                return outcome.ok()?;
+            }
+        }
+    };
+    let mut recorded = None;
+    until(async || {
+        recorded = ask().await;
+        recorded.is_some()
+    })
+    .await;
+    recorded.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_embedding_models_name_means_the_same_files_after_a_restore() {
+    let mut servers = [pilot().await, Server::bare(), Server::bare()];
+    offer_digest(&servers[0], [1; 32]).await;
+    let safe = Safe::of(&servers[0]).await;
+    servers[0].erase().await;
+    let others = format!("{} {}", servers[1].name, servers[2].name);
+    complete(safe.restore(&servers[0], &others), &mut servers).await;
+    assert_eq!(offer_digest(&servers[2], [2; 32]).await, [1; 32]);
 }

@@ -1,11 +1,18 @@
 //! Tells a gateway which files an embedding model's name means.
 
+use protocol::export::EmbeddingDigests;
 use protocol::serving::Refusal;
 
 use super::Ledger;
 use crate::command::Command;
 
 impl Ledger {
+    /// Every name that this replica has a digest for, or will take one for from a backup.
+    pub fn embedding_models(&self) -> EmbeddingDigests {
+        let recorded = self.local.state().embedding_models().all().clone();
+        self.settings.restored_embedding_models.clone().into_iter().chain(recorded).collect()
+    }
+
     /// Records `digest` unless `name` has one, and returns the one that it has. `None` while the
     /// version that is in force keeps no such record.
     pub async fn record_embedding_model(
@@ -23,6 +30,7 @@ impl Ledger {
             if self.local.state().version() < 21 {
                 return Ok(None);
             }
+            let digest = *self.settings.restored_embedding_models.get(&name).unwrap_or(&digest);
             self.try_commit(Command::RecordEmbeddingModel(name.clone(), digest)).await;
         }
         recorded().map(Some).ok_or(Refusal::Unavailable)

@@ -18,6 +18,10 @@ impl EmbeddingModels {
         self.0.get(name).copied()
     }
 
+    pub(crate) fn all(&self) -> &BTreeMap<String, [u8; 32]> {
+        &self.0
+    }
+
     pub(super) fn record(&mut self, name: String, digest: [u8; 32]) {
         if self.0.len() < MAX_NAMES {
             self.0.entry(name).or_insert(digest);

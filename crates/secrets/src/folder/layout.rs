@@ -1,8 +1,8 @@
 //! A folder's record of the service that its cluster is part of.
 
+use protocol::Address;
 use protocol::cells::Layout;
 use protocol::cells::operating::SecretsOrigin;
-use protocol::{Address, ClusterId};
 
 use super::{ANCHORS, CLUSTER, EXPORT, Folder, GATEWAY_LAYOUT, LAYOUT};
 use crate::Error;

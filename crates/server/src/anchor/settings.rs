@@ -141,6 +141,9 @@ impl Flags {
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().or(usual_peer_address).unwrap_or_default(),
             peer_access: PeerAccess { weights: self.offer.shared_weights(), ..chosen.into() },
+            restored_embedding_models: secrets
+                .restored_embedding_models()
+                .context("cannot use --secrets")?,
             saved_access: secrets.saved_access().context("cannot use --secrets")?,
             retention: self.retention,
             storage_bytes: u64::from(self.storage_mib) << 20,

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use protocol::Address;
-use secrets::remote::with_other_members;
+use secrets::remote::{read_embedding_models, with_other_members};
 use secrets::{Folder, SavedUsage};
 
 use super::backup_file::{Backup, Certificates};
@@ -32,15 +32,15 @@ pub(crate) struct Flags {
 }
 
 /// Prints nothing but the backup on standard output.
-pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
+pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Result<()> {
     let folder = Folder::at(&secrets);
     let certificates = certificates(&folder).context("cannot use --secrets")?;
     let is_piped = file == Path::new("-");
-    let keys = Keys::at(&secrets, anchors.clone())?;
+    let keys = Keys::at(&secrets, given.clone())?;
     let ((export, doubt), (totals, terminals, failures), peer_access) = tokio::try_join!(
         keys.latest(),
-        saved_usage::read(&secrets, &anchors),
-        restrictions::in_force(&secrets, &anchors),
+        saved_usage::read(&secrets, &given),
+        restrictions::in_force(&secrets, &given),
     )?;
     if let Some(reason) = &doubt {
         eprintln!(
@@ -54,7 +54,11 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     }
     let (anchors, layout) = (folder.anchors(), folder.layout().unwrap_or_default());
     let listed = Vec::from_iter(layout.parts().flat_map(|(_, addresses)| addresses).cloned());
-    let everyone = with_other_members(&links(&secrets)?, &listed).await;
+    let links = links(&secrets)?;
+    // In a service the directory has the record that counts, and the last answer for a name is kept.
+    let keepers = [&given[..], &anchors, &layout.directory_nodes].concat();
+    let (everyone, embedding_models) =
+        tokio::join!(with_other_members(&links, &listed), read_embedding_models(&links, &keepers));
     let mut backup = Backup {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
@@ -62,6 +66,7 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
         peer_access,
         daily_totals: SavedUsage(totals),
         terminals,
+        embedding_models,
         rest_of_service: everyone.into_iter().filter(|it| !anchors.contains(it)).collect(),
         anchors,
         former_members: BTreeSet::new(),

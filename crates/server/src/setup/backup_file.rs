@@ -15,6 +15,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use link::{Generation, Identity};
+use protocol::export::EmbeddingDigests;
 use protocol::{AccessChoice, Address};
 use secrets::{Export, SavedUsage};
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ pub(super) struct Backup {
     pub daily_totals: SavedUsage,
     #[serde(default)]
     pub terminals: SavedTerminals,
+    #[serde(default)]
+    pub embedding_models: EmbeddingDigests,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
     /// Where the members of any other cells and of the directory were.
@@ -165,6 +168,7 @@ pub(super) mod tests {
             peer_access: AccessChoice::default(),
             daily_totals: SavedUsage::default(),
             terminals: SavedTerminals::default(),
+            embedding_models: EmbeddingDigests::new(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
             former_members: BTreeSet::new(),

@@ -24,6 +24,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         peer_access,
         daily_totals: SavedUsage(totals),
         terminals,
+        embedding_models,
         anchors,
         rest_of_service,
         former_members,
@@ -75,6 +76,8 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
     }
     new.daily_totals.0 =
         latest_copies(new.daily_totals.0.into_iter().chain(totals.iter().cloned()));
+    new.embedding_models =
+        embedding_models.clone().into_iter().chain(new.embedding_models).collect();
     new.terminals.carry_over(terminals);
     let members = anchors.iter().chain(rest_of_service).chain(former_members);
     let former =

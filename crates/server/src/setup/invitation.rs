@@ -23,6 +23,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use link::{Acceptor, Identity, Io, Network, Tcp};
 use protocol::Address;
+use protocol::export::EmbeddingDigests;
 use secrets::{Certificates, Folder, Kind, ServerFingerprint, ServerKey};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
@@ -30,10 +31,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::{interval, timeout};
 use toml::Table;
 
+use super::environment;
 use super::installation::{CONFIG, Installation, LINK_PORT, OPERATOR_KEY, has_model};
+use super::named_files::{self, SavedFile};
 use super::restore::UNFINISHED;
 use super::restrictions::{self, Restrictions};
-use super::{environment, named_files};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_FOR_REVOCATION_EVERY: Duration = Duration::from_secs(1);
@@ -69,8 +71,15 @@ pub(super) struct NewCluster {
     pub models: Option<Vec<(PathBuf, String)>>,
 }
 
-/// Two more things are encoded after it, where release 0.2 ignores them: the files that the settings name,
-/// and whether the inviter is restoring a backup.
+/// What follows a [`Bundle`], where release 0.2 ignores it.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Additions {
+    /// The files that the settings name.
+    pub files: BTreeMap<String, SavedFile>,
+    /// If the inviter is restoring a backup, its embedding models. A gateway may first ask any anchor about one.
+    pub restored: Option<EmbeddingDigests>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Bundle {
     pub settings: String,
@@ -214,7 +223,10 @@ async fn send(
     };
     check_not_revoked(here, oldest_valid)?;
     let named = named_files::read(&here.path(CONFIG), &settings)?;
-    let bundle = protocol::encode(&(bundle, named, here.file(UNFINISHED).exists()));
+    let restored =
+        here.file(UNFINISHED).exists().then(|| here.secrets().restored_embedding_models());
+    let bundle =
+        protocol::encode(&(bundle, Additions { files: named, restored: restored.transpose()? }));
     io.write_u32(bundle.len().try_into()?).await?;
     io.write_all(&bundle).await?;
     for file in files {

@@ -2,7 +2,6 @@
 //!
 //! The server may not be bare. Whatever it has that the inviter lacks is kept, or else the command refuses.
 
-use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,8 +18,8 @@ use toml::Table;
 use super::installation::{
     self, CONFIG, Installation, LINK_PORT, OPERATOR_KEY, SETTINGS, own_name,
 };
-use super::invitation::{BUFFER_BYTES, Bundle};
-use super::named_files::{self, SavedFile};
+use super::invitation::{Additions, BUFFER_BYTES, Bundle};
+use super::named_files;
 use super::restrictions::Restrictions;
 use super::{environment, old_cluster};
 use crate::maintenance::Session;
@@ -61,10 +60,10 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
          empty /etc/draftmesh and /var/lib/draftmesh, and run this again"
     );
     check_ledger(here, &offered, &settings, bundle.needs_bare_server).await?;
-    let (files, is_restore) = additions_in(&message, &settings);
+    let Additions { files, restored } = additions_in(&message, &settings);
     if !offered.awaits_founding() {
         check_keys(here, &offered)?;
-    } else if is_restore && !bundle.needs_bare_server {
+    } else if restored.is_some() && !bundle.needs_bare_server {
         // The old cluster may know this server's address, and not the inviter's.
         let name = own_name(&settings).unwrap_or_default();
         let own = old_cluster::listen_address(&name, Ipv4Addr::UNSPECIFIED.into());
@@ -95,6 +94,9 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
         here.secrets().forget_cluster();
         // A witness's settings bind no anchor, so a restore takes them from its folder.
         here.secrets().set_founding_access(here.secrets().saved_access()?.choice.and(kept))?;
+    }
+    if let Some(embedding_models) = &restored {
+        here.secrets().set_restored_embedding_models(embedding_models)?;
     }
     if bundle.needs_bare_server {
         here.secrets().set_origin(SecretsOrigin::Unchecked)?;
@@ -132,16 +134,15 @@ fn take_operator_key(here: &Installation, offered: &str) -> Result<()> {
     Ok(write_private(&path, offered)?)
 }
 
-/// The files that follow the [`Bundle`] in `message`, if they are ones that `settings` name, and whether it
-/// comes from a restore.
-fn additions_in(message: &[u8], settings: &Table) -> (BTreeMap<String, SavedFile>, bool) {
-    let sent = protocol::decode::<(Bundle, BTreeMap<String, SavedFile>, bool)>(message);
-    let (mut files, is_restore) = sent.map(|it| (it.1, it.2)).unwrap_or_default();
+/// What follows the [`Bundle`] in `message`, with only the files that `settings` name.
+fn additions_in(message: &[u8], settings: &Table) -> Additions {
+    let sent = protocol::decode::<(Bundle, Additions)>(message);
+    let Additions { mut files, restored } = sent.map(|(_, it)| it).unwrap_or_default();
     files.retain(|name, _| {
         named_files::is_named(settings, name)
             && ![SETTINGS, environment::FILE].contains(&name.as_str())
     });
-    (files, is_restore)
+    Additions { files, restored }
 }
 
 /// Refuses to replace the secrets of another cluster, or certificates that are later than the `offered` ones.

@@ -234,6 +234,7 @@ impl Restore {
             .chain(backup.daily_totals.0.clone());
         folder.set_restored_usage(SavedUsage(latest_copies(totals)))?;
         folder.set_restored_terminals(&backup.terminals.sightings())?;
+        folder.set_restored_embedding_models(&backup.embedding_models)?;
         match &backup.authority_key {
             Some(key) if !folder.authority_path().exists() => {
                 Ok(write_private(&folder.authority_path(), key)?)
