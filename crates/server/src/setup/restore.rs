@@ -3,24 +3,27 @@
 //! It keeps whatever the machines' surviving secrets folders know, and never touches a ledger. So it can be
 //! interrupted and run again.
 
+mod guards;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use link::{Identity, Links, Tcp};
-use protocol::Address;
+use link::Links;
 use protocol::keys::KeyAction;
 use protocol::usage::latest_copies;
 use secrets::remote::{Reading, close_folders, pool_access_choices};
-use secrets::{Export, Folder, Role, SavedUsage, is_later, write_private, write_public};
-use serde::{Deserialize, Serialize};
+use secrets::{Export, Folder, SavedUsage, is_later, write_private};
 use tokio::time::Instant;
 use toml::Table;
 
+pub(super) use self::guards::UNFINISHED;
+use self::guards::{
+    Unfinished, check_cluster_is_lost, check_no_ledger, holds_ledger, latest_identity,
+};
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
 use super::installation::{
@@ -32,30 +35,6 @@ use super::{earlier_backup, environment, named_files, old_cluster, saved_usage};
 use crate::confirmation::confirm;
 use crate::maintenance::{LONGEST_SILENCE, Session};
 use crate::secrets::keys::{self, describe, patiently};
-
-/// The file that holds an [`Unfinished`], from the first change until the cluster serves.
-pub(super) const UNFINISHED: &str = "unfinished-restore";
-
-/// What a restore that was interrupted tells the next one.
-#[derive(Default, Serialize, Deserialize)]
-struct Unfinished {
-    /// A digest of the backup and the flags, once the secrets are in place. Any ledger on this server is
-    /// then that restore's own.
-    name: Option<String>,
-    /// Where the lost cluster's members were. The secrets folder no longer says.
-    members: BTreeSet<Address>,
-}
-
-impl Unfinished {
-    fn read(here: &Installation) -> Self {
-        serde_json::from_slice(&fs::read(here.file(UNFINISHED)).unwrap_or_default())
-            .unwrap_or_default()
-    }
-
-    fn write(&self, here: &Installation) -> Result<()> {
-        Ok(write_public(&here.file(UNFINISHED), &serde_json::to_string(self)?)?)
-    }
-}
 
 /// The flags of `draftmesh restore`.
 #[derive(clap::Args)]
@@ -394,63 +373,4 @@ fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
     let in_force = here.secrets().saved_access()?.choice.and(backup.peer_access);
     Restrictions::from(in_force).impose(&mut settings, "", "the lost cluster")?;
     Ok(settings)
-}
-
-fn data_folder(here: &Installation, settings: &Table) -> PathBuf {
-    let named = settings.get("anchor").and_then(|anchor| anchor.get("data")?.as_str());
-    named.map_or(here.data(), |path| here.path(path))
-}
-
-/// Any file counts as a ledger, unless an interrupted restore has started the anchor that made it.
-fn holds_ledger(here: &Installation, settings: &Table) -> Result<bool> {
-    let data = data_folder(here, settings);
-    match Unfinished::read(here).name {
-        Some(_) => old_cluster::holds_ledger(&data, &here.secrets_path()),
-        None => old_cluster::may_hold_ledger(&data),
-    }
-}
-
-fn check_no_ledger(here: &Installation, settings: &Table) -> Result<()> {
-    ensure!(
-        !holds_ledger(here, settings)?,
-        "{} may hold a ledger that is newer than the backup, so nothing was changed. If the cluster \
-         does not serve, `draftmesh anchors recover` resumes it from that ledger. To restore all the \
-         same, stop the services and move that folder away",
-        data_folder(here, settings).display()
-    );
-    Ok(())
-}
-
-/// The certificates that a surviving anchor is the likelier to accept.
-fn latest_identity(backup: &Backup, folder: &Folder) -> Result<Identity> {
-    let mut identity = backup.identity()?;
-    if folder.exists() {
-        ensure!(
-            identity.has_authority(&folder.authority()?),
-            "the secrets folder is another cluster's, so nothing was changed; move it away first"
-        );
-        if is_later(folder.generation()?, backup.generation()?) {
-            identity = folder.identity(Role::Anchor)?;
-        }
-    }
-    Ok(identity)
-}
-
-/// Does [`old_cluster::check_is_lost`] for the members that the backup lists, and `more`.
-async fn check_cluster_is_lost(
-    backup: &Backup,
-    identity: &Identity,
-    more: &BTreeSet<Address>,
-) -> Result<bool> {
-    let (links, oldest_valid) =
-        (&Links::new(Arc::new(Tcp), identity.clone()), identity.oldest_valid());
-    let members =
-        backup.anchors.iter().chain(&backup.rest_of_service).chain(more).cloned().collect();
-    let has_answer = old_cluster::check_is_lost(links, &members).await?;
-    // A server that left long ago may have been put to another use, so only a ledger counts against it.
-    let former = Vec::from_iter(backup.former_members.difference(&members).cloned());
-    let former = Session::open_some(links, &former).await;
-    former.iter().try_for_each(|it| old_cluster::check_has_no_ledger(&it.address, &it.found))?;
-    old_cluster::check_met_no_revocation(identity, oldest_valid)?;
-    Ok(has_answer || !former.is_empty())
 }
