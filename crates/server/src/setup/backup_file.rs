@@ -15,12 +15,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use link::{Generation, Identity};
+use protocol::export::EmbeddingDigests;
 use protocol::{AccessChoice, Address};
 use secrets::{Export, SavedUsage};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::named_files::SavedFile;
+use super::saved_terminals::SavedTerminals;
 
 const MAGIC: &str = "draftmesh backup ";
 const VERSION: u32 = 1;
@@ -40,6 +42,10 @@ pub(super) struct Backup {
     pub peer_access: AccessChoice,
     #[serde(default)]
     pub daily_totals: SavedUsage,
+    #[serde(default)]
+    pub terminals: SavedTerminals,
+    #[serde(default)]
+    pub embedding_models: EmbeddingDigests,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
     /// Where the members of any other cells and of the directory were.
@@ -161,6 +167,8 @@ pub(super) mod tests {
             export: Export { page, ..Export::of([key]) },
             peer_access: AccessChoice::default(),
             daily_totals: SavedUsage::default(),
+            terminals: SavedTerminals::default(),
+            embedding_models: EmbeddingDigests::new(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
             former_members: BTreeSet::new(),

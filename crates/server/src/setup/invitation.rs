@@ -23,6 +23,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use link::{Acceptor, Identity, Io, Network, Tcp};
 use protocol::Address;
+use protocol::export::EmbeddingDigests;
 use secrets::{Certificates, Folder, Kind, ServerFingerprint, ServerKey};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
@@ -30,9 +31,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::{interval, timeout};
 use toml::Table;
 
+use super::environment;
 use super::installation::{CONFIG, Installation, LINK_PORT, OPERATOR_KEY, has_model};
+use super::named_files::{self, SavedFile};
+use super::restore::UNFINISHED;
 use super::restrictions::{self, Restrictions};
-use super::{environment, named_files};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_FOR_REVOCATION_EVERY: Duration = Duration::from_secs(1);
@@ -68,7 +71,15 @@ pub(super) struct NewCluster {
     pub models: Option<Vec<(PathBuf, String)>>,
 }
 
-/// The files that the settings name are encoded after it, where release 0.2 ignores them.
+/// What follows a [`Bundle`], where release 0.2 ignores it.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Additions {
+    /// The files that the settings name.
+    pub files: BTreeMap<String, SavedFile>,
+    /// If the inviter is restoring a backup, its embedding models. A gateway may first ask any anchor about one.
+    pub restored: Option<EmbeddingDigests>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Bundle {
     pub settings: String,
@@ -211,7 +222,11 @@ async fn send(
         needs_bare_server: new.is_some(),
     };
     check_not_revoked(here, oldest_valid)?;
-    let bundle = protocol::encode(&(bundle, named_files::read(&here.path(CONFIG), &settings)?));
+    let named = named_files::read(&here.path(CONFIG), &settings)?;
+    let restored =
+        here.file(UNFINISHED).exists().then(|| here.secrets().restored_embedding_models());
+    let bundle =
+        protocol::encode(&(bundle, Additions { files: named, restored: restored.transpose()? }));
     io.write_u32(bundle.len().try_into()?).await?;
     io.write_all(&bundle).await?;
     for file in files {
