@@ -29,6 +29,7 @@ pub(crate) struct Caller {
     pub(crate) privacy: Privacy,
     /// It has undertaken to ask for this turn's privacy in all later turns too, as the chat page does.
     pub(crate) repeats_privacy: bool,
+    pub(crate) kind: RequestKind,
     pub(crate) permit: Arc<Permit>,
     /// Set if the operator's system prompt, from these settings, is put before its chats. That is
     /// always so for a patron, and for an API key if the request asks for it.
@@ -50,7 +51,15 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
-            return Ok(Self { id, arrived, privacy: Privacy::Open, repeats_privacy, permit, page });
+            return Ok(Self {
+                id,
+                arrived,
+                privacy: Privacy::Open,
+                repeats_privacy,
+                kind,
+                permit,
+                page,
+            });
         }
         let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY` or in `x-api-key`";
@@ -62,7 +71,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             true => page_for(request, gateway).await?,
             false => None,
         };
-        Ok(Self { id, arrived, privacy, repeats_privacy, permit, page })
+        Ok(Self { id, arrived, privacy, repeats_privacy, kind, permit, page })
     }
 }
 

@@ -332,3 +332,23 @@ async fn a_reply_is_one_turn_of_the_assistant_wherever_it_was_cut_and_however_it
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_of_an_erased_response_says_so_even_if_its_parent_is_gone_too() {
+    let (mut ledger, key) = (Ledger::new(&["a"], FINISHED), ("idempotency-key", "2"));
+    let first = respond(&mut ledger, &[], json!({"input": "One"})).await;
+    let next = json!({"input": "More", "previous_response_id": first["id"]});
+    let second = respond(&mut ledger, &[key], next.clone()).await;
+    for response in [first, second] {
+        let delete = format!("DELETE /v1/responses/{}", response["id"].as_str().unwrap());
+        ledger.call(&mut Rig::start().await, &delete, &[], &Value::Null).await;
+    }
+    let (unknown_key, tag) = (("idempotency-key", "3"), ("x-draftmesh-reply", "1"));
+    for (headers, code) in [
+        (&[key][..], "stream_erased"),
+        (&[unknown_key, tag], "stream_erased"),
+        (&[unknown_key], "previous_response_not_found"),
+    ] {
+        assert_eq!(respond(&mut ledger, headers, next.clone()).await["error"]["code"], code);
+    }
+}

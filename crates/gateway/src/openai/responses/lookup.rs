@@ -18,6 +18,7 @@ use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::memory;
 use crate::limits::quotas::Permit;
+use crate::limits::request_kind::RequestKind;
 use crate::openai::headers::stream_headers;
 use crate::openai::memory_estimate::{self, ReplySize};
 use crate::openai::sse::EventSource;
@@ -34,6 +35,7 @@ pub(crate) struct StoredResponse {
     /// Where it has been found, if it has.
     holder: OnceLock<Holder>,
     caller: CallerId,
+    kind: RequestKind,
     /// The request's permit, to which everything that is read is charged.
     permit: Arc<Permit>,
 }
@@ -60,6 +62,7 @@ impl StoredResponse {
             stream: name.stream(caller.id),
             holder: OnceLock::new(),
             caller: caller.id,
+            kind: caller.kind,
             permit: caller.permit.clone(),
         }
     }
@@ -80,7 +83,10 @@ impl StoredResponse {
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
         let mut head = None;
         for seal in seals.iter().copied().map(Some).chain(seals.is_empty().then_some(None)) {
-            let Some(opened) = self.fetch(StreamAction::Find, seal).await? else { return Ok(None) };
+            let Some(opened) = self.fetch(StreamAction::Find, seal).await? else {
+                let has_existed = self.kind == RequestKind::Resume || self.has_record().await?;
+                return if has_existed { Err(Refusal::Erased.into()) } else { Ok(None) };
+            };
             head = self.head(opened)?;
             if head.is_some() {
                 break;
@@ -137,9 +143,14 @@ impl StoredResponse {
     pub(super) async fn delete(&self) -> Result<(), ApiError> {
         let is_known = match self.fetch(StreamAction::Find, None).await? {
             Some(opened) => self.head(opened)?.is_some_and(|head| head.label.store),
-            None => self.gateway.service.has_record_of(self.stream, self.caller).await?,
+            None => self.has_record().await?,
         };
         if is_known { self.erase().await } else { Err(not_found()) }
+    }
+
+    /// Whether the response or its tombstone is in a ledger.
+    async fn has_record(&self) -> Result<bool, ApiError> {
+        Ok(self.gateway.service.has_record_of(self.stream, self.caller).await?)
     }
 
     pub(super) async fn erase(&self) -> Result<(), ApiError> {
