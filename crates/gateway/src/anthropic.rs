@@ -24,6 +24,7 @@ use self::message::{AssistantMessage, MessageReply};
 use self::request::{MessagesRequest, Purpose};
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::keep_alive::cut_off;
 use crate::openai::headers::{ResumeHeaders, stream_headers};
 use crate::openai::open::{self, open_all};
 use crate::openai::sse::{self, Framing};
@@ -53,6 +54,7 @@ pub(crate) async fn create_message(
     // A token can make several events or none, so a resumed stream is read again from its start.
     let from_start = Reading { seen: Position(0), ..reading };
     let reply = open_all(&gateway, &caller, request, stream, from_start).await?.remove(0);
+    cut_off::note_wait_for(&reply);
 
     let headers = stream_headers(&reply.opened, reply.cell);
     let reply = MessageReply::new(reply, stream.id, max_tokens, display);

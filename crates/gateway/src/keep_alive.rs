@@ -5,6 +5,8 @@
 //! one it gets status 200 and that type, a newline every few seconds, and then the real answer: one
 //! line of JSON with its status and headers, followed by its body.
 
+pub(crate) mod cut_off;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 const MEDIA_TYPE: &str = "application/vnd.draftmesh.keep-alive";
+const KEEP_ALIVE: &[u8] = b"\n";
 /// How often a waiting client hears from the gateway, whether or not its reply is streamed.
 pub(crate) const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
 
@@ -31,7 +34,7 @@ pub(crate) async fn while_waiting(request: Request, route: Next) -> Response {
     }
     let body = async_stream::stream! {
         let response = loop {
-            yield Ok(Bytes::from_static(b"\n"));
+            yield Ok(Bytes::from_static(KEEP_ALIVE));
             if let Ok(response) = timeout(KEEP_ALIVE_EVERY, &mut answer).await {
                 break response;
             }

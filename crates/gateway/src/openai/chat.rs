@@ -17,6 +17,7 @@ use self::request::{ChatCompletionRequest, CompletionRequest};
 use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents, Endpoint};
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::keep_alive::cut_off;
 use crate::openai::headers::{self, ResumeHeaders, key_to_erase};
 use crate::openai::json;
 use crate::openai::open::{self, open_all};
@@ -72,6 +73,7 @@ async fn answer(
     let streamed = request.streamed;
     let (stream, reading) = open::prepare(gateway, framing, &caller, headers, &request).await?;
     let replies = open_all(gateway, &caller, request, stream, reading).await?;
+    cut_off::note_wait_for(&replies[0]);
 
     let stream_headers = headers::stream_headers(&replies[0].opened, replies[0].cell);
     let encoder = CompletionEncoder::new(endpoint, stream.id, &replies[0].opened, output, headers);

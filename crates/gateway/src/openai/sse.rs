@@ -16,7 +16,7 @@ use crate::upstream::StreamError;
 /// A comment that keeps an idle connection open. It ends with only one newline: once OpenAI's
 /// Python SDK has seen an `id`, it takes a comment followed by a blank line for an event, and fails
 /// to parse it.
-const KEEP_ALIVE: &[u8] = b": ping\n";
+pub(crate) const KEEP_ALIVE: &[u8] = b": ping\n";
 /// How long to wait between sending an error event and cutting the connection. Without a pause,
 /// hyper would discard the event before writing it.
 const PAUSE_BEFORE_ABORT: Duration = Duration::from_millis(50);

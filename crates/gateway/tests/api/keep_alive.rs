@@ -75,3 +75,25 @@ async fn hanging_up_between_keep_alives_cancels_a_reply_that_has_no_key() {
     let heard = rig.all_heard().await;
     assert!(heard.iter().any(|(_, said)| *said == FromGateway::Cancel(stream)), "{heard:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_client_that_can_fail_over_is_told_that_its_gateway_is_cut_off() {
+    let fails_over = ("x-draftmesh-fails-over", "1");
+    for (headers, streamed, usual, in_an_outage) in [
+        (&[fails_over][..], true, ": ping\n", ": cut off\n"),
+        (&[fails_over, ACCEPT], false, "\n", ": cut off\n"),
+        (&[], true, ": ping\n", ": ping\n"),
+        (&[ACCEPT], false, "\n", "\n"),
+    ] {
+        let mut rig = Rig::start().await;
+        let (_, response) = rig.open(headers, json!({"stream": streamed})).await;
+        let mut response = response.await.unwrap();
+        for (is_serving, expected) in [(true, usual), (false, in_an_outage), (true, usual)] {
+            (0..3).for_each(|anchor| rig.set_serving(anchor, is_serving));
+            assert_eq!(response.chunk().await.unwrap(), usual, "an election is no outage");
+            for _ in 0..10 {
+                assert_eq!(response.chunk().await.unwrap(), expected);
+            }
+        }
+    }
+}

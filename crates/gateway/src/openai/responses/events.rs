@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::object::{Ending, OutputItem, OutputPart, ResponseHead, ResponseObject};
 use crate::ApiError;
+use crate::keep_alive::cut_off;
 use crate::openai::error::ErrorDetails;
 use crate::openai::logprobs::TokenLogprob;
 use crate::openai::sse::{Batch, EventSource, data};
@@ -93,6 +94,7 @@ macro_rules! event {
 impl ResponseEvents {
     /// Reads `reply` for a client that has already `seen` this many events.
     pub(super) fn new(reply: Reply, head: ResponseHead, seen: u64) -> Self {
+        cut_off::note_wait_for(&reply);
         let mut writer = EventWriter { next_number: 0, seen, events: Vec::new() };
         writer.add("response.created", event!(response: head.in_progress()));
         writer.add("response.in_progress", event!(response: head.in_progress()));
