@@ -52,6 +52,11 @@ async fn a_running_cluster_becomes_the_first_cell_and_loses_nothing() {
         assert!(machine.run("anchors list --directory").await.contains(&directory[0].name));
     }
     let of_second = first[0].run("status --cell 1").await;
+    for verb in ["drain", "resume"] {
+        first[0].run(&format!("anchors {verb} 1 --directory")).await;
+        let refusal = first[0].refusal(&format!("anchors {verb} 7 --directory")).await;
+        assert!(refusal.contains("is not in the cluster"), "{refusal}");
+    }
     assert!(of_second.contains(&format!("{} at east", second[0].address())), "{of_second}");
     let targets = first[0].run("cells targets anchors").await;
     let targets: Value = serde_json::from_str(&targets).unwrap();

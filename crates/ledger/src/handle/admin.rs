@@ -53,10 +53,15 @@ impl Ledger {
             // Read the list first, so that an anchor drops off it only once the state has forgotten
             // that anchor too.
             let anchors = self.anchors();
+            let has_no_model = |id| {
+                anchors
+                    .iter()
+                    .any(|it| it.id == id && (it.witness || self.role() == Role::Directory))
+            };
             match request {
                 AdminRequest::List => {}
-                // A witness has nothing to drain.
-                AdminRequest::Drain(id) if anchors.iter().any(|it| it.id == id && it.witness) => {}
+                // A witness or a node of a directory has nothing to drain.
+                AdminRequest::Drain(id) if has_no_model(id) => {}
                 AdminRequest::Drain(anchor) => {
                     self.change_anchor(anchor, AnchorChange::Drain).await?
                 }
