@@ -7,6 +7,7 @@ use futures::FutureExt;
 use ledger::Ledger;
 use link::{Link, Listener, Network, Purpose};
 use protocol::Address;
+use protocol::history::History;
 use protocol::serving::{FromGateway, ToGateway};
 use secrets::Folder;
 
@@ -34,8 +35,7 @@ pub(crate) fn challenge_key(settings: &ledger::Settings) -> [u8; 32] {
     blake3::derive_key("draftmesh challenges", &settings.secret)
 }
 
-/// Serves a link from another replica or from an operator's command. A gateway's is left open and
-/// unanswered, since a gateway that has a witness's address would dial again at once.
+/// Serves a link from another replica or from an operator's command, or a gateway's link to a witness.
 pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link: Link) {
     let ledger = maintenance.ledger.clone();
     match purpose {
@@ -44,9 +44,27 @@ pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link:
         Purpose::Maintenance => maintenance.serve(link).await,
         Purpose::Keys => keys::serve(maintenance.secrets.clone(), ledger, None, link).await,
         Purpose::Cell | Purpose::Directory | Purpose::Leases => {}
+        Purpose::Gateway if link.version() >= 15 => hear_revocations(ledger, link).await,
+        // A gateway that has a witness's address would dial again at once if the link were closed.
         Purpose::KvTransfer | Purpose::Gateway => {
             let (_answers, mut requests) = link.split::<ToGateway, FromGateway>();
             while requests.recv().await.is_ok() {}
+        }
+    }
+}
+
+/// A witness answers no request, but may be the only member left for a recovery. A gateway that is sent a
+/// history and keys, and no status, says which revocations those keys lack.
+async fn hear_revocations(ledger: Ledger, link: Link) {
+    let (mut news, mut requests) = link.split();
+    for message in [ToGateway::History(History::default()), ToGateway::Grants(Vec::new())] {
+        _ = news.send(&message).await;
+    }
+    // The ledger knows of these for as long as they are kept here.
+    let mut reported = None;
+    while let Ok(request) = requests.recv().await {
+        if let FromGateway::Revocations(revoked) = request {
+            ledger.note_revocations(reported.insert(Arc::new(revoked)));
         }
     }
 }
