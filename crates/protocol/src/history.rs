@@ -77,6 +77,11 @@ impl History {
         self.timelines.last() == other.timelines.last()
     }
 
+    /// An id for each acceptance of a loss, oldest first.
+    pub fn acceptances(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.timelines.iter().filter(|it| it.accepts_loss).map(|it| it.id)
+    }
+
     /// Whether an operator has accepted a loss since this history was as `earlier`.
     pub fn is_accepted_since(&self, earlier: &Self) -> bool {
         let is_new = |it: &&Timeline| Some(*it) != earlier.timelines.last();

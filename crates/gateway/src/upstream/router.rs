@@ -1,6 +1,7 @@
 //! Chooses which anchor each request goes through, and tells the requests and the followed streams
 //! what each link brings, and when it fails. Nothing here waits.
 
+mod acceptances;
 mod copies;
 mod losses;
 mod membership;
@@ -36,6 +37,7 @@ pub(super) struct AnchorRouter {
     /// under beside others.
     membership: Option<MembershipId>,
     seen: losses::Seen,
+    acceptances: acceptances::Known,
     /// Places in `connections` that are not in use.
     vacant: Vec<ConnectionId>,
     /// The addresses in the settings, which are always dialled.
@@ -81,6 +83,7 @@ impl AnchorRouter {
             ledger: None,
             membership: contacts.last_membership.clone(),
             seen: losses::Seen::default(),
+            acceptances: acceptances::Known::default(),
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),
@@ -189,6 +192,7 @@ impl AnchorRouter {
         self.follows.lose(connection);
         self.share_layout();
         self.reroute();
+        self.follow_missed_acceptance();
     }
 
     pub(super) fn handle(&mut self, connection: ConnectionId, message: ToGateway) {
@@ -198,6 +202,7 @@ impl AnchorRouter {
                     self.context_tokens = status.context_tokens;
                 }
                 self.handle_status(connection, status);
+                self.follow_missed_acceptance();
             }
             // The request was sent before the loss showed.
             ToGateway::Opened { request_id, .. } | ToGateway::Answer { request_id, .. }
@@ -264,7 +269,10 @@ impl AnchorRouter {
                     asker.send((*asked, News::Working)).ok();
                 }
             }
-            ToGateway::History(history) => self.handle_history(connection, history),
+            ToGateway::History(history) => {
+                self.handle_history(connection, history);
+                self.follow_missed_acceptance();
+            }
             ToGateway::Writes(writes) => {
                 self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
                 self.review_losses();

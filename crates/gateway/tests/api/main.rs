@@ -19,6 +19,7 @@ mod losses;
 mod membership;
 mod memory;
 mod messages;
+mod missed_orders;
 mod models;
 mod openapi;
 mod openings;
