@@ -1,7 +1,18 @@
-# Bug 646 (open): a request on its way to a cell that is lost gets 503
+# Bug 646: a request on its way to a cell that was lost got 503
 
-A request that is on its way to a cell as that cell is lost gets 503, and its stream may run to its end there. It was listed as a known issue of 0.2.
+## How it showed
+It was a known issue of version 0.2.
 
-The gateway cannot know whether that cell began the stream, and a second one could give another reply. No fix has been tried since it was listed.
+## Cause
+The gateway cannot know whether that cell began the stream, so it told the client to try again.
 
-**Test.** `a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another` is expected to fail. Five of its twelve requests get 503. It does not check the stream that may run on.
+## Fix
+A request with no `Idempotency-Key` is started once more in another cell, under a second id. Its client has seen nothing of the first, and would have done the same. A cell in which an anchor still waits for a quorum does not count as lost, or a request that crashes anchors would be taken to a second cell.
+
+Two things cannot change. A keyed request must still get 503, since a cell that is only cut off may be giving its reply to a repeat. And such a cell runs an unkeyed stream to its end, since no cancellation can reach it.
+
+## Cost
+The request waits 4 s first.
+
+## Test
+`a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another` and `a_response_that_is_started_again_in_another_cell_is_found_by_its_id`.

@@ -103,6 +103,7 @@ async fn answer(
             ToGateway::PageChanged { request_id, outcome }
         }
         FromGateway::Open { request_id, .. }
+        | FromGateway::OpenKeyed { request_id, .. }
         | FromGateway::Act { request_id, .. }
         | FromGateway::Tokenize { request_id, .. } => {
             ToGateway::Answer { request_id, outcome: Err(Refusal::Unavailable) }

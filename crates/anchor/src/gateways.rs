@@ -183,7 +183,9 @@ impl Connection {
     }
 
     async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
+        let (message, twin) = message.without_twin();
         match message {
+            FromGateway::OpenKeyed { .. } => unreachable!("it has just become an `Open`"),
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }
             | FromGateway::ChangeKeys { request_id, .. }
@@ -215,7 +217,8 @@ impl Connection {
                 let service = self.begin_work(request_id);
                 self.preparing.spawn(async move {
                     let lookup = Lookup::of(&opening);
-                    (request_id, lookup, service.tokenizer.prepare(opening).await)
+                    let request = service.tokenizer.prepare(opening).await;
+                    (request_id, lookup, request.map(|it| it.with_twin(twin)))
                 });
             }
             FromGateway::Act { request_id, stream, action, caller, seal, routing } => {

@@ -11,6 +11,7 @@ mod models;
 mod names;
 mod opening;
 mod randomness;
+mod twins;
 mod usage;
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -25,7 +26,7 @@ use tokio_util::task::TaskTracker;
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::locating::Holder;
-pub(crate) use self::names::{Location, StreamName, key_prefix, stream_id};
+pub(crate) use self::names::{Location, StreamName, key_prefix, response_number};
 pub(crate) use self::opening::Opening;
 
 use self::candidates::Budget;

@@ -167,6 +167,7 @@ impl Upstream {
     pub(crate) async fn start_or_find(
         &self,
         opening: &OpenStream,
+        twin: Option<StreamId>,
         Reading { repeatable, seen, .. }: Reading,
         arrived: Instant,
     ) -> Result<Vec<Opened>, Refusal> {
@@ -178,7 +179,11 @@ impl Upstream {
         let attempts = AtomicUsize::new(0);
         let request = |request_id| {
             attempts.fetch_add(1, Ordering::Relaxed);
-            FromGateway::Open { request_id, opening: opening.clone() }
+            let opening = opening.clone();
+            match twin {
+                Some(twin) => FromGateway::OpenKeyed { request_id, opening, twin },
+                None => FromGateway::Open { request_id, opening },
+            }
         };
         let choices = self.ask::<Vec<Opened>>(request).await;
         let may_run_unread = match &choices {

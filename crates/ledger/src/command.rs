@@ -91,6 +91,23 @@ pub(crate) enum Command {
     },
     /// Records the digest of an embedding model's files, unless its name has one. From version 21.
     RecordEmbeddingModel(String, [u8; 32]),
+    /// A `Submit` that is refused if its idempotency key has a stream under its other id. From version 21.
+    SubmitKeyed {
+        request: StreamRequest,
+        is_for_default: bool,
+        twin: StreamId,
+    },
+}
+
+impl Command {
+    /// The command that submits `request` with all the checks that the ledger's `version` has.
+    pub(crate) fn submit(mut request: StreamRequest, is_for_default: bool, version: u32) -> Self {
+        match request.twin.take() {
+            Some(twin) if version >= 21 => Self::SubmitKeyed { request, is_for_default, twin },
+            _ if version >= 21 && is_for_default => Self::SubmitForDefault(request),
+            _ => Self::Submit(request),
+        }
+    }
 }
 
 /// A change to a directory's ledger.

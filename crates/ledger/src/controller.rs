@@ -109,7 +109,9 @@ impl Submissions {
 
     fn read(&mut self) {
         self.requests.extend(self.log.read().into_iter().filter_map(|command| match command {
-            Command::Submit(request) | Command::SubmitForDefault(request) => Some(request),
+            Command::Submit(request)
+            | Command::SubmitForDefault(request)
+            | Command::SubmitKeyed { request, .. } => Some(request),
             _ => None,
         }));
     }

@@ -32,6 +32,7 @@ pub struct Lookup {
     pub(crate) seal: Option<SealKey>,
     pub(crate) resuming: bool,
     pub(crate) routing: Option<Routing>,
+    pub(crate) twin: Option<StreamId>,
 }
 
 impl Lookup {
@@ -39,7 +40,7 @@ impl Lookup {
     pub fn of(opening: &OpenStream) -> Self {
         let OpenStream { stream, account, choices, seal, resuming, routing, .. } = *opening;
         let body = BodyDigest::of(opening, &callers_chat(opening));
-        Self { stream, account, choices, body, seal, resuming, routing }
+        Self { stream, account, choices, body, seal, resuming, routing, twin: None }
     }
 }
 
@@ -84,6 +85,10 @@ pub struct StreamRequest {
     pub(crate) model_name: Option<String>,
     /// The most memory that the ledger can come to need for one choice and its reply.
     pub(crate) most_bytes: u64,
+    /// The id that its idempotency key has on the other APIs. A command carries it beside the request, and
+    /// the state does not keep it.
+    #[serde(skip)]
+    pub(crate) twin: Option<StreamId>,
 }
 
 impl StreamRequest {
@@ -121,7 +126,13 @@ impl StreamRequest {
             model: None,
             model_name: opening.model.clone(),
             most_bytes,
+            twin: None,
         }
+    }
+
+    /// Has the request refused if it is new, and `twin` is on record.
+    pub fn with_twin(self, twin: Option<StreamId>) -> Self {
+        Self { twin, ..self }
     }
 
     /// Numbers the request by a digest of itself and of the `last` number. The leader can then decide it
@@ -141,7 +152,7 @@ impl StreamRequest {
 
     pub(crate) fn lookup(&self) -> Lookup {
         let Self { stream, account, choices, body, seal, resuming, routing, .. } = *self;
-        Lookup { stream, account, choices, body, seal, resuming, routing }
+        Lookup { stream, account, choices, body, seal, resuming, routing, twin: self.twin }
     }
 
     pub(crate) fn turn(&self) -> ChatTurn {

@@ -225,6 +225,13 @@ impl Parts {
         let found = self.streams.find(request)?;
         if found.is_none() && !self.streams.is_pending(request.stream) {
             self.check_routing(request.routing)?;
+            match request.twin.and_then(|twin| self.streams.get(twin)) {
+                None | Some(Stream::Refused(_)) => {}
+                // It may yet be refused. The gateway asks again.
+                Some(Stream::Pending) => return Err(Refusal::Unavailable),
+                Some(Stream::Erased) => return Err(Refusal::Erased),
+                Some(Stream::Running(_) | Stream::Ended(..)) => return Err(Refusal::Conflict),
+            }
         }
         Ok(found)
     }

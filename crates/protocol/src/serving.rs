@@ -36,7 +36,6 @@ use crate::{
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a box would only add an allocation to each `Open`")]
 pub enum FromGateway {
     /// Start every choice of a completion, or find them if they have been started. Answered by
     /// [`ToGateway::Opened`].
@@ -185,6 +184,27 @@ pub enum FromGateway {
     },
     /// The [`GatewayReport::process`] of the `Publish` that follows. From link version 15.
     Process(u64),
+    /// An `Open` for an idempotency key. From link version 15.
+    OpenKeyed {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// What to start.
+        opening: OpenStream,
+        /// The id that the key has on the other APIs. Nothing is started if that is on record.
+        twin: StreamId,
+    },
+}
+
+impl FromGateway {
+    /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.
+    pub fn without_twin(self) -> (Self, Option<StreamId>) {
+        match self {
+            Self::OpenKeyed { request_id, opening, twin } => {
+                (Self::Open { request_id, opening }, Some(twin))
+            }
+            other => (other, None),
+        }
+    }
 }
 
 /// Work for an anchor's tokenizer.

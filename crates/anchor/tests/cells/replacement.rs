@@ -181,7 +181,6 @@ fn a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together
 }
 
 #[test]
-#[should_panic(expected = "the key started a second stream")]
 fn a_key_that_has_started_a_chat_does_not_start_a_response() {
     let status = with_gateways(Service::apart()).run(async {
         assert_eq!(Request::chat(0).keyed("once").send(0).await.status, 200);

@@ -143,7 +143,6 @@ fn a_lost_cells_streams_are_unavailable_until_it_is_forgotten_and_are_never_made
 }
 
 #[test]
-#[should_panic(expected = "they were refused although a cell serves")]
 fn a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another() {
     let mut service = serving();
     // A lost site closes no connection, so the gateway goes on sending there for a moment.
@@ -153,6 +152,17 @@ fn a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another()
     let statuses = service.run(join_all((0..12).map(ask)));
     assert!(statuses.contains(&200), "the other cell served nothing: {statuses:?}");
     assert_eq!(statuses, [200; 12], "they were refused although a cell serves");
+}
+
+#[test]
+fn a_response_that_is_started_again_in_another_cell_is_found_by_its_id() {
+    let mut service = serving();
+    nodes(1).for_each(|node| service.sim.hold(host(node), gateway(0)));
+    service.cut_power(nodes(1));
+    let ask = async |number| {
+        retrieve(&Request::response(number).send(0).await.id().await, 0).await.status
+    };
+    assert_eq!(service.run(join_all((0..12).map(ask))), [200; 12]);
 }
 
 #[test]

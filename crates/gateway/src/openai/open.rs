@@ -13,7 +13,7 @@ use super::request::{ChatRequest, FieldNames};
 use super::sse::Framing;
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::service::{Location, Opening, StreamName};
+use crate::service::{Opening, StreamName};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 
@@ -34,7 +34,7 @@ pub(crate) async fn prepare(
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
     check_model(gateway, request, key.is_some()).await?;
-    let fresh = || StreamName { id: gateway.service.fresh_id(), location: Location::Any };
+    let fresh = || StreamName::unkeyed(gateway.service.fresh_id(), gateway.service.fresh_id());
     let stream = key.map_or_else(fresh, |key| StreamName::keyed(caller.id, key));
     Ok((stream, Reading { repeatable: key.is_some(), seen, ..Reading::default() }))
 }
@@ -134,7 +134,7 @@ pub(super) fn opening(
         request.identify_by(&sent);
     }
     let raises_privacy = privacy > caller.privacy && !caller.repeats_privacy;
-    let opening = Opening { request, location: stream.location, raises_privacy };
+    let opening = Opening { request, name: stream, raises_privacy };
     Ok((opening, Objection(objection)))
 }
 

@@ -69,6 +69,12 @@ impl LinkedCell {
     pub(super) fn is_reachable(&self) -> bool {
         self.upstream.anchors_serving() > 0
     }
+
+    /// Whether no anchor serves, or even waits for the others. A request that crashes anchors is held back
+    /// while one is left, so it never makes its cell count as lost, and is not taken to another.
+    pub(super) fn is_lost(&self) -> bool {
+        !self.is_reachable() && self.upstream.awaited().is_none()
+    }
 }
 
 /// Makes and ends upstreams as the layout changes.

@@ -127,7 +127,11 @@ impl Service {
     }
 
     /// Erases a completion. That is routed as its opening is, so the two meet in one cell.
-    pub(crate) async fn erase(&self, stream: StreamName, caller: CallerId) -> Result<(), Refusal> {
+    pub(super) async fn erase_one(
+        &self,
+        stream: StreamName,
+        caller: CallerId,
+    ) -> Result<(), Refusal> {
         if let Some(outcome) = self.try_alone(self.home.erase(stream.id, caller, None)).await {
             return outcome;
         }
@@ -232,7 +236,7 @@ impl Service {
         self.poll(|| self.directory()).await
     }
 
-    async fn ask_directory(&self, request: RouteRequest) -> Result<Routing, Refusal> {
+    pub(super) async fn ask_directory(&self, request: RouteRequest) -> Result<Routing, Refusal> {
         let directory = self.await_directory().await?;
         directory.ask_unless_down(|request_id| FromGateway::Route { request_id, request }).await
     }

@@ -9,6 +9,10 @@ const KEY_PREFIX: &str = "draftmesh-cell-";
 pub(crate) struct StreamName {
     pub(crate) id: StreamId,
     pub(crate) location: Location,
+    /// The id that the same idempotency key has on the other APIs. Only one of the two may have a stream.
+    pub(crate) twin: Option<StreamId>,
+    /// For a request with no idempotency key, the id to start again under if its first cell is lost.
+    pub(crate) spare: Option<StreamId>,
 }
 
 /// How a stream's cell is found. A cluster on its own ignores this.
@@ -25,11 +29,26 @@ pub(crate) enum Location {
 impl StreamName {
     /// The stream of a caller's idempotency key. Another caller who uses the same key gets another.
     pub(crate) fn keyed(caller: CallerId, key: &[u8]) -> Self {
-        Self {
-            id: stream_id("draftmesh keyed stream", caller.0, key),
-            location: Location::of_key(key),
-        }
+        let twin = Self::of_response(caller, response_number(caller, key), Location::Claimed).id;
+        let id = stream_id("draftmesh keyed stream", caller.0, key);
+        Self { id, location: Location::of_key(key), twin: Some(twin), spare: None }
     }
+
+    /// The stream of a request with no idempotency key. Both ids must be new.
+    pub(crate) fn unkeyed(id: StreamId, spare: StreamId) -> Self {
+        Self { id, location: Location::Any, twin: None, spare: Some(spare) }
+    }
+
+    /// The stream of the caller's response that has this number.
+    pub(crate) fn of_response(caller: CallerId, number: u128, location: Location) -> Self {
+        let id = stream_id("draftmesh response stream", caller.0, &number.to_le_bytes());
+        Self { id, location, twin: None, spare: None }
+    }
+}
+
+/// The number of the response that an idempotency key names.
+pub(crate) fn response_number(caller: CallerId, key: &[u8]) -> u128 {
+    stream_id("draftmesh response name", caller.0, key).0
 }
 
 impl Location {
@@ -50,7 +69,7 @@ pub(crate) fn key_prefix(cell: CellId) -> String {
 
 /// Derives a stream id by a one-way hash. The id cannot be computed without `scope` and `name`, and
 /// does not reveal them.
-pub(crate) fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
+fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
     let mut hasher = blake3::Hasher::new_derive_key(kind);
     let mut id = [0; 16];
     hasher.update(&scope.to_le_bytes()).update(name).finalize_xof().fill(&mut id);

@@ -1,7 +1,8 @@
 //! Starting or finding a completion, in whichever cell has it or has room for it.
 //!
 //! A request leaves a cell only once that cell can no longer start its stream. A cell that does not answer
-//! may have started it, so the client is then told to try again.
+//! may have started it, so a client with an idempotency key is then told to try again. Any other request is
+//! started once more under another id, as its client would have done.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::candidates::Candidates;
 use super::locating::{MOST_REROUTES, Route};
-use super::{Holder, Location, Service};
+use super::{Holder, Location, Service, StreamName};
 use crate::upstream::{LiveTurn, Reading, Reply, committed};
 
 /// How often a request that has nowhere to go looks again.
@@ -23,7 +24,7 @@ const POLL_EVERY: Duration = Duration::from_millis(25);
 /// A request for a completion, with what decides how it is routed.
 pub(crate) struct Opening {
     pub(crate) request: OpenStream,
-    pub(crate) location: Location,
+    pub(crate) name: StreamName,
     /// Its chat's later turns would be less private than this one, unless its level is on record.
     pub(crate) raises_privacy: bool,
 }
@@ -108,7 +109,12 @@ impl Service {
 
     async fn place(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
         let opening = &attempt.opening;
-        let at_home = self.home.start_or_find(&opening.request, attempt.reading, attempt.arrived);
+        let at_home = self.home.start_or_find(
+            &opening.request,
+            opening.name.twin,
+            attempt.reading,
+            attempt.arrived,
+        );
         if let Some(outcome) = self.try_alone(at_home).await {
             return Ok((self.home_as_holder(), outcome?));
         }
@@ -121,7 +127,7 @@ impl Service {
             let request = RouteRequest { account: opening.request.account, claim: None, turn };
             attempt.may_lack_level = !matches!(self.route_briefly(request).await, Ok(Some(_)));
         }
-        match opening.location {
+        match opening.name.location {
             Location::Any if opening.request.resuming => Err(Refusal::Unknown),
             Location::Any => self.place_anywhere(attempt).await,
             Location::Claimed => self.place_by_claim(attempt).await,
@@ -135,6 +141,14 @@ impl Service {
         loop {
             let cell = self.choose(&candidates).await?;
             match self.open_at(cell, routing, attempt).await {
+                Err(Refusal::Unavailable)
+                    if self.cells_now().get(cell).is_none_or(|it| it.is_lost()) =>
+                {
+                    candidates.exclude(cell);
+                    let has_other = matches!(candidates.best(&self.cells_now()), Some(Ok(_)));
+                    let spare = attempt.opening.name.spare.take().filter(|_| has_other);
+                    attempt.opening.request.stream = spare.ok_or(Refusal::Unavailable)?;
+                }
                 Err(refusal) => candidates.leave(cell, refusal, &self.detours)?,
                 placed => return placed,
             }
@@ -182,6 +196,14 @@ impl Service {
                 }
                 Err(refusal) => return Err(refusal),
             };
+            if let Some((twin, routing)) = attempt.opening.name.twin.zip(routing)
+                && !resuming
+                && let Err(refusal) = self.fence_twin(twin, caller, routing).await
+            {
+                // With no routing, the cell only finds a stream that it has.
+                let found = self.open_at(cell, None, attempt).await;
+                return found.map_err(|it| if it == Refusal::Fenced { refusal } else { it });
+            }
             let mut is_fenced = match self.open_at(cell, routing, attempt).await {
                 Err(Refusal::Fenced) => {
                     // The first claim may only have been too old. A cell that fences a new one declines it.
@@ -229,7 +251,10 @@ impl Service {
             false => with_first_turns_level(routing, &opening.request),
         });
         (opening.request.routing, *has_been_sent) = (routing, true);
-        let choices = holder.upstream.start_or_find(&opening.request, *reading, *arrived).await?;
+        let choices = holder
+            .upstream
+            .start_or_find(&opening.request, opening.name.twin, *reading, *arrived)
+            .await?;
         Ok((holder, choices))
     }
 
@@ -251,7 +276,7 @@ impl Service {
     fn alternative(&self, attempt: &Attempt, refusal: &Refusal) -> Option<CellId> {
         let cells = self.cells().filter(|_| !attempt.opening.request.resuming)?;
         let mut candidates = attempt.candidates();
-        match (attempt.opening.location, refusal) {
+        match (attempt.opening.name.location, refusal) {
             // The client may conclude that this attempt has left nothing to erase.
             (Location::Claimed, Refusal::Unavailable) if !attempt.has_been_sent => {}
             (Location::Cell(cell), Refusal::Unavailable) if !cells.get(cell)?.is_reachable() => {}

@@ -180,6 +180,7 @@ async fn pump(
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let records_embedding_models = link.version() >= 15;
+    let checks_twins = link.version() >= 15;
     let tells_process = link.version() >= Supplement::FIRST_LINK_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
@@ -217,8 +218,9 @@ async fn pump(
             let Some(message) = message else { return Error::Closed };
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.
-            if let FromGateway::Open { request_id, .. } | FromGateway::Tokenize { request_id, .. } =
-                message
+            if let FromGateway::Open { request_id, .. }
+            | FromGateway::OpenKeyed { request_id, .. }
+            | FromGateway::Tokenize { request_id, .. } = message
                 && !upstream.router().is_awaited(request_id)
             {
                 continue;
@@ -231,6 +233,7 @@ async fn pump(
                 upstream.router().handle(connection, answer);
                 continue;
             }
+            let message = if checks_twins { message } else { message.without_twin().0 };
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process.filter(|_| tells_process)

@@ -35,7 +35,7 @@ pub(super) enum HangUp {
 
 /// A stream that one client is reading. Dropping this stops following the stream.
 pub(crate) struct Reply {
-    stream: StreamId,
+    pub(crate) stream: StreamId,
     pub(crate) opened: Opened,
     /// The cell that has the stream, unless its cluster is on its own.
     pub(crate) cell: Option<CellId>,

@@ -328,7 +328,7 @@ async fn play_anchor(
                         backed_up.send((anchor, message)).ok();
                     }
                     Ok(FromGateway::Acknowledge { .. }) => {}
-                    Ok(message) => _ = received.send((anchor, message)),
+                    Ok(message) => _ = received.send((anchor, message.without_twin().0)),
                     Err(_) => break,
                 },
             }

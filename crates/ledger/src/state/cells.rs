@@ -121,14 +121,16 @@ impl Parts {
     ) -> Result<Option<(StreamId, CellId)>, Refusal> {
         let directory = self.directory().filter(|it| it.is_whole()).ok_or(Refusal::Unavailable)?;
         self.settings.check_key(request.account)?;
-        let Some(ClaimRequest { stream, cell: Some(cell), fenced }) = request.claim else {
-            return Ok(None);
-        };
-        match directory.claim_of(stream) {
-            Some(claim) if Some(claim) != fenced => Ok(None),
+        let Some(ClaimRequest { stream, cell, fenced }) = request.claim else { return Ok(None) };
+        match (directory.claim_of(stream), cell) {
+            (Some(claim), _) if Some(claim) != fenced => Ok(None),
+            (_, None) if self.version() < 21 => Ok(None),
             // The stream's cell was removed before this generation began.
-            None if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
-            _ if directory.layout().stage(cell) == Some(Stage::Serving) => Ok(Some((stream, cell))),
+            (None, _) if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
+            (_, None) => Ok(None),
+            (_, Some(cell)) if directory.layout().stage(cell) == Some(Stage::Serving) => {
+                Ok(Some((stream, cell)))
+            }
             _ => Err(Refusal::Fenced),
         }
     }

@@ -25,6 +25,7 @@ fn is_write(command: &Command) -> bool {
         Command::Heartbeat(it) => !it.appends.is_empty() || !it.cancelled.is_empty(),
         Command::Submit(_)
         | Command::SubmitForDefault(_)
+        | Command::SubmitKeyed { .. }
         | Command::Act(..)
         | Command::ChangeKeys(_)
         | Command::ChangeKeysAsServer(_)
@@ -56,6 +57,9 @@ impl Parts {
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request, false),
             Command::SubmitForDefault(request) => self.submit(request, true),
+            Command::SubmitKeyed { request, is_for_default, twin } => {
+                self.submit(request.with_twin(Some(twin)), is_for_default)
+            }
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, account, routing) => {
                 Outcome::Answer(self.act(stream, action, account, routing))
@@ -202,7 +206,7 @@ impl Parts {
         if self.version() >= 21 && self.declines(is_for_default) {
             return Outcome::Found(Err(Refusal::Unavailable));
         }
-        self.streams.submit(request);
+        self.streams.submit(request.with_twin(None));
         Outcome::Pending
     }
 

@@ -161,6 +161,7 @@ impl Parts {
                     resuming: false,
                     seal: None,
                     routing: None,
+                    twin: None,
                     most_bytes: most_bytes(&opened.label, &generation) + opened.model.len() as u64,
                     label: opened.label,
                     generation,

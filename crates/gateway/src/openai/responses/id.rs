@@ -2,9 +2,10 @@
 
 use std::fmt;
 
-use protocol::{CallerId, CellId};
+use protocol::{CallerId, CellId, StreamId};
 
-use crate::service::{Location, Service, StreamName, stream_id};
+use crate::service::{Location, Service, StreamName, response_number};
+use crate::upstream::Reply;
 
 /// An id has this many hexadecimal digits. If it names its cell, four more follow.
 const DIGITS: usize = 32;
@@ -16,27 +17,35 @@ const DIGITS: usize = 32;
 pub(super) struct ResponseId {
     number: u128,
     location: Location,
+    /// As in a [`StreamName`]. It is known only if the id was made from the idempotency key.
+    twin: Option<StreamId>,
 }
 
 impl ResponseId {
     /// Makes a response's id. It is the same for every repeat of an idempotency key, and otherwise
     /// new.
     pub(super) fn new(service: &Service, caller: CallerId, idempotency_key: Option<&[u8]>) -> Self {
-        let fresh = || Self { number: service.fresh_id().0, location: Location::Any };
+        let fresh = || Self { number: service.fresh_id().0, location: Location::Any, twin: None };
         idempotency_key.map_or_else(fresh, |key| Self::keyed(caller, key))
     }
 
     pub(super) fn keyed(caller: CallerId, idempotency_key: &[u8]) -> Self {
-        let number = stream_id("draftmesh response name", caller.0, idempotency_key).0;
-        Self { number, location: Location::of_key(idempotency_key) }
+        let StreamName { id, location, .. } = StreamName::keyed(caller, idempotency_key);
+        Self { number: response_number(caller, idempotency_key), location, twin: Some(id) }
     }
 
     /// The id to give the caller. If nothing else will lead to the response's cell, the id names it.
-    pub(super) fn started_in(self, cell: Option<CellId>) -> Self {
-        match (self.location, cell) {
-            (Location::Any, Some(cell)) => Self { location: Location::Cell(cell), ..self },
+    pub(super) fn started_as(self, reply: &Reply, caller: CallerId) -> Self {
+        let used = if reply.stream == self.stream(caller).id { self } else { self.spare() };
+        match (self.location, reply.cell) {
+            (Location::Any, Some(cell)) => Self { location: Location::Cell(cell), ..used },
             _ => self,
         }
+    }
+
+    /// The id of the response that takes this one's place, if its first cell is lost.
+    fn spare(self) -> Self {
+        Self { number: !self.number, ..self }
     }
 
     pub(super) fn parse(id: &str) -> Option<Self> {
@@ -44,8 +53,9 @@ impl ResponseId {
     }
 
     pub(super) fn stream(self, caller: CallerId) -> StreamName {
-        let id = stream_id("draftmesh response stream", caller.0, &self.number.to_le_bytes());
-        StreamName { id, location: self.location }
+        let of = |id: Self| StreamName::of_response(caller, id.number, id.location);
+        let spare = (self.location == Location::Any).then(|| of(self.spare()).id);
+        StreamName { twin: self.twin, spare, ..of(self) }
     }
 
     /// The id of one of the response's output items. It contains the response's id, so that a later
@@ -72,7 +82,7 @@ impl ResponseId {
             4 => Location::Cell(CellId(u16::from_str_radix(cell, 16).ok()?)),
             _ => return None,
         };
-        Some(Self { number: u128::from_str_radix(number, 16).ok()?, location })
+        Some(Self { number: u128::from_str_radix(number, 16).ok()?, location, twin: None })
     }
 }
 

@@ -86,6 +86,7 @@ impl Ledger {
         match message {
             FromGateway::RecordEmbeddingModel { .. } => panic!("no embedding model is here"),
             FromGateway::Terminals { .. } => panic!("there are no terminals"),
+            FromGateway::OpenKeyed { .. } => panic!("the rig hears it as an `Open`"),
             FromGateway::Route { .. } => panic!("there are no cells"),
             FromGateway::Search { request_id, stream, .. } => {
                 let has_stream = stream.is_some_and(|it| self.applied.contains_key(&it));
