@@ -93,8 +93,8 @@ async fn answer(
             CellReply::Records(Records::Terminals(rows))
         }
         CellRequest::Model => {
-            let (name, fingerprint) = ledger.named_model();
-            CellReply::Model(name, fingerprint)
+            let (model, permission) = ledger.named_model();
+            CellReply::Model(model, permission)
         }
         CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
         CellRequest::Sweep { floor, streams } => {

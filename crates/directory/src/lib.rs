@@ -10,7 +10,7 @@
 //! | `operators` | lists, adds, drains and removes cells | every node |
 //! | `copies` | has every cell commit a change of the keys or the page before it is confirmed | every node |
 //! | `hand_over` | gives other cells what is known of a cell, before that one is forgotten | every node |
-//! | `model_names` | checks that a new cell's model is the one that has its name | every node |
+//! | `model_names` | checks that each cell's model is the one that has its name | every node |
 //! | `usage`, `terminals` | keep copies of every cell's daily totals and list of terminals | the leader |
 //! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
 //! | `rollback` | asks the cells whether the directory has lost commits | the leader, and every node as it starts |

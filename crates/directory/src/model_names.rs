@@ -1,13 +1,45 @@
-//! Keeps a new cell from serving another model under a name that is in use.
+//! Keeps a cell from serving another model under a name that is in use.
 //!
-//! Gateways choose among cells by the model's name alone, so one request and seed could otherwise get two texts.
+//! The directory's state decides which model has each name, and a cell whose model has changed starts no stream
+//! until it is told that it may. Cells of an earlier release are only compared with a new one as that is added.
 
 use futures::future::join_all;
-use protocol::cells::enrolment::{CellReply, CellRequest};
+use ledger::DirectoryCommand;
+use protocol::CellId;
+use protocol::cells::enrolment::{CellReply, CellRequest, CellUpdate, NamedModel, Permission};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
+
+/// Has the directory record the model that a cell has now, and tells the cell if it may serve that.
+pub(crate) async fn settle(
+    cells: &CellLinks,
+    id: CellId,
+    cell: &CellDescription,
+) -> Result<(), Failure> {
+    if cells.ledger.version() < 21 {
+        return Err(Failure::Outdated);
+    }
+    let (model, permission) = model_of(cells, cell).await?;
+    if cells.ledger.permitted_model(id).as_ref() != Some(&model) {
+        cells.change(DirectoryCommand::NameModel(id, model.clone(), permission)).await?;
+    }
+    if permission != Permission::Granted {
+        cells.commit(cell, CellUpdate::PermitModel(model)).await?;
+    }
+    Ok(())
+}
+
+pub(crate) async fn model_of(
+    cells: &CellLinks,
+    cell: &CellDescription,
+) -> Result<(NamedModel, Permission), Failure> {
+    match cells.ask(cell, CellRequest::Model).await? {
+        CellReply::Model(model, permission) => Ok((model, permission)),
+        _ => Err(Failure::WrongReply),
+    }
+}
 
 /// Fails if a cell has another model under the name of `new`'s, or if all the cells of that name are silent.
 pub(crate) async fn check(cells: &CellLinks, new: &CellDescription) -> Result<(), Failure> {
@@ -28,13 +60,11 @@ async fn clash(
     one: &CellDescription,
     other: &CellDescription,
 ) -> Result<bool, Failure> {
-    let ask = |cell| promptly(cells.ask(cell, CellRequest::Model));
+    let ask = |cell| promptly(model_of(cells, cell));
     match tokio::try_join!(ask(one), ask(other)) {
-        Ok((CellReply::Model(name, model), CellReply::Model(other_name, other_model))) => {
-            Ok(name == other_name && model != other_model)
-        }
+        Ok(((model, _), (others, _))) => Ok(model.name == others.name && model != others),
         // An earlier release tells only of its vocabulary.
         Err(Failure::Outdated) => Ok(one.peers.vocabulary != other.peers.vocabulary),
-        outcome => outcome.and(Err(Failure::WrongReply)),
+        Err(failure) => Err(failure),
     }
 }

@@ -53,6 +53,13 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
             _ => CellsError::NotHandedOver(cell),
         });
     }
+    if change == CellChange::Resume
+        && let Some(listed) = view.layout.cells.get(&cell)
+        && let Err(Failure::Directory(error)) =
+            promptly(model_names::settle(cells, cell, &listed.description)).await
+    {
+        return Err(error);
+    }
     cells.change(DirectoryCommand::Change(cell, change)).await
 }
 
@@ -113,7 +120,13 @@ async fn add(
             return Err(error);
         }
     }
-    cells.change(DirectoryCommand::Add { description, enrolled }).await?;
+    let command = match promptly(model_names::model_of(cells, &description)).await {
+        Ok((model, _)) if cells.ledger.version() >= 21 => {
+            DirectoryCommand::AddWithModel(description, enrolled, model)
+        }
+        _ => DirectoryCommand::Add { description, enrolled },
+    };
+    cells.change(command).await?;
     Ok(cluster)
 }
 

@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, DirectoryView, Ledger};
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
+use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Layout, Stage};
 use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
@@ -83,6 +84,12 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
     if status.description != cell.description {
         cells.change(DirectoryCommand::Describe(status.description.clone())).await?;
     }
+    // This precedes the import, so that a directory which is whole knows of every name that is in use.
+    let named = match model_names::settle(cells, id, &cell.description).await {
+        Ok(()) | Err(Failure::Outdated | Failure::Directory(CellsError::Importing)) => Ok(()),
+        taken @ Err(Failure::Directory(CellsError::NameTaken(_))) => taken,
+        failure => return failure,
+    };
     if !view.imported.contains(&id) {
         import(cells, id, &cell.description).await?;
     }
@@ -91,11 +98,11 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
         status = copies::send(cells, &cell.description).await?;
     }
     match cell.stage {
-        Stage::Joining => promote(cells, id, &view.layout).await,
+        Stage::Joining if named.is_ok() => promote(cells, id, &view.layout).await,
         Stage::Leaving if status.running_streams + status.kept_streams == 0 => {
             hand_over::finish_removal(cells, id, &cell.description).await
         }
-        _ => Ok(()),
+        _ => named,
     }
 }
 

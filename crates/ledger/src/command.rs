@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
-use protocol::cells::enrolment::{CellUpdate, CopyStatus, Records};
+use protocol::cells::enrolment::{CellUpdate, CopyStatus, NamedModel, Permission, Records};
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
@@ -175,6 +175,10 @@ pub enum DirectoryCommand {
         /// As in `Begin`.
         replaced: Vec<u64>,
     },
+    /// Records which model a cell has, or drains the cell if another model has that name.
+    NameModel(CellId, NamedModel, Permission),
+    /// An `Add` that fails if another model has the name of the cluster's.
+    AddWithModel(CellDescription, Option<CopyStatus>, NamedModel),
 }
 
 /// A change to one lease.

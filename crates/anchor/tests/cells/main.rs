@@ -4,6 +4,7 @@ mod client;
 mod cut_off;
 mod events;
 mod leases;
+mod model_names;
 mod one_key;
 mod orders;
 mod peer_access;

@@ -33,6 +33,7 @@ pub(crate) const DIRECTORY: u16 = 2;
 /// This group is started only to replace that directory.
 pub(crate) const SUCCESSOR: u16 = 3;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
+const SEEDS_PER_START: u64 = 10_000;
 const POLL: Duration = Duration::from_millis(100);
 
 /// Changes the settings of an anchor of the cell that has this number.
@@ -44,12 +45,18 @@ pub(crate) struct Setup {
     pub has_two_models: bool,
     /// Each group has a node on each of three sites.
     pub has_sites: bool,
+    /// An anchor that is restarted has that other model, under the name of its first.
+    pub restarts_with_other_weights: bool,
     pub adjust: Option<Adjust>,
 }
 
 impl Setup {
-    pub(crate) const TWO_MODELS: Self =
-        Self { has_two_models: true, has_sites: false, adjust: None };
+    pub(crate) const TWO_MODELS: Self = Self {
+        has_two_models: true,
+        has_sites: false,
+        restarts_with_other_weights: false,
+        adjust: None,
+    };
 
     fn is_other(self, cell: u16) -> bool {
         self.has_two_models && cell == 1
@@ -177,7 +184,7 @@ async fn node(
             site: if setup.has_sites { site(id) } else { Site::default() },
             retention: RETENTION,
             today: || Today { day: Day(20_270_315), ..Today::default() },
-            seed: 10_000 * start + 100 * restart + u64::from(id),
+            seed: SEEDS_PER_START * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
             export: Export::of(grants().into_iter().filter(|_| group == 0)),
             peer_address: peer_address(id),
@@ -206,7 +213,11 @@ async fn run(
         return Voter::start(settings, network, disk, registry).await?.run(never).await;
     }
     let (clock, cell) = (SimulatedClock::default(), (ledger.id.0 / 3) as u16);
-    let models = Models::new(Box::new(Target::new(setup.weights(cell))), ledger.seed)
+    let weights = match setup.restarts_with_other_weights && ledger.seed >= SEEDS_PER_START {
+        true => Setup::TWO_MODELS.weights(1),
+        false => setup.weights(cell),
+    };
+    let models = Models::new(Box::new(Target::new(weights)), ledger.seed)
         .wrapped(|model| Charged::new(model, cost, Pacing::Simulated(clock.clone())));
     let mut settings = Settings {
         peer_listen: ledger.peer_address.clone(),

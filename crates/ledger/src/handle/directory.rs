@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
-use protocol::cells::enrolment::Records;
+use protocol::cells::enrolment::{NamedModel, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::serving::Refusal;
@@ -76,6 +76,11 @@ impl Ledger {
         let nonce = u32::from_le_bytes(digest("draftmesh generation", &(self.boot_id(), date)));
         let replaced = self.replica.replaced();
         self.change_directory(DirectoryCommand::AcceptLoss { nonce, replaced }).await
+    }
+
+    /// The model that the directory lets a cell serve, if it has recorded one.
+    pub fn permitted_model(&self, cell: CellId) -> Option<NamedModel> {
+        self.local.state().directory()?.permitted_model(cell).cloned()
     }
 
     /// Up to `count` claims, from the completion `first` on.

@@ -1,9 +1,9 @@
 //! What a cell's ledger does for its directory.
 
 use std::sync::{Arc, MutexGuard};
+use std::time::Duration;
 
-use model::Fingerprint;
-use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
+use protocol::cells::enrolment::{CellStatus, CellUpdate, NamedModel, Permission, Records};
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::history::WriteId;
@@ -13,6 +13,7 @@ use protocol::terminals::{Sighting, Terminal, TerminalId, max_names};
 use protocol::usage::{self, SheetId};
 use protocol::{CallerId, ChatTurn, Privacy, Site, StreamId};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::Ledger;
 use crate::command::Command;
@@ -21,6 +22,8 @@ use crate::{Lookup, Member};
 
 /// The records in one part of an inventory. The directory applies a part in about 10 ms.
 const RECORDS_PER_PART: usize = 4096;
+/// A directory that is running lets a cell serve a new model within this time.
+const PERMISSION_TIME: Duration = Duration::from_secs(1);
 
 /// All that a directory must know of a cell's past, as it was at one moment.
 pub struct Inventory(State);
@@ -109,9 +112,29 @@ impl Ledger {
         })
     }
 
-    /// The name and the fingerprint of this anchor's model.
-    pub fn named_model(&self) -> (String, Fingerprint) {
-        (self.local.model.name.clone(), self.local.model.fingerprint)
+    /// This anchor's model, and whether its cell may serve that.
+    pub fn named_model(&self) -> (NamedModel, Permission) {
+        let (model, state) = (self.own_model(), self.local.state());
+        let permission = match state.enrolment().and_then(|it| it.permitted_model.as_ref()) {
+            Some(permitted) if *permitted == model => Permission::Granted,
+            Some(it) if it.name == model.name && self.settings.changeable_model => {
+                Permission::Replaced
+            }
+            _ => Permission::Lacking,
+        };
+        (model, permission)
+    }
+
+    fn own_model(&self) -> NamedModel {
+        NamedModel {
+            name: self.local.model.name.clone(),
+            fingerprint: self.local.model.fingerprint,
+        }
+    }
+
+    /// Whether this anchor's model has changed, and the directory has yet to allow that.
+    pub(super) fn awaits_permission(&self, state: &State) -> bool {
+        state.enrolment().is_some_and(|it| it.needs_permission_for(&self.own_model()))
     }
 
     /// How busy the cell is, as this replica has it.
@@ -143,6 +166,19 @@ impl Ledger {
     /// Turns away a request that the layout does not let this cell start. A later layout might, so the
     /// gateway is told that its claim is fenced only once that has been committed.
     pub(super) async fn decline(&self, request: Lookup) -> Refusal {
+        let is_undecided = |state: &State| self.awaits_permission(state) && !state.declines(false);
+        if is_undecided(&self.local.state()) {
+            let mut changes = self.local.changes();
+            let decided = async {
+                while is_undecided(&self.local.state()) {
+                    _ = changes.changed().await;
+                }
+            };
+            if timeout(PERMISSION_TIME, decided).await.is_ok() {
+                // The gateway asks again at once.
+                return Refusal::Unavailable;
+            }
+        }
         let Lookup { stream, account, routing, .. } = request;
         let is_fenced = routing.is_none_or(|it| it.claim.is_none())
             || self.act(stream, StreamAction::Fence, account, None, routing).await

@@ -82,6 +82,9 @@ impl Parts {
                 self.enrolment.as_mut().filter(is_own)?;
                 self.take_over(records);
             }
+            CellUpdate::PermitModel(model) => {
+                *self.enrolment.as_mut().filter(is_own)?.permitted_model = Some(model);
+            }
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
             }
@@ -185,6 +188,13 @@ impl Parts {
             }
             DirectoryCommand::Add { description, enrolled } => {
                 return Outcome::CellsChanged(directory.add(description, enrolled, version));
+            }
+            DirectoryCommand::AddWithModel(description, enrolled, model) => {
+                let added = directory.add_with_model(description, enrolled, model, version);
+                return Outcome::CellsChanged(added);
+            }
+            DirectoryCommand::NameModel(cell, model, permission) => {
+                return Outcome::CellsChanged(directory.name_model(cell, model, permission));
             }
             // A cell that has yet to be read may know of later orders, which would undo this one.
             DirectoryCommand::Change(_, change)

@@ -3,6 +3,7 @@
 mod claims;
 mod generations;
 mod leases;
+mod models;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub(crate) use self::claims::BYTES_PER_CLAIM;
 use self::claims::Claims;
 pub use self::generations::began_in_one_ledger;
 pub use self::leases::{Lease, LeaseTable};
+use self::models::Models;
 use super::checksums::Checksummed;
 use crate::command::LeaseChange;
 
@@ -52,6 +54,7 @@ pub(crate) struct Directory {
     is_rolled_back: Since<21, bool>,
     /// A new ledger began this generation, and the operator has yet to accept what that ledger lost.
     awaits_acceptance: Since<21, bool>,
+    models: Since<21, Arc<Checked<Models>>>,
 }
 
 impl Directory {
@@ -260,8 +263,12 @@ impl Directory {
 
     pub(super) fn promote(&mut self, id: CellId) {
         if self.imported.contains(&id) && self.layout.stage(id) == Some(Stage::Joining) {
-            self.edit(|layout| layout.cells.get_mut(&id).map(|cell| cell.stage = Stage::Serving));
+            self.set_stage(id, Stage::Serving);
         }
+    }
+
+    fn set_stage(&mut self, id: CellId, stage: Stage) {
+        self.edit(|layout| layout.cells.get_mut(&id).map(|cell| cell.stage = stage));
     }
 
     pub(super) fn change(
@@ -296,6 +303,9 @@ impl Directory {
         }
         self.imported.retain(|id| layout.cells.contains_key(id));
         self.edit(|present| *present = layout);
+        if !matches!(change, CellChange::SetDefault(_)) {
+            self.note_ordered_stage(id);
+        }
         Ok(())
     }
 }
@@ -317,6 +327,7 @@ impl Checksummed for Directory {
             leases,
             layout: _,
             terminals: _,
+            models: _,
             inherited_revision,
             may_have_missed_cells,
             usage_copied_until,

@@ -5,7 +5,7 @@ mod leases;
 use std::sync::Arc;
 
 use protocol::CellId;
-use protocol::cells::enrolment::CopyStatus;
+use protocol::cells::enrolment::{CopyStatus, NamedModel};
 use protocol::cells::{Cell, Claim, Layout, Routing, Stage};
 use protocol::history::WriteId;
 use protocol::integrity::{Checked, checksum};
@@ -34,6 +34,8 @@ pub(crate) struct Enrolment {
     pub(super) obeys_former_layout: Since<21, bool>,
     /// The latest write that this generation of the directory has told of.
     last_write: Since<21, WriteId>,
+    /// The model that a directory last let the cell serve. One of an earlier release says nothing of that.
+    pub(crate) permitted_model: Since<21, Option<NamedModel>>,
 }
 
 impl Enrolment {
@@ -60,7 +62,12 @@ impl Enrolment {
         let layouts = former.former_layout.iter().chain(latest);
         let former_layout =
             layouts.max_by_key(|it| (it.verified().next_cell, it.revision)).cloned();
-        let new = Self { former_layout, ..Self::renewed(None, cell, ancestors, layout)? };
+        let permitted_model = former.permitted_model.clone();
+        let new = Self {
+            former_layout,
+            permitted_model,
+            ..Self::renewed(None, cell, ancestors, layout)?
+        };
         ancestors.contains(&former.generation).then_some(new)
     }
 
@@ -99,6 +106,18 @@ impl Enrolment {
         let former = self.former_layout.as_ref().filter(|_| *self.obeys_former_layout);
         self.is_listed_as(former.unwrap_or(&self.layout), |it| {
             matches!(it.stage, Stage::Draining | Stage::Leaving) || is_for_default && !it.is_default
+        })
+    }
+
+    /// Whether another cell may serve a different model under the name of `model`, for all that this one knows.
+    pub(crate) fn needs_permission_for(&self, model: &NamedModel) -> bool {
+        let changed = self.permitted_model.as_ref().filter(|&permitted| permitted != model);
+        changed.is_some_and(|permitted| {
+            let mut others = self.layout.cells.iter().filter(|&(&id, _)| id != self.cell);
+            *self.obeys_former_layout
+                || others.any(|(_, it)| {
+                    permitted.fingerprint != model.fingerprint || it.description.model == model.name
+                })
         })
     }
 
@@ -154,8 +173,9 @@ impl Checksummed for Enrolment {
             leases,
             obeys_former_layout,
             last_write,
+            permitted_model,
         } = self;
-        let heard = (export_revision, obeys_former_layout, last_write);
+        let heard = (export_revision, obeys_former_layout, last_write, permitted_model);
         checksum(&(cell, generation, floor, leases.revision, heard))
     }
 }

@@ -1,6 +1,7 @@
 //! A cell's fences, and a directory's claims and layout.
 
 mod leases;
+mod models;
 mod orders;
 
 use protocol::cells::enrolment::{CellUpdate, CopyStatus, Records};
@@ -137,6 +138,7 @@ impl Cluster {
         let (claim, layout) = (self.claim(900, FIRST, None), self.layout());
         self.claim(900, SECOND_CELL, Some(claim));
         self.lend_and_borrow();
+        self.name_models();
         for update in [CellUpdate::RaiseFloor(2), CellUpdate::Copy(self.layout(), Box::default())] {
             self.apply(Command::UpdateCell(GENERATION, update));
         }

@@ -89,6 +89,8 @@ pub enum CellUpdate {
     Leases(LeaseUpdate),
     /// Notes the directory's latest write, by which the directory can tell later that it was rolled back.
     NoteWrite(WriteId),
+    /// Lets the cell serve this model under this name, and no other.
+    PermitModel(NamedModel),
 }
 
 impl CellRequest {
@@ -115,7 +117,7 @@ impl CellUpdate {
             | Self::RaiseFloor(_)
             | Self::TakeOver(_)
             | Self::Leases(_) => 20,
-            Self::NoteWrite(_) => 21,
+            Self::NoteWrite(_) | Self::PermitModel(_) => 21,
         }
     }
 }
@@ -141,12 +143,33 @@ pub enum CellReply {
     PeerAccess(Option<PeerAccess>),
     /// The first of those sheets, and the day for which the cell is now counting.
     Usage(Sheets, Day),
-    /// The name and the fingerprint of the anchor's model.
-    Model(String, Fingerprint),
+    /// The anchor's model.
+    Model(NamedModel, Permission),
     /// The latest write that this generation of the directory has had it note.
     LastWrite(WriteId),
     /// The cell has made no change, since its ledger's version is too early for that.
     Outdated,
+}
+
+/// A model, and what clients call it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedModel {
+    /// The name.
+    pub name: String,
+    /// The model.
+    pub fingerprint: Fingerprint,
+}
+
+/// Whether a cell has a directory's leave to serve its model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Permission {
+    /// It has.
+    Granted,
+    /// It has not.
+    Lacking,
+    /// It has for the name, and `draftmesh model` has since replaced the model. That command changes the
+    /// other cells of the name next.
+    Replaced,
 }
 
 /// Some of a cell's records, each with any account that is charged for it.

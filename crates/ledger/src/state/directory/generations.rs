@@ -57,7 +57,7 @@ impl Directory {
         }
         let former = std::mem::replace(&mut self.generation, id.generation);
         replaced.into_iter().chain([former]).for_each(|it| self.add_ancestor(it));
-        (self.imported, self.claims, self.leases) = Default::default();
+        (self.imported, self.claims, self.leases, self.models) = Default::default();
         self.edit(|layout| {
             layout.directory = id;
             layout.revision = revision_after(layout.revision);

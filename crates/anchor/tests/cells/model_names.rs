@@ -1,0 +1,58 @@
+//! A cell that is restarted with other weights, under the name that it had.
+
+use protocol::CellId;
+use protocol::cells::Stage;
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
+
+use crate::client::*;
+use crate::service::*;
+
+fn changing_weights() -> Service {
+    with_gateways(Service::with(Setup { restarts_with_other_weights: true, ..Setup::default() }))
+}
+
+fn restart(service: &mut Service, cell: u16) {
+    service.cut_power(nodes(cell));
+    service.run(until_linked(0, 3));
+    service.restart(nodes(cell));
+    service.run(until_linked(0, 6));
+}
+
+async fn assert_only_the_first_cell_serves() {
+    for chat in 0..16 {
+        assert_eq!(Request::chat(chat).send(0).await.cell(), 0);
+    }
+}
+
+#[test]
+fn a_cell_with_other_weights_waits_until_its_namesakes_have_them_too() {
+    let mut service = changing_weights();
+    restart(&mut service, 1);
+    service.run(async {
+        assert_only_the_first_cell_serves().await;
+        until(|it| it.layout.stage(CellId(1)) == Some(Stage::Draining)).await;
+        let resumed = operate(CellsRequest::Change(CellId(1), CellChange::Resume)).await;
+        assert_eq!(resumed, Err(CellsError::NameTaken(CellId(0))));
+    });
+    restart(&mut service, 0);
+    service.run(async {
+        until(|it| it.layout.serving().count() == 2).await;
+        for cell in 0..2 {
+            let request = Request::chat(0).keyed(format!("draftmesh-cell-{cell}-a"));
+            assert_eq!(request.insist(0).await.cell(), cell);
+        }
+    });
+}
+
+#[test]
+fn a_cell_with_other_weights_serves_neither_without_the_directory_nor_under_its_successor() {
+    let mut service = changing_weights();
+    service.cut_power(nodes(DIRECTORY));
+    restart(&mut service, 1);
+    service.run(assert_only_the_first_cell_serves());
+    service.replace_directory(1);
+    service.run(async {
+        assert_eq!(Request::chat(0).keyed("a").insist(0).await.cell(), 0);
+        assert_only_the_first_cell_serves().await;
+    });
+}
