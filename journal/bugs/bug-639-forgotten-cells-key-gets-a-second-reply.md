@@ -9,13 +9,18 @@ Only the directory's claims stood in for the cell's tombstones.
 ## Fix
 They are handed to the other cells as tombstones, as in [bug 723](bug-723-forgotten-cells-private-chats.md).
 
-If the cell and the directory are lost together, no copy is left. The only cure would be to refuse every new key for 45 minutes, so `cells forget` says that such keys can get a new reply before it asks.
+That left the case in which the cell and the directory are lost together. The directory now copies each new claim to a second cell, and `cells forget` reads those copies if it has never read the lost cell.
+
+| option | verdict |
+|---|---|
+| Refuse every new key for 45 minutes after such a loss. | It would stop most clients to protect a few repeats. |
+| Answer a gateway only once the copy is committed. | Every keyed request would wait for another site, and must still go on when no second cell answers. |
+| **Send the copy as the gateway is answered.** | Chosen. It takes one commit, and the first token three. |
+
+A key is still lost if all three of its copies are, or if the first two are lost and no second cell could be reached when it was claimed.
 
 ## Cost
-`cells forget` needs another cell that answers.
+`cells forget` needs another cell that answers. Each cell keeps about an hour of another's claims, and at most a million. It commits one more entry for each batch of them. Neither was measured.
 
 ## Test
-`a_forgotten_cells_keys_and_private_chats_outlast_the_directory` and `a_cell_is_not_forgotten_while_no_other_can_take_over_its_records`.
-
-## Still open
-A key gets a second reply if its cell and the directory's disks are lost together. `a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together` shows it, and is expected to fail.
+`a_forgotten_cells_keys_and_private_chats_outlast_the_directory`, `a_cell_is_not_forgotten_while_no_other_can_take_over_its_records` and `a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together`.

@@ -97,6 +97,9 @@ async fn answer(
             CellReply::Model(model, permission)
         }
         CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
+        CellRequest::Claims(first) => {
+            CellReply::Claims(ledger.inventory(generation).await?.claim_copies(first))
+        }
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)
         }

@@ -13,7 +13,7 @@ use protocol::cells::{CellDescription, Stage};
 use protocol::usage::in_parts;
 
 use crate::cell_links::{CellLinks, Failure};
-use crate::{copies, usage};
+use crate::{copies, spare_copies, usage};
 
 /// Forgets a cell that is leaving and has no replies left.
 pub(crate) async fn finish_removal(
@@ -44,6 +44,9 @@ pub(crate) async fn forget(
     let view = ledger.directory();
     if view.unread.contains(&id) {
         ledger.note_lost_chats(id).await?;
+        for keeper in takers.chosen.values() {
+            spare_copies::recover(cells, id, keeper).await?;
+        }
     }
     if view.layout.stage(id).is_some_and(|stage| stage != Stage::Joining) {
         usage::note_gap(cells, id, takers.chosen.values()).await?;

@@ -7,6 +7,7 @@
 //! | module | what it does | where it runs |
 //! |---|---|---|
 //! | `routes` | answers gateways, in batches | every node |
+//! | `spare_copies` | has a second cell keep each new claim and private chat | every node |
 //! | `operators` | lists, adds, drains and removes cells | every node |
 //! | `copies` | has every cell commit a change of the keys or the page before it is confirmed | every node |
 //! | `hand_over` | gives other cells what is known of a cell, before that one is forgotten | every node |
@@ -34,6 +35,7 @@ mod operators;
 mod peer_access;
 mod rollback;
 mod routes;
+mod spare_copies;
 mod sweep;
 mod terminals;
 mod upkeep;

@@ -17,6 +17,7 @@ use crate::cell_links::CurrentLinks;
 use crate::leases::{Lender, Question};
 use crate::metrics::Metrics;
 use crate::routes::Routes;
+use crate::spare_copies::{self, SpareCopies};
 use crate::{census, copies, leases, operators, rollback, sweep, terminals, upkeep, usage};
 
 /// One node's share of the directory's work.
@@ -40,7 +41,9 @@ impl Directory {
         registry: &mut Registry,
     ) -> (Self, impl Future<Output = Infallible> + use<>) {
         let metrics = Metrics::new(registry);
-        let (routes, answering) = Routes::new(ledger.clone(), metrics.clone());
+        let (copies, records) = SpareCopies::new();
+        let (routes, answering) = Routes::new(ledger.clone(), metrics.clone(), copies);
+        let copy_links = CurrentLinks::new(ledger.clone(), links.clone());
         let (lender, shortages) = Lender::new();
         let cells = Arc::new(CurrentLinks::new(ledger.clone(), links));
         let directory = Self { cells: cells.clone(), routes, lender, origin };
@@ -53,6 +56,7 @@ impl Directory {
             tokio::select! {
                 biased;
                 never = answering => never,
+                never = spare_copies::run(&copy_links, records) => never,
                 never = lead(&ledger, &cells, shortages) => never,
                 never = metrics.follow(&ledger) => never,
             }

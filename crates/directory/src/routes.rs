@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::metrics::Metrics;
+use crate::spare_copies::SpareCopies;
 
 /// The most questions that may wait. A gateway whose question does not fit asks another node.
 const MOST_WAITING: usize = 16_384;
@@ -29,12 +30,15 @@ impl Routes {
     pub(crate) fn new(
         ledger: Ledger,
         metrics: Metrics,
+        copies: SpareCopies,
     ) -> (Self, impl Future<Output = Infallible>) {
         let (sender, mut questions) = mpsc::channel(MOST_WAITING);
         let answering = async move {
             let batches =
                 poll_fn(|context| questions.poll_recv(context)).ready_chunks(LARGEST_BATCH);
-            batches.for_each_concurrent(MOST_BATCHES, |it| answer(&ledger, &metrics, it)).await;
+            batches
+                .for_each_concurrent(MOST_BATCHES, |it| answer(&ledger, &metrics, &copies, it))
+                .await;
             pending().await
         };
         (Self(sender), answering)
@@ -47,10 +51,15 @@ impl Routes {
     }
 }
 
-async fn answer(ledger: &Ledger, metrics: &Metrics, batch: Vec<Question>) {
+async fn answer(ledger: &Ledger, metrics: &Metrics, copies: &SpareCopies, batch: Vec<Question>) {
     let ((requests, askers), began): ((Vec<_>, Vec<_>), _) =
         (batch.into_iter().unzip(), Instant::now());
-    for (asker, answer) in askers.into_iter().zip(ledger.route(&requests).await) {
+    let first_new = ledger.next_claim();
+    let answers = ledger.route(&requests).await;
+    for ((asker, answer), request) in askers.into_iter().zip(answers).zip(&requests) {
+        if let Ok(routing) = answer {
+            copies.add(ledger, request, routing, first_new);
+        }
         metrics.route_seconds.observe(began.elapsed().as_secs_f64());
         asker.send(answer).ok();
     }

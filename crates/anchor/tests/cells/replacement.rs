@@ -168,7 +168,6 @@ fn a_directory_whose_secrets_were_copied_by_hand_takes_no_new_cluster_before_a_c
 }
 
 #[test]
-#[should_panic(expected = "the key got a second reply")]
 fn a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together() {
     let mut service = after_private_turn();
     service.cut_power(nodes(1));
@@ -177,7 +176,7 @@ fn a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together
         insist(SUCCESSOR, FORGET).await;
         private_turn().insist(0).await.status
     });
-    assert_ne!(status, 200, "the key got a second reply");
+    assert_eq!(status, 410, "the key got a second reply");
 }
 
 #[test]
@@ -189,4 +188,15 @@ fn a_key_that_has_started_a_chat_does_not_start_a_response() {
     });
     assert_ne!(status, 200, "the key started a second stream");
     assert_eq!(status, 422);
+}
+
+#[test]
+fn a_private_chats_first_question_stays_private_after_its_cell_and_the_directory_are_lost() {
+    let mut service = after_private_turn();
+    service.cut_power(nodes(1));
+    service.replace_directory(0);
+    service.run(async {
+        insist(SUCCESSOR, FORGET).await;
+        assert_eq!(Request::chat(0).keyed("again").insist(0).await.privacy(), "private");
+    });
 }

@@ -1,14 +1,14 @@
 //! How a node of the directory reads and changes its ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::cells::enrolment::{NamedModel, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::serving::Refusal;
 use protocol::usage::{Day, Sheet, SheetId};
-use protocol::{AccountId, CellId, Privacy, StreamId, digest};
+use protocol::{AccountId, CellId, ChatId, Privacy, StreamId, digest};
 use replication::Status;
 use tokio::time::timeout;
 
@@ -81,6 +81,21 @@ impl Ledger {
     /// The model that the directory lets a cell serve, if it has recorded one.
     pub fn permitted_model(&self, cell: CellId) -> Option<NamedModel> {
         self.local.state().directory()?.permitted_model(cell).cloned()
+    }
+
+    /// The record of a chat, if it has been stricter than its key.
+    pub fn private_chat(&self, chat: ChatId) -> Option<Privacy> {
+        self.local.state().settings().private_chats().get(chat).map(|it| *it.verified())
+    }
+
+    /// How long an idempotency key stays in use after its stream has ended.
+    pub fn key_life(&self) -> Duration {
+        self.settings.retention.saturating_add(crate::TOMBSTONE_LIFE)
+    }
+
+    /// The number that the next claim will get.
+    pub fn next_claim(&self) -> u64 {
+        self.local.state().directory().map_or(0, |it| it.claims().next_number())
     }
 
     /// Up to `count` claims, from the completion `first` on.

@@ -3,7 +3,9 @@
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
-use protocol::cells::enrolment::{CellStatus, CellUpdate, NamedModel, Permission, Records};
+use protocol::cells::enrolment::{
+    CellStatus, CellUpdate, ClaimCopy, NamedModel, Permission, Records,
+};
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::history::WriteId;
@@ -54,6 +56,13 @@ impl Inventory {
     /// One part of the list of terminals, from the row that follows `last`.
     pub fn terminals_after(&self, last: Option<TerminalId>) -> Vec<Sighting> {
         self.terminals(last).take(RECORDS_PER_PART).collect()
+    }
+
+    /// One part of the cell's copies of other cells' claims, from the number `first` on.
+    pub fn claim_copies(&self, first: u64) -> Vec<(u64, ClaimCopy)> {
+        let (enrolment, now) = (self.0.enrolment(), self.0.clocks().expiry());
+        let copies = enrolment.into_iter().flat_map(|it| it.claim_copies.starting_at(first, now));
+        copies.take(RECORDS_PER_PART).collect()
     }
 
     /// The layout that the cell had before its latest enrolment.

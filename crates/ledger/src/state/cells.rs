@@ -85,6 +85,10 @@ impl Parts {
             CellUpdate::PermitModel(model) => {
                 *self.enrolment.as_mut().filter(is_own)?.permitted_model = Some(model);
             }
+            CellUpdate::KeepClaims(claims, life) => {
+                let copies = &mut self.enrolment.as_mut().filter(is_own)?.claim_copies;
+                copies.keep(claims, life, self.clocks.expiry());
+            }
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
             }

@@ -1,5 +1,6 @@
 //! What a cell's ledger keeps about its directory: a copy of the layout, its leases, and which claims are fenced.
 
+mod claim_copies;
 mod leases;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use protocol::serving::Refusal;
 use protocol::versioned::Since;
 use serde::{Deserialize, Serialize};
 
+use self::claim_copies::ClaimCopies;
 pub(super) use self::leases::HeldLeases;
 use super::checksums::{CheckedMap, Checksummed};
 
@@ -36,6 +38,7 @@ pub(crate) struct Enrolment {
     last_write: Since<21, WriteId>,
     /// The model that a directory last let the cell serve. One of an earlier release says nothing of that.
     pub(crate) permitted_model: Since<21, Option<NamedModel>>,
+    pub(crate) claim_copies: Since<21, ClaimCopies>,
 }
 
 impl Enrolment {
@@ -62,10 +65,11 @@ impl Enrolment {
         let layouts = former.former_layout.iter().chain(latest);
         let former_layout =
             layouts.max_by_key(|it| (it.verified().next_cell, it.revision)).cloned();
-        let permitted_model = former.permitted_model.clone();
+        let Self { permitted_model, claim_copies, .. } = former.clone();
         let new = Self {
             former_layout,
             permitted_model,
+            claim_copies,
             ..Self::renewed(None, cell, ancestors, layout)?
         };
         ancestors.contains(&former.generation).then_some(new)
@@ -173,9 +177,10 @@ impl Checksummed for Enrolment {
             leases,
             obeys_former_layout,
             last_write,
+            claim_copies,
             permitted_model,
         } = self;
         let heard = (export_revision, obeys_former_layout, last_write, permitted_model);
-        checksum(&(cell, generation, floor, leases.revision, heard))
+        checksum(&(cell, generation, floor, leases.revision, claim_copies.next_number, heard))
     }
 }

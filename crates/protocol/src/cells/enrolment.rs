@@ -1,6 +1,7 @@
 //! What the directory and a cell say to each other. Each request can be repeated without harm.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use model::Fingerprint;
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,8 @@ pub enum CellRequest {
     Model,
     /// From link version 15. Answered by [`CellReply::LastWrite`].
     LastWrite,
+    /// Asks for its copies of claims from this number on, from link version 15. Answered by [`CellReply::Claims`].
+    Claims(u64),
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -91,6 +94,8 @@ pub enum CellUpdate {
     NoteWrite(WriteId),
     /// Lets the cell serve this model under this name, and no other.
     PermitModel(NamedModel),
+    /// Keeps copies of other cells' claims for so long, in case one of those is lost together with the directory.
+    KeepClaims(Vec<ClaimCopy>, Duration),
 }
 
 impl CellRequest {
@@ -117,7 +122,7 @@ impl CellUpdate {
             | Self::RaiseFloor(_)
             | Self::TakeOver(_)
             | Self::Leases(_) => 20,
-            Self::NoteWrite(_) | Self::PermitModel(_) => 21,
+            Self::NoteWrite(_) | Self::PermitModel(_) | Self::KeepClaims(..) => 21,
         }
     }
 }
@@ -149,6 +154,8 @@ pub enum CellReply {
     LastWrite(WriteId),
     /// The cell has made no change, since its ledger's version is too early for that.
     Outdated,
+    /// The next copies, each with its number. It is empty at the end.
+    Claims(Vec<(u64, ClaimCopy)>),
 }
 
 /// A model, and what clients call it.
@@ -184,6 +191,9 @@ pub enum Records {
     /// Rows of the list of terminals.
     Terminals(Vec<Sighting>),
 }
+
+/// A completion, the cell that has the claim for it, and the account that is charged for that.
+pub type ClaimCopy = (StreamId, CellId, AccountId);
 
 /// A chat, the strictest level that it has had, and the account that is charged for it.
 pub type PrivateChat = (ChatId, Privacy, AccountId);

@@ -111,8 +111,8 @@ impl Changes {
             if status.awaited.contains(&cell) {
                 println!(
                     "This directory has never read {cell}. A repeat of one of its idempotency keys would \
-                     get a new reply, only a backup may have its totals, and for a day no peer would draft \
-                     a chat's later turns."
+                     get a new reply unless a cell that answers has a copy of that key, only a backup may have \
+                     its totals, and for a day no peer would draft a chat's later turns."
                 );
             }
             confirm("forget it", yes)?;
