@@ -9,5 +9,7 @@ Only a cell can give up its lease.
 ## What was considered
 No fix keeps the promise that `--at-once` holds for all cells together. The directory cannot tell a lost cell from one that is cut off and still starts that key's streams. `cells forget` is the operator's word that it is lost, and frees the places.
 
+Leases that time out would need the cell to stop using its places when it has not heard from the directory. It cannot tell being cut off from the directory being down, and requests are promised to go on then. So one of two promises would have to go.
+
 ## Test
 `a_key_whose_only_place_is_in_a_lost_cell_is_served_by_another` is expected to fail.

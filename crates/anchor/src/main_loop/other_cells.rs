@@ -20,7 +20,7 @@ pub(super) struct CellSharing {
     pub(super) cells: Arc<OtherCells>,
     allowance: Allowance,
     reviewed: Instant,
-    /// The cells that were serving when the peers were last told where else they could go.
+    /// The cells that were serving and alive when the peers were last told where else they could go.
     announced: Vec<CellId>,
 }
 
@@ -67,9 +67,12 @@ impl MainLoop {
         let takes_peers = *self.ledger.serving().borrow();
         self.sharing.cells.review(layout, own, takes_peers.then_some(figures));
 
-        let serving = Vec::from_iter(layout.serving().map(|(id, _)| id));
-        if self.sharing.announced != serving {
-            self.sharing.announced = serving;
+        // A new cell is no fallback until the census has it. One that only falls silent is not worth a message.
+        let (live, announced) = (self.sharing.cells.live(), &self.sharing.announced);
+        let serving = layout.serving().map(|(id, _)| id);
+        let serving = Vec::from_iter(serving.filter(|id| live.contains(id) || announced.contains(id)));
+        if *announced != serving {
+            self.sharing.announced = live;
             self.peers().into_iter().for_each(|peer| self.send(peer, self.welcome()));
         }
         let vocabulary = layout.cells[&cell].description.peers.vocabulary;

@@ -20,7 +20,7 @@ use model::Fingerprint;
 use protocol::cells::Layout;
 use protocol::cells::peers::{Census, PeerFigures};
 use protocol::download::{Holding, Source};
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, CellId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::Notify;
@@ -102,6 +102,11 @@ impl OtherCells {
     /// The anchors of other cells that a peer is told of, in case this one is lost.
     pub(crate) fn fallbacks(&self) -> Vec<Address> {
         self.decide(newcomers::fallbacks)
+    }
+
+    /// The serving cells in which some anchor takes peers.
+    pub(crate) fn live(&self) -> Vec<CellId> {
+        self.decide(|map, _| map.live().map(|cell| cell.id).collect())
     }
 
     /// The share of this anchor's good peers that other cells should have.

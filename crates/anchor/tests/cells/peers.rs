@@ -103,6 +103,25 @@ fn with_no_directory_peers_still_spread_and_survive_the_loss_of_the_only_cell_th
 }
 
 #[test]
+fn joined_peers_hear_of_a_new_cell_whenever_the_census_comes_to_include_it() {
+    for delay_ms in [0, 170, 340] {
+        let mut service = Service::apart();
+        service.run(add(0));
+        let fleet = Fleet::start(&mut service, 6, "token", 0);
+        service.run(fleet.clone().until(|counts| counts == [6, 0]));
+        service.run(async move {
+            sleep(Duration::from_millis(2000 + delay_ms)).await;
+            add(1).await;
+            sleep(Duration::from_secs(3)).await;
+        });
+        service.cut_power(nodes(0));
+        let moved = fleet.until(|counts| counts == [0, 6]);
+        let moved = service.run(async { tokio::time::timeout(Duration::from_secs(30), moved).await });
+        moved.expect("every peer knows of the second cell");
+    }
+}
+
+#[test]
 fn each_peer_ends_up_in_the_cell_that_has_its_vocabulary() {
     let mut service = joined(Setup::TWO_MODELS);
     let fleets = [0, 1].map(|like| Fleet::start(&mut service, 100, "token", like));
