@@ -70,7 +70,8 @@ impl MainLoop {
         // A new cell is no fallback until the census has it. One that only falls silent is not worth a message.
         let (live, announced) = (self.sharing.cells.live(), &self.sharing.announced);
         let serving = layout.serving().map(|(id, _)| id);
-        let serving = Vec::from_iter(serving.filter(|id| live.contains(id) || announced.contains(id)));
+        let serving =
+            Vec::from_iter(serving.filter(|id| live.contains(id) || announced.contains(id)));
         if *announced != serving {
             self.sharing.announced = live;
             self.peers().into_iter().for_each(|peer| self.send(peer, self.welcome()));

@@ -116,7 +116,8 @@ fn joined_peers_hear_of_a_new_cell_whenever_the_census_comes_to_include_it() {
         });
         service.cut_power(nodes(0));
         let moved = fleet.until(|counts| counts == [0, 6]);
-        let moved = service.run(async { tokio::time::timeout(Duration::from_secs(30), moved).await });
+        let moved =
+            service.run(async { tokio::time::timeout(Duration::from_secs(30), moved).await });
         moved.expect("every peer knows of the second cell");
     }
 }

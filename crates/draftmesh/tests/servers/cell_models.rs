@@ -24,13 +24,9 @@ async fn restart_with_other_weights(cell: &mut [Server], sentence: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "one model's name gave two texts")]
 async fn a_restarted_cell_does_not_serve_other_weights_under_another_cells_name() {
     let Service { first, mut second, key, directory: _directory } = Service::start().await;
-    restart_with_other_weights(&mut second, "The atlas is on shelf").await;
-    let reply_of = async |cell| {
-        let choice = format!("cells default {cell}");
-        until(async || first[0].try_run(&choice).await.status.success()).await;
+    let reply = async || {
         let mut answer = Default::default();
         until(async || {
             answer = ask(&first[0], &key).await;
@@ -39,8 +35,16 @@ async fn a_restarted_cell_does_not_serve_other_weights_under_another_cells_name(
         .await;
         answer
     };
-    let ((_, name, text), (_, other_name, other_text)) = (reply_of(0).await, reply_of(1).await);
-    assert!(name != other_name || text == other_text, "one model's name gave two texts");
+    let before = reply().await;
+    restart_with_other_weights(&mut second, "The atlas is on shelf").await;
+    until(async || {
+        assert_eq!(reply().await, before, "one model's name gave two texts");
+        let said = first[0].try_run("cells resume 1").await.stderr;
+        String::from_utf8(said).unwrap().contains("cell-0 serves another model under the same name")
+    })
+    .await;
+    assert!(!first[0].try_run("cells default 1").await.status.success());
+    assert_eq!(reply().await, before, "one model's name gave two texts");
 }
 
 #[tokio::test(flavor = "multi_thread")]

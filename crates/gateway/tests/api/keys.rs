@@ -56,6 +56,7 @@ async fn a_replica_that_lags_undoes_no_revocation_and_is_sent_no_keys() {
 async fn the_ledger_is_told_who_erases_a_stream_and_may_refuse_the_key() {
     let mut rig = Rig::start().await;
     let response = rig.send("DELETE /v1/chat/completions", &[("idempotency-key", "1")], vec![]);
+    rig.answer_search(true).await;
     let (anchor, FromGateway::Act { request_id, caller, .. }) = rig.hear().await else { panic!() };
     assert_eq!(caller, api_key("key").caller());
     rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Revoked) });

@@ -121,6 +121,7 @@ async fn a_stream_is_erased_only_by_its_own_caller_and_only_once_the_ledger_says
     for (key, same) in [("Bearer key", true), ("Bearer other-key", false)] {
         let erasing =
             rig.send("DELETE /v1/chat/completions", &[KEY, ("authorization", key)], vec![]);
+        rig.answer_search(true).await;
         for outcome in [Refusal::Unavailable, Refusal::Erased] {
             let (anchor, FromGateway::Act { request_id, stream, action, .. }) = rig.hear().await
             else {
@@ -130,6 +131,7 @@ async fn a_stream_is_erased_only_by_its_own_caller_and_only_once_the_ledger_says
             assert!(!erasing.is_finished());
             rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(outcome) });
         }
+        rig.answer_search(false).await;
         assert_eq!(erasing.await.unwrap().status, 204);
     }
 }

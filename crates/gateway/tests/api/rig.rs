@@ -15,6 +15,7 @@ use model::{Finish, Token};
 use prometheus_client::registry::Registry;
 use protocol::serving::{
     Delivery, DraftCounts, End, FromGateway, OpenStream, Opened, Piece, Refusal, Status, ToGateway,
+    Traces,
 };
 use protocol::{Address, AnchorId, Position, StreamId};
 use secrets::{Keyring, Kind};
@@ -188,6 +189,15 @@ impl Rig {
         let mut heard: Vec<_> = std::iter::from_fn(|| self.backups.try_recv().ok()).collect();
         heard.sort_by_key(|(anchor, _)| *anchor);
         heard
+    }
+
+    /// Answers the next message, which must ask whether a stream is on record.
+    pub(crate) async fn answer_search(&mut self, has_stream: bool) {
+        let (anchor, FromGateway::Search { request_id, .. }) = self.hear().await else {
+            panic!("not a search");
+        };
+        let outcome = Ok(Traces { has_stream, has_privacy: false });
+        self.say(anchor, ToGateway::Searched { request_id, outcome });
     }
 
     pub(crate) async fn hear_open(&mut self) -> Asked {
