@@ -68,10 +68,7 @@ impl Ledger {
             self.catch_up().await?;
             standing = self.standing_of(&request, is_for_default);
         }
-        let command = match is_for_default && self.version() >= 21 {
-            true => Command::SubmitForDefault,
-            false => Command::Submit,
-        };
+        let command = |request| Command::submit(request, is_for_default, self.version());
         match standing? {
             Standing::Repeat(choices) => Ok(choices),
             Standing::Pending => self.await_decision(lookup).await,
@@ -94,7 +91,9 @@ impl Ledger {
         match state.find(request.lookup())? {
             Some(choices) => Ok(Standing::Repeat(choices)),
             None if state.streams().is_pending(request.stream) => Ok(Standing::Pending),
-            None if state.declines(is_for_default) => Ok(Standing::Declined),
+            None if state.declines(is_for_default) || self.awaits_permission(&state) => {
+                Ok(Standing::Declined)
+            }
             None => {
                 state.settings().target().check(request, &self.local.model.name)?;
                 planner.check(&state, request).map(|()| Standing::New)
@@ -143,6 +142,16 @@ impl Ledger {
                 // The key stays out of the log, so the description is read from this replica afterwards.
                 match self.replica.propose(Command::Act(stream, action, account, routing)).await {
                     Ok(Outcome::Answer(Ok(opened))) if opened.sealed && seal.is_some() => {}
+                    // The stream was pending. The gateway asks again, and hears how that was decided.
+                    Ok(Outcome::Answer(Err(Refusal::Erased)))
+                        if action == StreamAction::Fence
+                            && !matches!(
+                                self.local.state().streams().get(stream),
+                                Some(Stream::Erased)
+                            ) =>
+                    {
+                        return Err(Refusal::Unavailable);
+                    }
                     Ok(Outcome::Answer(answer)) => return answer,
                     _ => return Err(Refusal::Unavailable),
                 }
