@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
-use protocol::cells::enrolment::{CellUpdate, CopyStatus, Records};
+use protocol::cells::enrolment::{CellUpdate, CopyStatus, NamedModel, Permission, Records};
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
@@ -91,6 +91,23 @@ pub(crate) enum Command {
     },
     /// Records the digest of an embedding model's files, unless its name has one. From version 21.
     RecordEmbeddingModel(String, [u8; 32]),
+    /// A `Submit` that is refused if its idempotency key has a stream under its other id. From version 21.
+    SubmitKeyed {
+        request: StreamRequest,
+        is_for_default: bool,
+        twin: StreamId,
+    },
+}
+
+impl Command {
+    /// The command that submits `request` with all the checks that the ledger's `version` has.
+    pub(crate) fn submit(mut request: StreamRequest, is_for_default: bool, version: u32) -> Self {
+        match request.twin.take() {
+            Some(twin) if version >= 21 => Self::SubmitKeyed { request, is_for_default, twin },
+            _ if version >= 21 && is_for_default => Self::SubmitForDefault(request),
+            _ => Self::Submit(request),
+        }
+    }
 }
 
 /// A change to a directory's ledger.
@@ -158,6 +175,10 @@ pub enum DirectoryCommand {
         /// As in `Begin`.
         replaced: Vec<u64>,
     },
+    /// Records which model a cell has, or drains the cell if another model has that name.
+    NameModel(CellId, NamedModel, Permission),
+    /// An `Add` that fails if another model has the name of the cluster's.
+    AddWithModel(CellDescription, Option<CopyStatus>, NamedModel),
 }
 
 /// A change to one lease.

@@ -82,6 +82,13 @@ impl Parts {
                 self.enrolment.as_mut().filter(is_own)?;
                 self.take_over(records);
             }
+            CellUpdate::PermitModel(model) => {
+                *self.enrolment.as_mut().filter(is_own)?.permitted_model = Some(model);
+            }
+            CellUpdate::KeepClaims(claims, life) => {
+                let copies = &mut self.enrolment.as_mut().filter(is_own)?.claim_copies;
+                copies.keep(claims, life, self.clocks.expiry());
+            }
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
             }
@@ -121,14 +128,16 @@ impl Parts {
     ) -> Result<Option<(StreamId, CellId)>, Refusal> {
         let directory = self.directory().filter(|it| it.is_whole()).ok_or(Refusal::Unavailable)?;
         self.settings.check_key(request.account)?;
-        let Some(ClaimRequest { stream, cell: Some(cell), fenced }) = request.claim else {
-            return Ok(None);
-        };
-        match directory.claim_of(stream) {
-            Some(claim) if Some(claim) != fenced => Ok(None),
+        let Some(ClaimRequest { stream, cell, fenced }) = request.claim else { return Ok(None) };
+        match (directory.claim_of(stream), cell) {
+            (Some(claim), _) if Some(claim) != fenced => Ok(None),
+            (_, None) if self.version() < 21 => Ok(None),
             // The stream's cell was removed before this generation began.
-            None if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
-            _ if directory.layout().stage(cell) == Some(Stage::Serving) => Ok(Some((stream, cell))),
+            (None, _) if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
+            (_, None) => Ok(None),
+            (_, Some(cell)) if directory.layout().stage(cell) == Some(Stage::Serving) => {
+                Ok(Some((stream, cell)))
+            }
             _ => Err(Refusal::Fenced),
         }
     }
@@ -183,6 +192,13 @@ impl Parts {
             }
             DirectoryCommand::Add { description, enrolled } => {
                 return Outcome::CellsChanged(directory.add(description, enrolled, version));
+            }
+            DirectoryCommand::AddWithModel(description, enrolled, model) => {
+                let added = directory.add_with_model(description, enrolled, model, version);
+                return Outcome::CellsChanged(added);
+            }
+            DirectoryCommand::NameModel(cell, model, permission) => {
+                return Outcome::CellsChanged(directory.name_model(cell, model, permission));
             }
             // A cell that has yet to be read may know of later orders, which would undo this one.
             DirectoryCommand::Change(_, change)
