@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 
-use crate::peers::FairPlaces;
+use crate::fair_places::FairPlaces;
 
 /// A file is sent in messages of this size.
 pub(crate) const CHUNK_BYTES: u64 = 64 * 1024;

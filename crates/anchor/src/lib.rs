@@ -8,6 +8,7 @@ mod addresses;
 mod directory_gateways;
 mod draft_models;
 mod error;
+mod fair_places;
 pub mod gateways;
 mod keys;
 mod kv_transfer;

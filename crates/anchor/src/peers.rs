@@ -5,7 +5,6 @@
 
 mod connection;
 mod download;
-mod fair_places;
 mod handshake;
 mod introduction;
 mod joining;
@@ -36,7 +35,6 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
-pub(crate) use self::fair_places::FairPlaces;
 use self::handshake::Accepted;
 pub use self::ledger_view::LedgerView;
 pub use self::other_cells::OtherCells;
@@ -44,6 +42,7 @@ pub(crate) use self::other_cells::{Allowance, Giving, Standing};
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
 use crate::draft_models::DraftModels;
+use crate::fair_places::FairPlaces;
 use crate::terminals::Terminals;
 
 /// The most connections that may be waiting to finish their handshake. At the rate that

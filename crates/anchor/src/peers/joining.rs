@@ -9,10 +9,10 @@ use speculation::PeerId;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::fair_places::Claim;
 use super::handshake::{self, Admitted};
 use super::terminal_limits::{NoPlace, Place};
 use super::{CloseReason, HANDSHAKE_TIMEOUT, OUTBOX_MESSAGES, PeerEvent, PeerServer, connection};
+use crate::fair_places::Claim;
 use crate::terminals::Introduction;
 
 /// The last message for a peer that cannot stay: the anchors that it should try, or a refusal.
