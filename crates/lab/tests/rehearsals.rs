@@ -520,7 +520,6 @@ fn peers_that_adapt_take_little_from_an_honest_pool_and_read_little_for_nothing(
 }
 
 #[test]
-#[should_panic(expected = "readers saw over twice their share")]
 fn slow_newcomers_open_no_more_chats_to_peers_that_only_read() {
     let mut attacked = with_fleet("600", &alone(400, 1_000));
     let readers = Class { count: 12, ..fleet("attacks/reader").peers.remove(0) };

@@ -20,6 +20,7 @@ mod pool;
 mod prefixes;
 mod probe;
 mod prober;
+mod reading_limit;
 mod referral;
 #[cfg(test)]
 pub(crate) mod scene;
@@ -311,6 +312,7 @@ impl Peers {
 
     pub(crate) fn set_ticket_key(&mut self, key: TicketKey) {
         self.balancer.set_ticket_key(key);
+        self.pool.reading_limit.key = key;
     }
 
     pub(crate) fn supply(&self) -> PeerSupply {

@@ -140,6 +140,14 @@ pub(crate) mod trust {
     pub(crate) const DOUBTFUL_EVIDENCE: f32 = 6.0;
     /// Chosen. A peer is under suspicion while the chance that it is sound is less than this.
     pub(crate) const SUSPECT_BELOW: f32 = 0.9;
+    /// Chosen. Each right token that comes in time lets its peer be late for this long without a quarantine.
+    pub(crate) const GRACE_A_TOKEN: Duration = Duration::from_millis(50);
+    /// Chosen. The most of that time that a peer can save up.
+    pub(crate) const MAX_GRACE: Duration = Duration::from_secs(10);
+    /// Chosen. How much of it a peer spends at once by giving a stream nothing at all.
+    pub(crate) const GRACE_FOR_WITHHOLDING: Duration = Duration::from_secs(5);
+    /// Chosen. The evidence of lateness, in nats, that an idle peer sheds each time that it is looked at.
+    pub(crate) const LATENESS_FADING: f32 = 1.0;
     /// Chosen. The length of a peer's first quarantine. Each further one is four times as long.
     pub(crate) const FIRST_QUARANTINE: Duration = Duration::from_millis(500);
     /// Bound. Quarantines stop growing after this many.
@@ -158,8 +166,11 @@ pub(crate) mod trials {
     pub(crate) const VETERAN_TOKENS: f32 = 4.0 * HALF_PROVEN_TOKENS;
     /// Chosen. How far one peer's success or failure moves the newcomers' failure rate.
     pub(crate) const LEARNING_RATE: f32 = 0.05;
-    /// Bound. The most chats that newcomers can be owed, or can owe.
+    /// Bound. The most chats that newcomers can be owed.
     pub(crate) const MAX_BALANCE: f32 = 32.0;
+    /// Chosen. For how many rounds of chats an anchor remembers that a peer of some join token read a chat
+    /// for nothing and left. A peer that goes from anchor to anchor gains one chat from each in that time.
+    pub(crate) const REMEMBERED_ROUNDS: f64 = 32.0;
     /// Bound. The most newcomers on trial on one stream.
     pub(crate) const MAX_ON_A_STREAM: usize = 16;
     /// Bound. The most newcomers on trial on one anchor.

@@ -38,6 +38,8 @@ pub(super) struct DraftJob {
     pub(super) passes: u32,
     /// Some token of its own tree has been both right and in time.
     pub(super) has_delivered: bool,
+    /// Its peer has been charged for giving the stream nothing.
+    pub(super) has_withheld: bool,
     /// The least evidence that there has been against its peer since it began.
     pub(super) least_evidence: f32,
     /// The last pass showed one of its first choices to be wrong.
@@ -129,6 +131,7 @@ impl DraftJob {
             passes,
             has_delivered: false,
             least_evidence: f32::INFINITY,
+            has_withheld: false,
             has_missed: false,
             has_lost_steps: false,
             told,

@@ -2,9 +2,9 @@
 //!
 //! A peer has no lasting identity, and hostile peers may share an address and a join token with
 //! honest ones. So newcomers are judged as a group. Together they are shown only a share of the
-//! chats equal to their share of the pool. Chats that a newcomer read before it failed are taken
-//! from that share. The more newcomers fail, the longer the next must draft well before it is
-//! believed. So a peer gains nothing by reconnecting to escape a bad record.
+//! chats equal to their share of the pool, and each is also held to [its own](super::reading_limit).
+//! The more newcomers fail, the longer the next must draft well before it is believed. So a peer
+//! gains nothing by reconnecting to escape a bad record.
 
 use crate::peers::constants::trials::{
     HALF_PROVEN_TOKENS, LEARNING_RATE, LEAST_SERVED, MAX_BALANCE, VETERAN_TOKENS,
@@ -22,9 +22,9 @@ impl Newcomers {
     /// Decides whether newcomers may be tried on a new stream, given that they are `share` of the
     /// pool.
     pub(super) fn opens_to_trials(&mut self, share: f32, could_be: bool) -> bool {
-        // With no proven peer, a debt would keep the anchor from getting one for dozens of chats.
-        if share >= 1.0 && self.balance < 0.0 {
-            return could_be;
+        // The next newcomer must not wait to pay for a chat that was opened to earlier ones.
+        if share == 0.0 {
+            self.balance = self.balance.max(0.0);
         }
         self.balance = (self.balance + share).min(MAX_BALANCE);
         let opens = could_be && share > 0.0 && self.balance > 0.0;
@@ -52,7 +52,6 @@ impl Newcomers {
     pub(super) fn failed(&mut self, served: u32, chats: u32) {
         let youth = 1.0 - served as f32 / VETERAN_TOKENS;
         if youth > 0.0 && chats > 0 {
-            self.balance = (self.balance - youth * chats as f32).max(-MAX_BALANCE);
             self.failure_rate += LEARNING_RATE * youth * (1.0 - self.failure_rate);
         }
     }
@@ -67,19 +66,18 @@ mod tests {
     }
 
     #[test]
-    fn newcomers_are_shown_their_share_of_the_chats_less_what_failed_ones_read() {
+    fn newcomers_are_shown_their_share_of_the_chats_whatever_earlier_ones_did() {
         let mut newcomers = Newcomers::default();
         assert_eq!(opened(&mut newcomers, 0.125, 800), 100);
         (0..20).for_each(|_| newcomers.failed(0, 1));
-        assert_eq!(opened(&mut newcomers, 0.125, 800), 80);
+        assert_eq!(opened(&mut newcomers, 0.125, 800), 100);
+        assert_eq!(opened(&mut newcomers, 1.0, 50), 50);
     }
 
     #[test]
-    fn a_debt_is_put_off_but_not_forgiven_while_every_peer_is_a_newcomer() {
+    fn a_lone_newcomer_in_a_large_pool_does_not_wait_for_the_one_before_it() {
         let mut newcomers = Newcomers::default();
-        newcomers.failed(0, 20);
-        assert_eq!(opened(&mut newcomers, 1.0, 50), 50);
-        assert_eq!(opened(&mut newcomers, 0.5, 100), 30);
+        assert_eq!([0.005, 0.0, 0.005].map(|share| opened(&mut newcomers, share, 1)), [1, 0, 1]);
     }
 
     #[test]
@@ -109,13 +107,13 @@ mod tests {
 
     #[test]
     fn a_failure_counts_for_less_the_longer_the_peer_served_and_not_at_all_if_it_read_nothing() {
-        let losses = |served, chats| {
+        let loss = |served, chats| {
             let mut newcomers = Newcomers::default();
             newcomers.failed(served, chats);
-            (1.0 - newcomers.trust(0), 50 - opened(&mut newcomers, 0.5, 100))
+            1.0 - newcomers.trust(0)
         };
-        let (young, older) = (losses(0, 8), losses(VETERAN_TOKENS as u32 / 2, 8));
-        assert!(young.0 > 1.9 * older.0 && older.0 > 0.0);
-        assert_eq!((young.1, older.1, losses(0, 0)), (8, 4, (0.0, 0)));
+        let (young, older) = (loss(0, 8), loss(VETERAN_TOKENS as u32 / 2, 8));
+        assert!(young > 1.9 * older && older > 0.0);
+        assert_eq!(loss(0, 0), 0.0);
     }
 }

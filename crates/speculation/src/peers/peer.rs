@@ -10,6 +10,7 @@ use super::constants::assignment::MIN_YIELD;
 use super::constants::sharing::{IN_ONE_STEP, IN_TURNS, LEAST_SERVED};
 use super::models::{Model, Models};
 use super::prefixes::Prefixes;
+use super::reading_limit::Rounds;
 use super::yields::{Ability, Conditions, Speed};
 use crate::reputation::Conduct;
 
@@ -30,7 +31,7 @@ pub(super) enum Stage {
     AwaitingProbe(Instant),
     Probing,
     /// It has passed its probe, but is not known to be fast enough to help with passes of the present
-    /// length. It has this number in the queue to be looked at again.
+    /// length, or has had its share of the chats for now. It has this number in the queue to be looked at again.
     InReserve(u64),
     /// It is fast enough, and has this number in the queue for a trial.
     AwaitingTrial(u64),
@@ -67,6 +68,10 @@ pub(super) struct Peer {
     pub(super) cached: (Slot, Prefixes),
     /// The chats that it has been shown since its trial.
     pub(super) chats_read: u32,
+    /// When it may next be given a trial.
+    pub(super) next_trial: Rounds,
+    /// It has been given a trial, and has drafted no right token since.
+    pub(super) has_read_for_nothing: bool,
     /// How many times it has been quarantined, less those that have been forgiven.
     pub(super) strikes: u32,
     /// Why it was last quarantined, and its accuracy then.
@@ -88,6 +93,8 @@ impl Peer {
             busy: Vec::new(),
             cached: Default::default(),
             chats_read: 0,
+            next_trial: Rounds::default(),
+            has_read_for_nothing: false,
             strikes: 0,
             failure: None,
         }

@@ -18,6 +18,7 @@ use super::newcomers::Newcomers;
 use super::outbox::Outbox;
 use super::peer::{BusySlot, Peer, Stage};
 use super::prefixes::Prefixes;
+use super::reading_limit::ReadingLimit;
 use super::window_costs::WindowCosts;
 use crate::seconds::Seconds;
 
@@ -29,6 +30,7 @@ pub(super) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
     index: PeerIndex,
     newcomers: Newcomers,
+    pub(super) reading_limit: ReadingLimit,
     windows: WindowCosts,
     /// How long the anchor's model takes over a single token.
     pub(super) shortest_pass: Seconds,
@@ -77,7 +79,8 @@ impl Pool {
 
 /// Moving peers from one [`Stage`] to another.
 impl Pool {
-    pub(super) fn join(&mut self, id: PeerId, peer: Peer) {
+    pub(super) fn join(&mut self, id: PeerId, mut peer: Peer) {
+        peer.next_trial = self.reading_limit.first_trial(peer.credentials, self.peers.len() + 1);
         self.index.insert(id, &peer);
         self.peers.insert(id, peer);
         self.join_token(id).peers += 1;
@@ -86,6 +89,9 @@ impl Pool {
     /// A peer has disconnected.
     pub(super) fn leave(&mut self, id: PeerId) {
         if self.peers.contains_key(&id) {
+            if self.peer(id).has_read_for_nothing && !self.may_have_trial(id) {
+                self.reading_limit.left_early(self.peer(id).credentials);
+            }
             self.judge_leaving(id);
             self.remove(id);
         }
@@ -148,6 +154,15 @@ impl Pool {
         }
     }
 
+    /// Doubts an idle peer a little less for having been late. It could not clear itself, since a doubted
+    /// peer is given no job.
+    pub(super) fn fade_lateness(&mut self, id: PeerId) {
+        let peer = self.peer_mut(id);
+        if matches!(peer.stage, Stage::Idle(_)) && peer.conduct.fade_lateness() {
+            self.move_to(id, Stage::Idle(self.rank(id)));
+        }
+    }
+
     /// Removes a peer without blaming it.
     pub(super) fn remove(&mut self, id: PeerId) {
         self.join_token(id).peers -= 1;
@@ -172,6 +187,7 @@ impl Pool {
 
     /// A stream has arrived. Says whether newcomers may be tried on it.
     pub(super) fn opens_to_trials(&mut self, privacy: Privacy) -> bool {
+        self.reading_limit.count_chat(privacy, self.peers.len());
         // Leave out peers in reserve: they get no trials, so they must not enlarge the share of
         // chats that other newcomers read. If there are no other peers yet, any that come will be
         // newcomers.
@@ -181,6 +197,12 @@ impl Pool {
             pool => self.index.newcomers() as f32 / pool as f32,
         };
         self.newcomers.opens_to_trials(share, privacy != Privacy::Private)
+    }
+
+    /// Whether a trial would keep a peer within its own share of the chats.
+    pub(super) fn may_have_trial(&self, id: PeerId) -> bool {
+        let peer = self.peer(id);
+        self.reading_limit.has_come(peer.next_trial, peer.credentials)
     }
 
     /// Puts a newcomer at the end of the reserve, or of the queue for trials.
@@ -204,6 +226,11 @@ impl Pool {
             Stage::Idle(_) | Stage::Drafting(_) => Stage::Drafting(self.rank(id)),
             stage => panic!("a peer that is {stage:?} may not be shown a patron's text"),
         };
+        if stage == Stage::OnTrial {
+            let next = self.reading_limit.next_trial(self.peer(id).credentials, self.peers.len());
+            let peer = self.peer_mut(id);
+            (peer.next_trial, peer.has_read_for_nothing) = (next, true);
+        }
         if !self.peer(id).drafts_for(stream) {
             self.peer_mut(id).chats_read += u32::from(stage != Stage::OnTrial);
             self.join_token(id).chats_read += 1;

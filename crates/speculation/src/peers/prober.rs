@@ -58,13 +58,14 @@ impl Prober {
         }
     }
 
-    /// Looks at the next few peers for any that should be checked again, while few probes are running.
+    /// Looks at the next few peers for any that may have been misjudged. They are probed again only while few
+    /// probes are running.
     pub(super) fn recheck(&mut self, pool: &mut Pool, now: Instant) {
+        let mut ids: Vec<_> = pool.ids_from(self.next_to_recheck).take(MAX_RECHECKS + 1).collect();
+        let is_unfinished = ids.len() > MAX_RECHECKS;
+        self.next_to_recheck = ids.pop_if(|_| is_unfinished).unwrap_or(PeerId(0));
+        ids.iter().for_each(|&id| pool.fade_lateness(id));
         if self.probes.len() < MAX_RECHECKS {
-            let mut ids: Vec<_> =
-                pool.ids_from(self.next_to_recheck).take(MAX_RECHECKS + 1).collect();
-            let is_unfinished = ids.len() > MAX_RECHECKS;
-            self.next_to_recheck = ids.pop_if(|_| is_unfinished).unwrap_or(PeerId(0));
             ids.into_iter().for_each(|id| pool.recheck(id, now));
         }
     }

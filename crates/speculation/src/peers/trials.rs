@@ -47,10 +47,12 @@ pub(super) fn begin<'a>(
 
 /// Looks at the next few peers in reserve, and queues those for trials that are now fast enough. A
 /// peer that is too slow for a quiet anchor's short passes may be of use when the anchor is busy.
+/// This is the only way into that queue, so it is where [the limit on reading](super::reading_limit) is kept.
 pub(super) fn review_reserve(pool: &mut Pool, conditions: Conditions) {
     for _ in 0..pool.index().in_reserve.len().min(MAX_AT_ONCE) {
         let &(_, peer) = pool.index().in_reserve.first().expect("it was counted");
-        let is_fit = quickest_useful_slot(peer, pool, conditions).is_some();
+        let is_fit =
+            pool.may_have_trial(peer) && quickest_useful_slot(peer, pool, conditions).is_some();
         pool.enqueue(peer, if is_fit { Stage::AwaitingTrial } else { Stage::InReserve });
     }
 }
@@ -163,7 +165,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it paid for the peers that left")]
     fn a_newcomer_soon_gets_a_trial_although_other_new_peers_have_left_in_the_middle_of_jobs() {
         let chats_until_a_trial = |departures| {
             let mut scene = Scene::new(1);
@@ -181,6 +182,56 @@ mod tests {
         assert!(chats_until_a_trial(0) <= 4);
         let chats = chats_until_a_trial(12);
         assert!(chats <= 12, "it paid for the peers that left, and waited for {chats} chats");
+    }
+
+    /// The share of 3,000 chats that `readers` see, beside `proven` peers and a `crowd` that never ends its
+    /// trials. No one delivers anything. The readers may come back on a new connection after each chat.
+    fn share_read(readers: usize, proven: usize, crowd: usize, reconnect: bool) -> f32 {
+        let mut scene = Scene::new(0);
+        (0..proven).for_each(|_| _ = scene.add_proven(FAST));
+        (0..crowd).for_each(|_| _ = scene.add_newcomer(FAST));
+        let mut readers = Vec::from_iter((0..readers).map(|_| scene.add_newcomer(FAST)));
+        let read = (0..3_000).filter(|&chat| {
+            scene.add_stream(owned(chat, 20));
+            scene.assign(&[0.0]);
+            let shown = scene.drafters(chat);
+            let is_read = readers.iter().any(|it| shown.contains(it));
+            for reader in readers.iter_mut().filter(|it| reconnect && shown.contains(it)) {
+                scene.peers.leave(*reader);
+                *reader = scene.add_newcomer(FAST);
+            }
+            scene.end_stream(chat);
+            while scene.peers.poll_job().is_some() {}
+            is_read
+        });
+        read.count() as f32 / 3_000.0
+    }
+
+    #[test]
+    fn peers_that_deliver_nothing_read_under_twice_their_share_beside_any_other_newcomers() {
+        for (readers, proven, crowd) in
+            [(1, 60, 30), (4, 60, 30), (2, 0, 50), (1, 3, 1), (3, 40, 0)]
+        {
+            for reconnect in [false, true] {
+                let share = readers as f32 / (readers + proven + crowd) as f32;
+                let times = share_read(readers, proven, crowd, reconnect) / share;
+                assert!((0.1..2.0).contains(&times), "{times} for {readers}, {proven} and {crowd}");
+            }
+        }
+    }
+
+    #[test]
+    fn after_a_reader_has_left_a_crowd_with_its_join_token_is_let_in_steadily() {
+        let mut scene = Scene::new(1);
+        let readers = [(); 10].map(|()| scene.add_newcomer(FAST));
+        scene.assign(&[0.0]);
+        readers.into_iter().for_each(|reader| scene.peers.leave(reader));
+        (0..200).for_each(|_| _ = scene.add_newcomer(FAST));
+        for chat in 1..=40 {
+            scene.add_stream(owned(chat, 20));
+            (0..4).for_each(|_| scene.assign(&[]));
+        }
+        assert!((10..40).contains(&scene.peers.pool.index().on_trial));
     }
 
     #[test]

@@ -2,10 +2,20 @@
 //!
 //! A peer has one such record for all its drafters and jobs. So it cannot hide a fault by spreading it
 //! over several drafters, nor escape suspicion by changing to another.
+//!
+//! Any desktop is late now and then. So tokens that come in time earn a peer some *grace*, and it fails
+//! for lateness only once that is spent. The evidence lowers its worth all the same, so its stream looks
+//! for another peer meanwhile. Nothing excuses wrong tokens.
+
+use std::time::Duration;
 
 use protocol::drafting::MAX_JOBS;
 
-use crate::peers::constants::trust::{CONCLUSIVE_EVIDENCE, DOUBTFUL_EVIDENCE, SUSPECT_BELOW};
+use crate::peers::constants::trials::LEAST_SERVED;
+use crate::peers::constants::trust::{
+    CONCLUSIVE_EVIDENCE, DOUBTFUL_EVIDENCE, GRACE_A_TOKEN, LATENESS_FADING, MAX_GRACE,
+    SUSPECT_BELOW,
+};
 
 /// Page's cumulative sum: the evidence, in nats, that something has lately changed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,9 +55,42 @@ pub(crate) struct Conduct {
     /// How many right tokens it has drafted for real streams, not counting those that the running
     /// pass was already making.
     pub(crate) served: u32,
+    /// For how much longer its lateness will be excused.
+    grace: Duration,
 }
 
 impl Conduct {
+    /// Credits it with a right token. Those of its trial earn no grace.
+    pub(crate) fn serve(&mut self, in_time: bool) {
+        self.served += 1;
+        if in_time && self.served > LEAST_SERVED {
+            self.grace = MAX_GRACE.min(self.grace + GRACE_A_TOKEN);
+        }
+    }
+
+    /// Spends this much of its grace on being late, if it has that much.
+    pub(crate) fn excuse(&mut self, time: Duration) -> bool {
+        let Some(left) = self.grace.checked_sub(time).filter(|left| !left.is_zero()) else {
+            return false;
+        };
+        self.grace = left;
+        self.shortfalls().for_each(|test| test.0 = test.0.min(CONCLUSIVE_EVIDENCE));
+        true
+    }
+
+    /// Takes back a little of the evidence of lateness, if it has grace left. Says whether any was.
+    pub(crate) fn fade_lateness(&mut self) -> bool {
+        let fades = !self.grace.is_zero() && self.is_suspect();
+        if fades {
+            self.shortfalls().for_each(|test| test.add(-LATENESS_FADING));
+        }
+        fades
+    }
+
+    fn shortfalls(&mut self) -> impl Iterator<Item = &mut Cusum> {
+        self.tests.iter_mut().map(|[.., shortfall]| shortfall)
+    }
+
     pub(crate) fn add(&mut self, lane: u8, evidence: Evidence) {
         let (test, nats) = match evidence {
             Evidence::Error { nats, in_time } => (usize::from(in_time), nats),

@@ -6,7 +6,7 @@ use model::Token;
 use protocol::JobId;
 
 use super::Drafters;
-use crate::peers::constants::trust::DOUBTFUL_EVIDENCE;
+use crate::peers::constants::trust::{DOUBTFUL_EVIDENCE, GRACE_FOR_WITHHOLDING};
 use crate::peers::draft_tree::{DraftTree, Outcome};
 use crate::peers::id::Author;
 use crate::peers::pool::Pool;
@@ -90,8 +90,11 @@ impl Drafters {
                 && peer.conduct.evidence() - job.least_evidence > DOUBTFUL_EVIDENCE;
             let is_silent = is_withholding || job.lateness(conditions) >= 1.0;
             let failure = peer.conduct.failure().or(is_silent.then_some(Failure::Unresponsive));
-            if let Some(failure) = failure {
-                let accuracy = peer.model(slot).reputation.measured_accuracy();
+            let Some(failure) = failure else { continue };
+            let accuracy = peer.model(slot).reputation.measured_accuracy();
+            let is_new = is_withholding && !std::mem::replace(&mut job.has_withheld, true);
+            let grace = if is_new { GRACE_FOR_WITHHOLDING } else { conditions.pass.duration() };
+            if failure == Failure::Inaccurate || !pool.peer_mut(id).conduct.excuse(grace) {
                 pool.quarantine(id, failure, accuracy, now);
                 failed.push(id);
             }

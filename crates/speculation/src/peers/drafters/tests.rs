@@ -527,7 +527,6 @@ fn a_pass_is_planned_from_the_tail_of_a_tree_that_has_not_been_scored_yet() {
 
 /// The passes are as long as a real model's on a CPU.
 #[test]
-#[should_panic(expected = "an honest peer was quarantined")]
 fn a_peer_that_has_long_been_right_is_not_quarantined_for_a_short_spell_of_late_drafts() {
     let mut scene = Scene::new(1);
     scene.conditions.pass = ms(250.0);
@@ -544,4 +543,51 @@ fn a_peer_that_has_long_been_right_is_not_quarantined_for_a_short_spell_of_late_
         let failure = scene.peer(peer).failure;
         assert!(failure.is_none(), "an honest peer was quarantined after {late} late drafts");
     }
+}
+
+#[test]
+fn a_good_peer_may_be_late_or_silent_for_seconds_again_and_again_but_not_for_ever() {
+    for (pass, is_silent) in
+        [10.0, 40.0, 250.0].map(|it| [(ms(it), false), (ms(it), true)]).concat()
+    {
+        let mut scene = Scene::new(0);
+        let mut owned = owned(0, 20);
+        std::sync::Arc::make_mut(&mut owned.request).max_tokens = 20_000;
+        scene.add_stream(owned);
+        scene.conditions.pass = pass;
+        let peer = scene.hire(0);
+        let fails = [5.0, 5.0, 5.0, 20.0].map(|spell| {
+            for _ in 0..100 {
+                scene.draft(peer, &[("", "a"), ("a", "b")]);
+                scene.pass(0, "abc");
+            }
+            assert!(!scene.peer(peer).conduct.is_suspect());
+            (0..(Seconds(spell) / pass) as usize).any(|_| {
+                if is_silent {
+                    scene.pass(0, "a")
+                } else {
+                    draft_too_late(&mut scene, peer, "a")
+                }
+                scene.peer(peer).failure.is_some()
+            })
+        });
+        assert_eq!(fails, [false, false, false, true], "{pass:?}, silent: {is_silent}");
+    }
+}
+
+#[test]
+fn a_good_peer_that_lost_its_job_for_being_late_is_soon_given_another() {
+    let mut scene = Scene::new(2);
+    let peer = scene.hire(0);
+    for _ in 0..100 {
+        scene.draft(peer, &[("", "a"), ("a", "b")]);
+        scene.pass(0, "abc");
+    }
+    (0..30).for_each(|_| draft_too_late(&mut scene, peer, "a"));
+    scene.end_stream(0);
+    scene.assign(&[1.0]);
+    assert_eq!(scene.drafters(1), []);
+    (0..10).for_each(|_| scene.peers.run_probes(USUAL.pass.duration(), scene.now));
+    scene.assign(&[1.0]);
+    assert_eq!(scene.drafters(1), [peer]);
 }

@@ -93,7 +93,8 @@ impl Pool {
                     }
                 }
                 if right && (in_time || depth > 0) {
-                    peer.conduct.served += 1;
+                    peer.conduct.serve(in_time);
+                    (peer.next_trial, peer.has_read_for_nothing) = Default::default();
                     self.newcomers.served(peer.conduct.served);
                 }
                 if peer.is_on_trial() && self.newcomers.is_proven(peer.conduct.served) {

@@ -1,0 +1,75 @@
+//! Holds each peer that delivers nothing to its own share of the chats, however often it reconnects.
+//!
+//! Time is counted in *rounds*. A round is as many chats as the anchor has peers, so a peer's share is one
+//! chat in each round. After a trial in which a peer delivers nothing, it waits for one round on average.
+//!
+//! A peer has no lasting identity. If it leaves during that wait, any later connection with its join token
+//! may be the same peer, so those wait too. The waits are drawn at random, so that a crowd is let in steadily
+//! from the next chat on. They are drawn with a secret key, so that no peer can reconnect for a short one.
+
+use std::collections::BTreeMap;
+
+use protocol::drafting::TicketKey;
+use protocol::{JoinTokenId, Privacy};
+
+use super::constants::trials::REMEMBERED_ROUNDS;
+use super::peer::Credentials;
+
+/// A time, in rounds since the anchor started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub(super) struct Rounds(f64);
+
+#[derive(Default)]
+pub(super) struct ReadingLimit {
+    /// The present time for ordinary peers, and for trusted ones. Each counts the chats that they may see.
+    now: [Rounds; 2],
+    /// Until when the new connections of each join token must wait.
+    doubted: BTreeMap<JoinTokenId, Rounds>,
+    pub(super) key: TicketKey,
+    draws: u64,
+}
+
+impl ReadingLimit {
+    /// A chat has begun, on an anchor that has so many `peers`.
+    pub(super) fn count_chat(&mut self, privacy: Privacy, peers: usize) {
+        for (now, clearance) in self.now.iter_mut().zip([Privacy::Open, Privacy::Trusted]) {
+            now.0 += f64::from(privacy <= clearance) / peers.max(1) as f64;
+        }
+    }
+
+    fn now(&self, credentials: Credentials) -> Rounds {
+        self.now[usize::from(credentials.clearance > Privacy::Open)]
+    }
+
+    pub(super) fn has_come(&self, time: Rounds, credentials: Credentials) -> bool {
+        time <= self.now(credentials)
+    }
+
+    /// When one of so many `peers` may have another trial, if it delivers nothing in the one that begins now.
+    pub(super) fn next_trial(&mut self, credentials: Credentials, peers: usize) -> Rounds {
+        self.draws += 1;
+        let mut hasher = blake3::Hasher::new_derive_key("draftmesh wait for a trial");
+        let digest = hasher.update(&self.key.0).update(&self.draws.to_le_bytes()).finalize();
+        let &[a, b, c, d, ..] = digest.as_bytes();
+        let uniform = f64::from(u32::from_le_bytes([a, b, c, d])) / f64::from(u32::MAX);
+        // The limit is twice a peer's share, which in a pool of two is every chat.
+        let mean = (1.0 - 2.0 / peers as f64).max(0.0);
+        Rounds(self.now(credentials).0 + 2.0 * uniform * mean)
+    }
+
+    /// When a peer that has just connected may have its first trial.
+    pub(super) fn first_trial(&mut self, credentials: Credentials, peers: usize) -> Rounds {
+        let until = self.doubted.get(&credentials.join_token).copied().unwrap_or_default();
+        if self.has_come(until, credentials) {
+            Rounds::default()
+        } else {
+            self.next_trial(credentials, peers)
+        }
+    }
+
+    /// A peer has left before the end of its wait for a chat that it read.
+    pub(super) fn left_early(&mut self, credentials: Credentials) {
+        let until = Rounds(self.now(credentials).0 + REMEMBERED_ROUNDS);
+        self.doubted.insert(credentials.join_token, until);
+    }
+}
