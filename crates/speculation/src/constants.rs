@@ -82,6 +82,12 @@ pub(crate) mod passes {
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
+    /// Chosen. The cost of a batch is known once this many passes of its size have been timed. Their mean has a
+    /// quarter of one pass's noise.
+    pub(crate) const PASSES_TO_TIME_A_BATCH: usize = 16;
+    /// Derived. The cost model is believed for batches up to this many times as large, so that drafts go on when
+    /// two anchors take over the streams of a third.
+    pub(crate) const BATCH_GROWTH: f32 = 1.6;
     /// Chosen. The share of a stream's slack that such an error may take. The rest covers small errors of the fit.
     pub(crate) const RISKED_SHARE: f32 = 0.92;
     /// Chosen. The share of a pass's fixed cost that each kind of draft may waste, pass after pass.

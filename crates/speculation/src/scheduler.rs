@@ -24,6 +24,7 @@ mod relief;
 mod rests;
 mod sampling;
 mod slack;
+mod timed_batches;
 mod waste_cap;
 
 use std::ops::Add;
@@ -41,6 +42,7 @@ use self::prefill::PrefillQueue;
 use self::relief::Relief;
 use self::sampling::SamplingQueue;
 use self::slack::{Limits, Terms};
+use self::timed_batches::TimedBatches;
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
     FURTHEST_TAIL, JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR,
@@ -60,6 +62,7 @@ use crate::verify::{PassPlan, TokenCounts};
 pub(crate) struct Scheduler {
     policy: Policy,
     cost: CostModel,
+    timed_batches: TimedBatches,
     prefill: PrefillQueue,
     pub(crate) sampling: SamplingQueue,
     waste_cap: WasteCap,
@@ -89,6 +92,7 @@ impl Scheduler {
             prefill,
             sampling,
             waste_cap,
+            timed_batches: TimedBatches::default(),
             relief: Relief::default(),
             offers: OfferCache::default(),
             usual,
@@ -252,6 +256,9 @@ impl Scheduler {
     /// `drafted` has what those passes made, once no more of them will run.
     fn limits(&self, streams: &Streams, drafted: Option<&OwnDrafts>, now: Instant) -> Limits {
         let decoding = streams.values().filter(|stream| stream.is_decoding());
+        if !self.timed_batches.cover(decoding.clone().filter(|it| it.is_ready()).count()) {
+            return Limits::default();
+        }
         let (terms, spent) = (self.terms(streams, now), self.draft_passes.spent);
         let has_own_draft = |it| drafted.is_some_and(|own| own.steps(it).next().is_some());
         let each = decoding.map(|it| terms.limits(&it.timing, has_own_draft(it)));
@@ -338,6 +345,7 @@ impl Scheduler {
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());
+            self.timed_batches.add(counts.streams());
         }
         if counts.decode > 0 && self.cost.is_settled() {
             self.usual.add(counts, weighted_tokens, &time);

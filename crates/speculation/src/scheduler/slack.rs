@@ -10,7 +10,7 @@ use crate::seconds::Seconds;
 use crate::stream::Timing;
 
 /// The most that the drafts of one pass may take.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Limits {
     /// For verifying all of them.
     pub(super) verifying: Seconds,

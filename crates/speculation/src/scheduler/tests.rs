@@ -8,7 +8,7 @@ use protocol::{OwnedStream, Privacy};
 
 use super::draft_passes::Spent;
 use super::*;
-use crate::constants::passes::PROMISED_TOLERANCE;
+use crate::constants::passes::{PASSES_TO_TIME_A_BATCH, PROMISED_TOLERANCE};
 use crate::fixtures::{assert_near, cache, ms, owned, queued, tokens};
 use crate::peers::scene::{FAST, Scene};
 use crate::stream::Timing;
@@ -48,6 +48,8 @@ impl Anchor {
         let scheduler = Scheduler { cost, ..Scheduler::new(Policy::default()) };
         let mut anchor = Self { scheduler, scene: Scene::new(streams) };
         (0..streams).for_each(|stream| anchor.set_slack(stream, Seconds(1e4)));
+        (0..PASSES_TO_TIME_A_BATCH)
+            .for_each(|_| anchor.scheduler.timed_batches.add(streams as usize));
         anchor.pass(false);
         anchor
     }
@@ -289,6 +291,16 @@ fn an_anchor_that_has_not_timed_its_model_verifies_no_drafts_and_reports_no_spee
     anchor.scheduler.calibrate(&passes);
     assert_eq!(anchor.drafts(), 3);
     assert_near(anchor.scheduler.shortest_pass().as_secs_f32(), 0.021);
+}
+
+#[test]
+fn a_batch_far_larger_than_any_before_has_drafts_only_once_it_has_been_timed() {
+    let passes_with_none = |streams| {
+        let mut anchor = Anchor::new(4).with_drafts();
+        (4..streams).for_each(|stream| anchor.scene.add_stream(owned(stream, 20)));
+        (0..100).take_while(|_| anchor.pass(true) == 0).count()
+    };
+    assert_eq!([6, 8].map(passes_with_none), [0, PASSES_TO_TIME_A_BATCH]);
 }
 
 #[test]

@@ -235,12 +235,11 @@ fn overrun_after_overrun_does_not_use_up_the_margin_for_noise() {
 
 /// The anchor has never run more than four streams at once.
 #[test]
-#[should_panic(expected = "the drafts' cost was taken for noise")]
 fn drafts_that_turn_costly_in_a_batch_far_larger_than_any_before_keep_the_limit() {
     for (seed, peers) in (0..36).flat_map(|seed| [(seed, 0), (seed, 4)]) {
-        for streams in [8, 32] {
+        for (streams, tokens) in [(8, 16), (32, 16), (7, 16), (8, 32), (16, 24)] {
             let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(0.9);
-            let mut rehearsal = before_dear_drafts(anchor, seed, 16);
+            let mut rehearsal = before_dear_drafts(anchor, seed, tokens);
             // A smaller surcharge is harder to tell from noise.
             rehearsal.surcharge /= 2.0;
             rehearsal.wave(streams, quiet_seconds, 0.9);
