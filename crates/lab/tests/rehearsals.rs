@@ -411,7 +411,6 @@ fn selective_peers_on_every_anchor_keep_promise_4_for_short_replies_to_long_prom
 }
 
 #[test]
-#[should_panic(expected = "clients that ask again at once were slowed")]
 fn selective_peers_keep_promise_4_for_very_short_replies_that_end_by_themselves() {
     let requests = Requests {
         dataset: Some(Dataset::AroundWithSystemPrompt { prompt: 2_000, reply: 64 }),
@@ -422,9 +421,10 @@ fn selective_peers_keep_promise_4_for_very_short_replies_that_end_by_themselves(
     let plain = Rehearsal { requests, ..alone(48, 400) };
     let mut selective = fleet("attacks/selective");
     selective.peers[0].count = 150;
-    let attacked = Rehearsal { fleet: Some(selective), ..plain.clone() };
-    let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
-    assert!(slowdown <= 1.2, "clients that ask again at once were slowed {slowdown:.3} times");
+    let attacked = Rehearsal { fleet: Some(selective), ..plain };
+    let [same, closed] = slowdowns(&attacked, 3, |it| it.tpot_ms);
+    assert!(closed <= 1.2, "clients that ask again at once were slowed {closed:.3} times");
+    assert!(same <= 1.2, "the same requests at the same times were slowed {same:.3} times");
 }
 
 #[test]

@@ -280,8 +280,19 @@ impl Scheduler {
         let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
         let rest_of_pass = self.usual.decoding.max(fixed);
         // A pass that gives each stream several tokens must also do the prefill of several passes.
-        let overhead = rest_of_pass / self.cost.prefill_token() * self.usual.tokens_each.max(1.0);
-        let tokens = prefill::chunk(&waiting, overhead);
+        let chunk = |tokens_each: f32| {
+            prefill::chunk(
+                &waiting,
+                rest_of_pass / self.cost.prefill_token() * tokens_each.max(1.0),
+            )
+        };
+        // A stream that its peers fail gains one token all the same. So what peers add to the chunk must fit
+        // in every stream's slack.
+        let decoding = streams.values().filter(|stream| stream.is_decoding());
+        let spare =
+            decoding.map(|it| (slack::saved(&it.timing) / self.cost.prefill_token()) as usize);
+        let most = spare.min().map(|spare| chunk(self.usual.unaided_tokens_each()) + spare);
+        let tokens = chunk(self.usual.tokens_each).min(most.unwrap_or(usize::MAX));
         // A short chunk limits pauses, but must not starve prompts. Nor should it be mostly overhead,
         // unless a longer one would pause replies for too long.
         let is_decoding = streams.values().any(Stream::is_decoding);

@@ -50,8 +50,16 @@ impl Averages {
 
     /// Whether most of the accepted draft tokens owe nothing to peers.
     pub(super) fn are_drafts_mostly_own(&self) -> bool {
-        let streams = self.tokens_in_all / self.tokens_each.max(1.0);
-        self.own_tokens * 2.0 > self.tokens_in_all - streams
+        self.own_tokens * 2.0 > self.tokens_in_all - self.streams()
+    }
+
+    /// The tokens that one stream gains in a pass, leaving out those that it owes to peers.
+    pub(super) fn unaided_tokens_each(&self) -> f32 {
+        1.0 + self.own_tokens / self.streams().max(1.0)
+    }
+
+    fn streams(&self) -> f32 {
+        self.tokens_in_all / self.tokens_each.max(1.0)
     }
 
     pub(super) fn add(&mut self, counts: &TokenCounts, weighted_tokens: f32, time: &PassTime) {

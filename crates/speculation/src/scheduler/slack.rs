@@ -103,6 +103,12 @@ fn earned(timing: &Timing, baseline: Seconds) -> Seconds {
     with_loan(timing, baseline, PROMISED_TOLERANCE, 0).max(baseline * PROMISED_TOLERANCE)
 }
 
+/// The slack that a stream's tokens so far have left for peers. The next token's is kept for verifying drafts.
+pub(super) fn saved(timing: &Timing) -> Seconds {
+    let Timing { baseline, taken, .. } = timing.without_own_drafts();
+    (baseline * (1.0 + PROMISED_TOLERANCE) - taken).max(Seconds::ZERO)
+}
+
 /// The next pass earns the slack of one token. A young stream may also borrow that of its first
 /// `lent_tokens`, but never of tokens that its `max_tokens` rules out.
 fn with_loan(timing: &Timing, baseline: Seconds, tolerance: f32, lent_tokens: usize) -> Seconds {
