@@ -24,6 +24,7 @@ mod local;
 mod metrics;
 mod outbox;
 mod ownership_changes;
+mod peer_access;
 mod placement;
 mod request;
 mod settings;
@@ -48,7 +49,9 @@ pub use placement::Policy;
 pub use placement::expiry::TOMBSTONE_LIFE;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
-pub use state::{Lease, LeaseTable, Member, NO_LEASE, TerminalList, inherited};
+pub use state::{
+    Lease, LeaseTable, Member, NO_LEASE, TerminalList, began_in_one_ledger, inherited,
+};
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 

@@ -10,7 +10,7 @@ use crate::cluster::{LedgerId, MembershipId};
 use crate::holdings::{Holdings, Withdrawals};
 use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
 use crate::page::Page;
-use crate::{StreamId, usage};
+use crate::{AccessChoice, StreamId, usage};
 
 /// A copy of a ledger's keys and page, or what a ledger is to begin with.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -86,6 +86,14 @@ pub enum Request {
     Repeat(Withdrawals),
     /// Has the ledger record that an operator accepts the loss of whatever it lacks.
     AcceptLoss,
+    /// Asks for the gateways' certificates in the anchor's secrets folder, without their key. This needs link
+    /// version 15, and no quorum.
+    ReadCertificates,
+    /// Asks for the strictest `privacy` and `share-model` that the anchor knows to bind its service. This needs
+    /// link version 15, and no quorum.
+    ReadAccessChoice,
+    /// Has a founding take this choice over too. This needs link version 15.
+    InheritAccessChoice(AccessChoice),
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -116,6 +124,10 @@ pub enum Reply {
     Holdings(Holdings),
     /// To `ReadGateways`.
     Revocations(Grants),
+    /// To `ReadCertificates`. Each is in DER.
+    Certificates(Vec<Vec<u8>>),
+    /// To `ReadAccessChoice` and `InheritAccessChoice`.
+    AccessChoice(AccessChoice),
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! The folder that `--secrets` names.
 
+mod access;
 mod contents;
 mod export;
 mod layout;
@@ -137,6 +138,14 @@ impl Folder {
     /// The names and addresses for which its gateways' certificates were issued.
     pub fn hosts(&self) -> Result<BTreeSet<String>, Error> {
         Ok(hosts_in(&self.read(certificate_file(Role::Gateway))?))
+    }
+
+    /// Those certificates in DER, without their key. There are none if the file is missing or damaged, which
+    /// a rotation must be able to repair.
+    pub fn gateway_certificates(&self) -> Vec<Vec<u8>> {
+        crate::host::certificates_in(
+            &self.read(certificate_file(Role::Gateway)).unwrap_or_default(),
+        )
     }
 
     /// Takes new certificates, if they are this cluster's and follow those that it has.

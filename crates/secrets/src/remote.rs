@@ -2,16 +2,16 @@
 
 mod holdings;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{select_ok, try_join_all};
-use link::{Links, Purpose, Receiver, Sender};
-use protocol::Address;
+use link::{Identity, Links, Purpose, Receiver, Sender};
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
-use protocol::usage;
+use protocol::{AccessChoice, Address, usage};
 
 pub use self::holdings::{accept_loss, read_gateways, read_holdings, repeat};
 use crate::Export;
@@ -72,6 +72,50 @@ pub async fn read_folders(links: &Links, anchors: &[Address]) -> Result<Vec<Expo
 /// What a founding by `anchors` is to import from their folders. No command can edit those afterwards.
 pub async fn close_folders(links: &Links, anchors: &[Address]) -> Result<Vec<Export>, NoAnswer> {
     ask_for_folders(links, anchors, &Request::CloseFolder).await
+}
+
+/// The gateways' names in the secrets folder of the anchor at `address`, or none if it runs release 0.2. A
+/// thief may be answering, so only certificates from the authority of `identity` count.
+pub async fn read_hosts(
+    links: &Links,
+    identity: &Identity,
+    address: &Address,
+) -> Result<BTreeSet<String>, NoAnswer> {
+    let Some(mut connection) = holdings::open(links, address).await? else {
+        return Ok(BTreeSet::new());
+    };
+    let listed = |reply| if let Reply::Certificates(it) = reply { Some(it) } else { None };
+    let mut certificates = connection.ask(&Request::ReadCertificates, listed).await?;
+    certificates.retain(|certificate| identity.verify_issuer(certificate).is_ok());
+    Ok(crate::host::hosts_of(certificates))
+}
+
+/// What the anchor at `address` knows to be kept from peers. One of release 0.2 cannot say.
+pub async fn read_access_choice(
+    links: &Links,
+    address: &Address,
+) -> Result<AccessChoice, NoAnswer> {
+    ask_for_choice(links, address, Request::ReadAccessChoice).await
+}
+
+/// Has each of `founders` begin its ledger under the strictest choice that any of them knows of.
+pub async fn pool_access_choices(links: &Links, founders: &[Address]) -> Result<(), NoAnswer> {
+    let known = try_join_all(founders.iter().map(|it| read_access_choice(links, it))).await?;
+    let strictest = known.into_iter().fold(AccessChoice::default(), AccessChoice::and);
+    let tell = |address| ask_for_choice(links, address, Request::InheritAccessChoice(strictest));
+    try_join_all(founders.iter().map(tell)).await.map(drop)
+}
+
+async fn ask_for_choice(
+    links: &Links,
+    address: &Address,
+    request: Request,
+) -> Result<AccessChoice, NoAnswer> {
+    let Some(mut connection) = holdings::open(links, address).await? else {
+        return Ok(AccessChoice::default());
+    };
+    let choice = |reply| if let Reply::AccessChoice(it) = reply { Some(it) } else { None };
+    connection.ask(&request, choice).await
 }
 
 async fn ask_for_folders(

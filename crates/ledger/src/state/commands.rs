@@ -9,7 +9,7 @@ use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};
 use super::{Event, Parts, State};
-use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
+use crate::command::{AnchorChange, Command, DirectoryCommand, Heartbeat, Intent, Join, Outcome};
 use crate::{StreamRequest, timelines};
 
 impl State {
@@ -30,7 +30,15 @@ fn is_write(command: &Command) -> bool {
         | Command::ChangeKeysAsServer(_)
         | Command::ChangePage(_)
         | Command::Route(_) => true,
+        Command::ChangeDirectory(command) => is_order(command),
         _ => false,
+    }
+}
+
+fn is_order(command: &DirectoryCommand) -> bool {
+    match command {
+        DirectoryCommand::Under(_, command) => is_order(command),
+        _ => matches!(command, DirectoryCommand::Promote(_) | DirectoryCommand::Change(..)),
     }
 }
 
@@ -263,7 +271,12 @@ impl Parts {
             return Outcome::SessionEnded;
         }
         // An evicted anchor's cancellations are ignored, since their ids may have been used again.
-        heartbeat.cancelled.iter().for_each(|&stream| self.end(stream, End::Cancelled));
+        for &stream in &heartbeat.cancelled {
+            self.end(stream, End::Cancelled);
+            if self.version() >= 21 {
+                self.streams.cancel_early(stream, self.clocks.expiry());
+            }
+        }
         for &(stream, standby) in &heartbeat.mirrored {
             if let Some(mut stream) = self.streams.get_mut(stream) {
                 let is_party = anchor == stream.placement.owner || anchor == standby;

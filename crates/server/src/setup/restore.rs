@@ -16,7 +16,7 @@ use link::{Links, Tcp};
 use protocol::Address;
 use protocol::keys::KeyAction;
 use protocol::usage::latest_copies;
-use secrets::remote::{Reading, close_folders};
+use secrets::remote::{Reading, close_folders, pool_access_choices};
 use secrets::{Export, Folder, Role, SavedUsage, is_later, write_private, write_public};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -24,7 +24,10 @@ use toml::Table;
 
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
-use super::installation::{self, CONFIG, Installation, LINK_PORT, SETTINGS, addresses};
+use super::installation::{
+    self, CONFIG, Installation, LINK_PORT, OPERATOR_KEY, SETTINGS, addresses,
+};
+use super::restrictions::Restrictions;
 use super::waiting::{self, await_anchor};
 use super::{earlier_backup, environment, named_files, old_cluster, saved_usage};
 use crate::confirmation::confirm;
@@ -123,7 +126,7 @@ impl Restore {
             &old_cluster::members_in(&folder),
         )
         .await?;
-        write_secrets(backup, &folder, self.agree(backup, &folder)?)?;
+        self.write_secrets(backup, &folder, self.agree(backup, &folder)?)?;
         println!(
             "Give every node a copy of {}, start them with new --data folders, and run `draftmesh \
              anchors found`.",
@@ -159,7 +162,7 @@ impl Restore {
         self.check_outcome(&links, &agreed).await?;
         let announce = || {
             fs::remove_file(here.file(UNFINISHED))?;
-            println!("{}", self.afterword(backup));
+            println!("{}", self.afterword(backup, &agreed));
             Ok(())
         };
         cluster.finish(&links, id, announce).await
@@ -208,7 +211,7 @@ impl Restore {
         if !(is_repeat && is_in_place) {
             unfinished.name.take_if(|_| !is_in_place);
             unfinished.write(here)?;
-            write_secrets(backup, &folder, export.clone())?;
+            self.write_secrets(backup, &folder, export.clone())?;
         }
         // The settings come later, since they may start the services.
         named_files::write_missing(
@@ -218,6 +221,26 @@ impl Restore {
         )?;
         Unfinished { name: Some(self.name(backup)), ..unfinished }.write(here)?;
         Ok(export)
+    }
+
+    fn write_secrets(&self, backup: &Backup, folder: &Folder, export: Export) -> Result<()> {
+        let Certificates { authority, anchor, gateway } = &backup.certificates;
+        folder.restore(authority, anchor, gateway, export)?;
+        let mut choice = folder.saved_access()?.choice.and(backup.peer_access);
+        choice.weights.take_if(|_| self.cluster.share_model.is_some());
+        folder.set_founding_access(choice)?;
+        let totals = folder
+            .restored_usage()
+            .unwrap_or_default()
+            .into_iter()
+            .chain(backup.daily_totals.0.clone());
+        folder.set_restored_usage(SavedUsage(latest_copies(totals)))?;
+        match &backup.authority_key {
+            Some(key) if !folder.authority_path().exists() => {
+                Ok(write_private(&folder.authority_path(), key)?)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Where this server's anchor would be reached. Its own name may resolve to a loopback address here.
@@ -281,7 +304,10 @@ impl Restore {
                 &await_anchor(links, machine, |_| true).await?,
             )?;
         }
-        let closing = async || Ok(close_folders(links, &machines).await?);
+        let closing = async || {
+            pool_access_choices(links, &machines).await?;
+            Ok(close_folders(links, &machines).await?)
+        };
         let folders = patiently(Instant::now() + LONGEST_SILENCE, closing).await;
         let folders = folders.context("cannot read a secrets folder; run this again")?;
         let export =
@@ -313,7 +339,7 @@ impl Restore {
         Ok(())
     }
 
-    fn afterword(&self, backup: &Backup) -> String {
+    fn afterword(&self, backup: &Backup, restored: &Export) -> String {
         let mut lines = vec![
             "\nThe cluster is serving, with the restored keys and chat page.".to_owned(),
             "Run `draftmesh doctor`, and then make a new backup.".into(),
@@ -325,6 +351,13 @@ impl Restore {
                  names that they know to lead here. For browsers to accept a new name, run `draftmesh \
                  secrets rotate {CONFIG}/secrets --host NAME`.",
                 backup.anchors.join(", ")
+            ));
+        }
+        let own_key = text_file::read(self.cluster.inviting.installation.file(OPERATOR_KEY));
+        if own_key.is_ok_and(|key| restored.keys.find(key.trim()).is_none()) {
+            lines.push(format!(
+                "The key in {CONFIG}/{OPERATOR_KEY} is revoked. Copy that file from a server on which \
+                 it survived, or make a key with `draftmesh secrets add`."
             ));
         }
         if backup.authority_key.is_some() {
@@ -352,8 +385,8 @@ fn describe_age(backup: &Backup, now: Timestamp) -> String {
 
 /// The settings that this server still has, with any restriction that the backup adds, or else the backup's.
 fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
-    let advice = "this is a backup of a cluster that was set up by hand, so it has no settings, not \
-        even the privacy level; restore it with --secrets DIR";
+    let advice = "this is a backup of a cluster that was set up by hand, so it has no settings; \
+        restore it with --secrets DIR";
     let mut settings = match here.has_settings() {
         true => here.read_settings()?,
         false => backup.files.get(SETTINGS).context(advice)?.text.parse()?,
@@ -363,6 +396,9 @@ fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
         false => backup.text_of(environment::FILE).into(),
     };
     earlier_backup::restrictions(backup)?.impose(&mut settings, &environment, "the backup")?;
+    // The new ledger takes this from the secrets folder too, so no variable can override it.
+    let in_force = here.secrets().saved_access()?.choice.and(backup.peer_access);
+    Restrictions::from(in_force).impose(&mut settings, "", "the lost cluster")?;
     Ok(settings)
 }
 
@@ -420,21 +456,4 @@ async fn check_cluster_is_lost(
     let former = Session::open_some(links, &former).await;
     former.iter().try_for_each(|it| old_cluster::check_has_no_ledger(&it.address, &it.found))?;
     Ok(has_answer || !former.is_empty())
-}
-
-fn write_secrets(backup: &Backup, folder: &Folder, export: Export) -> Result<()> {
-    let Certificates { authority, anchor, gateway } = &backup.certificates;
-    folder.restore(authority, anchor, gateway, export)?;
-    let totals = folder
-        .restored_usage()
-        .unwrap_or_default()
-        .into_iter()
-        .chain(backup.daily_totals.0.clone());
-    folder.set_restored_usage(SavedUsage(latest_copies(totals)))?;
-    match &backup.authority_key {
-        Some(key) if !folder.authority_path().exists() => {
-            Ok(write_private(&folder.authority_path(), key)?)
-        }
-        _ => Ok(()),
-    }
 }
