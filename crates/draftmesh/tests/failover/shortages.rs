@@ -109,19 +109,42 @@ async fn replies_pause_for_under_2_5_s_while_trusted_disks_stall_for_under_half_
     assert!(exchanges.iter().all(Exchange::is_finished));
 }
 
-/// The TPOT at p99 beside `fleet`, divided by that with no peers. This process, and so all that it
-/// starts, is confined to `cores`. The requests arrive at the same times in both runs.
-async fn slowdown_beside(fleet: &str, cores: &str, reply_tokens: u32) -> f64 {
-    run("taskset", &["--all-tasks", "--pid", "--cpu-list", cores, &std::process::id().to_string()]);
-    let tpot = async |fleet| {
-        let (cluster, _folder) = start(fleet, &[]).await;
+/// The TPOT at p99 beside `fleet`, divided by that with no peers. The anchors, the gateway and the clients
+/// are confined to the first `cores`. The peers have the other cores, as real ones have other machines.
+/// The requests arrive at the same times in both runs.
+async fn slowdown_beside(fleet: &str, cores: usize, reply_tokens: u32) -> f64 {
+    let all = std::thread::available_parallelism().unwrap().get();
+    let (ours, theirs) = (format!("0-{}", cores - 1), format!("{cores}-{}", all - 1));
+    run("taskset", &["--all-tasks", "--pid", "--cpu-list", &ours, &std::process::id().to_string()]);
+    let tpot = async |fleet: Option<&str>| {
+        // A fleet of one is started only to learn its command.
+        let (cluster, _folder) =
+            start(Some(include_str!("../../../../benchmark/fleet-pilot.json")), &[]).await;
+        let node = cluster.manifest().nodes.into_iter().find(|it| it.role == Role::Fleet).unwrap();
+        cluster.kill(&node.name).await.unwrap();
+        let _peers = fleet.map(|fleet| {
+            std::fs::write(node.flag("--fleet").unwrap(), fleet).unwrap();
+            let mut peers = tokio::process::Command::new("taskset");
+            peers.args(["--cpu-list", &theirs]).args(&node.command).env("DRAFTMESH_LOG", "error");
+            peers.kill_on_drop(true).spawn().unwrap()
+        });
         let exchanges = join_all((0..400).map(async |number| {
             sleep(number * Duration::from_millis(50)).await;
             ask(&cluster, number.into(), reply_tokens).await
         }));
         let mut tpots = Vec::from_iter(exchanges.await.iter().filter_map(Exchange::tpot));
+        if fleet.is_some() {
+            let joined =
+                cluster.scrape(&node.name).await.unwrap().sum("draftmesh_fleet_peers_joined");
+            assert!(joined >= 100.0, "only {joined} peers ever joined");
+        }
         cluster.stop().await;
         tpots.sort();
+        eprintln!(
+            "TPOT was {:?} at p50, and {:?} at p99",
+            tpots[tpots.len() / 2],
+            tpots[tpots.len() * 99 / 100]
+        );
         tpots[tpots.len() * 99 / 100]
     };
     tpot(Some(fleet)).await.div_duration_f64(tpot(None).await)
@@ -129,20 +152,26 @@ async fn slowdown_beside(fleet: &str, cores: &str, reply_tokens: u32) -> f64 {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it times real processes, so it needs an idle machine"]
-#[should_panic(expected = "flooding peers slowed replies")]
 async fn thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cores() {
     let firehose = include_str!("../../../../benchmark/attacks/firehose.json");
     let mut fleet: serde_json::Value = firehose.parse().unwrap();
     fleet["peers"][0]["count"] = 3_000.into();
-    let slowdown = slowdown_beside(&fleet.to_string(), "0-3", 100).await;
+    let slowdown = slowdown_beside(&fleet.to_string(), 4, 100).await;
     assert!(slowdown <= 1.2, "flooding peers slowed replies {slowdown:.2} times");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it times real processes, so it needs an idle machine"]
-#[should_panic(expected = "selective peers slowed short replies")]
 async fn selective_peers_hardly_slow_short_replies_on_a_machine_that_is_far_short_of_cores() {
     let selective = include_str!("../../../../benchmark/attacks/selective.json");
-    let slowdown = slowdown_beside(selective, "4", 16).await;
+    let slowdown = slowdown_beside(selective, 1, 16).await;
     assert!(slowdown <= 1.2, "selective peers slowed short replies {slowdown:.2} times");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times real processes, so it needs an idle machine"]
+async fn thousands_of_idle_peers_hardly_slow_anchors_that_have_few_spare_cores() {
+    let idle = include_str!("../../../../benchmark/attacks/idle.json");
+    let slowdown = slowdown_beside(idle, 2, 100).await;
+    assert!(slowdown <= 1.2, "idle peers slowed replies {slowdown:.2} times");
 }
