@@ -23,6 +23,7 @@ mod pins;
 mod restored_usage;
 mod supply;
 mod terminals;
+mod thread;
 mod voter;
 
 use std::path::{Path, PathBuf};
@@ -187,6 +188,7 @@ impl Anchor {
             registry,
         );
 
+        let is_simulated = matches!(model_thread, ModelThread::Simulated(_));
         let tokenizing = match model_thread {
             ModelThread::Simulated(_) => Tokenizing::Inline,
             ModelThread::Dedicated | ModelThread::Shared => Tokenizing::OnThreads,
@@ -268,9 +270,13 @@ impl Anchor {
             parts.spawn(finish_change(folder, ledger.clone()).then(|()| std::future::pending()));
         }
         parts.spawn(terminal_limits.enforce(ledger.clone()).map(|()| Error::Broken));
-        parts.spawn(
-            peers::serve(peer_listener, join_rules, events, registry).map(|()| Error::Broken),
-        );
+        if is_simulated {
+            let serving = peers::serve(peer_listener, join_rules, events, registry);
+            parts.spawn(serving.map(|()| Error::Broken));
+        } else {
+            let serving = peers::serve_within_share(peer_listener, join_rules, events, registry);
+            parts.spawn(thread::run_apart("peers", || serving.map(|()| Error::Broken)));
+        }
         parts.spawn(main_loop::start(
             pass_settings,
             models,

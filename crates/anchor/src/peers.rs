@@ -10,6 +10,7 @@ mod introduction;
 mod joining;
 mod ledger_view;
 mod other_cells;
+mod processor_share;
 mod terminal_limits;
 mod throttle;
 
@@ -30,7 +31,7 @@ use protocol::{JoinTokenId, Privacy};
 use rustix::process::Resource;
 use secrets::{Grant, Keyring, Kind};
 use speculation::PeerId;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
@@ -39,6 +40,7 @@ use self::handshake::Accepted;
 pub use self::ledger_view::LedgerView;
 pub use self::other_cells::OtherCells;
 pub(crate) use self::other_cells::{Allowance, Giving, Standing};
+use self::processor_share::Admission;
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
 use crate::draft_models::DraftModels;
@@ -156,6 +158,11 @@ pub enum PeerEvent {
         /// What it can draft with now.
         ready: Ready,
     },
+    /// Peers take more of the processors than they may, so some must be dropped.
+    TooCostly {
+        /// The share of them that is too many.
+        share: f64,
+    },
     /// The last event of every peer that joined, whichever side hung up.
     Left {
         /// Who left.
@@ -243,6 +250,7 @@ struct PeerServer {
     /// joined peers, so neither kind can crowd out the other.
     downloads: FairPlaces,
     shared_limit: SharedLimit,
+    admission: watch::Sender<Admission>,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
     closed: Labelled<Counter>,
@@ -252,11 +260,32 @@ struct PeerServer {
 ///
 /// While `events` is full, peers are not read, and they take turns when it has room again.
 pub fn serve(
-    mut listener: Box<dyn Listener>,
+    listener: Box<dyn Listener>,
     rules: JoinRules,
     events: mpsc::Sender<PeerEvent>,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
+    start(listener, rules, events, registry).1
+}
+
+/// The same, but all peers together are held to a share of the processors. That is measured by the time of the
+/// thread that polls the future, so the future needs a thread and a runtime to itself.
+pub(crate) fn serve_within_share(
+    listener: Box<dyn Listener>,
+    rules: JoinRules,
+    events: mpsc::Sender<PeerEvent>,
+    registry: &mut Registry,
+) -> impl Future<Output = ()> + use<> {
+    let (admission, serving) = start(listener, rules, events.clone(), registry);
+    futures::future::join(processor_share::enforce(admission, events), serving).map(drop)
+}
+
+fn start(
+    mut listener: Box<dyn Listener>,
+    rules: JoinRules,
+    events: mpsc::Sender<PeerEvent>,
+    registry: &mut Registry,
+) -> (watch::Sender<Admission>, impl Future<Output = ()> + use<>) {
     let open_files = rustix::process::getrlimit(Resource::Nofile).current;
     // The ledger stops if it cannot open a file, so peers never get the last eighth of them.
     let max_sockets = open_files.map_or(usize::MAX, |limit| limit as usize / 8 * 7);
@@ -265,7 +294,7 @@ pub fn serve(
         tracing::warn!("the limit on open files is too low for --max-peers; raise it");
     }
     let server = Arc::new(PeerServer::new(rules, max_sockets - max_handshakes, events, registry));
-    async move {
+    (server.admission.clone(), async move {
         let pending = PendingConnections::default();
         let mut allowance = server.shared_limit.allowance();
         let mut connections = JoinSet::new();
@@ -275,6 +304,9 @@ pub fn serve(
         for peer in (0..).map(PeerId) {
             let accepting = async {
                 allowance.pay(ACCEPT_PRICE).await;
+                if let Admission::Paced(pause) = server.until_admitting().await {
+                    sleep(pause).await;
+                }
                 listener.accept_from().await
             };
             let mut accepting = pin!(accepting);
@@ -302,7 +334,7 @@ pub fn serve(
                 }
             }
         }
-    }
+    })
 }
 
 impl PeerServer {
@@ -317,7 +349,22 @@ impl PeerServer {
         let help = "Connections from peers that ended, by reason";
         let closed = add(registry, "draftmesh_peer_connections_closed", help);
         let downloads = FairPlaces::new(rules.max_peers.min(max_connections / 2));
-        Self { rules, slots, downloads, shared_limit: SharedLimit::new(), events, drafts, closed }
+        Self {
+            rules,
+            slots,
+            downloads,
+            shared_limit: SharedLimit::new(),
+            admission: watch::Sender::default(),
+            events,
+            drafts,
+            closed,
+        }
+    }
+
+    /// Waits until peers are within their share of the processors.
+    async fn until_admitting(&self) -> Admission {
+        let mut admission = self.admission.subscribe();
+        *admission.wait_for(|&it| it != Admission::Closed).await.expect("this has a sender")
     }
 
     async fn handshake(

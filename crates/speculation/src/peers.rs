@@ -24,6 +24,7 @@ mod reading_limit;
 mod referral;
 #[cfg(test)]
 pub(crate) mod scene;
+mod shedding;
 mod team;
 mod trials;
 mod window_costs;

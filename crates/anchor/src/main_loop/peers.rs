@@ -69,6 +69,14 @@ impl MainLoop {
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
             PeerEvent::Ready { peer, ready } => self.engine.peer_ready(peer, ready, now()),
+            PeerEvent::TooCostly { share } => {
+                let peers = self.engine.least_useful_peers(share);
+                tracing::warn!(
+                    peers = peers.len(),
+                    "dropping peers, since serving them takes processor time that replies need"
+                );
+                peers.into_iter().for_each(|peer| self.hang_up(peer));
+            }
             PeerEvent::Left { peer } => self.hang_up(peer),
         }
     }

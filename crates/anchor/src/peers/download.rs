@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use super::throttle::UnparsedBytes;
-use super::{CloseReason, JoinRules, PeerServer, Socket};
+use super::{CloseReason, PeerServer, Socket};
 use crate::draft_models::{CHUNK_BYTES, DraftModels, Listing, OpenFile};
 
 /// A download gives up its turn after this long, so that slow readers block no one.
@@ -78,7 +78,7 @@ impl Download {
             let (offset, digest) = decode_parts::<u64, [u8; 32]>(&request)?;
             let digest = digest.or(offer.map(|offer| offer.file.digest));
             let wanted = all.files.into_iter().find(|open| Some(open.offer.file.digest) == digest);
-            self.send_in_turn(rules, models, wanted.ok_or(CloseReason::Dismissed)?, offset).await
+            self.send_in_turn(server, models, wanted.ok_or(CloseReason::Dismissed)?, offset).await
         };
         tokio::select! {
             biased;
@@ -90,7 +90,7 @@ impl Download {
 
     async fn send_in_turn(
         &mut self,
-        rules: &JoinRules,
+        server: &PeerServer,
         models: &DraftModels,
         open: Arc<OpenFile>,
         from: u64,
@@ -103,13 +103,13 @@ impl Download {
         tokio::select! {
             biased;
             () = turn.until_lost() => Err(CloseReason::Displaced),
-            sent = self.send(rules, models, &open, from) => sent,
+            sent = self.send(server, models, &open, from) => sent,
         }
     }
 
     async fn send(
         &mut self,
-        rules: &JoinRules,
+        server: &PeerServer,
         models: &DraftModels,
         open: &Arc<OpenFile>,
         from: u64,
@@ -117,9 +117,11 @@ impl Download {
         let (bytes, mut turn_ends) = (open.offer.file.bytes, Instant::now() + TURN);
         let idle_round_trip = self.round_trip(None).await?.min(LONGEST_IDLE_ROUND_TRIP);
         for offset in (from..bytes).step_by(CHUNK_BYTES as usize) {
-            if Instant::now() > turn_ends || !open.is_allowed(rules.ledger.shared_weights()) {
+            if Instant::now() > turn_ends || !open.is_allowed(server.rules.ledger.shared_weights())
+            {
                 break;
             }
+            server.until_admitting().await;
             models.pace().await;
             let open = open.clone();
             let chunk = spawn_blocking(move || {

@@ -145,6 +145,11 @@ impl Engine {
         self.peers.least_missed()
     }
 
+    /// The peers to drop first, if this `share` of them is too many.
+    pub fn least_useful_peers(&self, share: f64) -> Vec<PeerId> {
+        self.peers.least_useful(share)
+    }
+
     /// How many peers are doing what.
     pub fn peer_counts(&self) -> PeerCounts {
         self.peers.counts()
