@@ -128,6 +128,11 @@ mod tests {
     /// With no drafts and with a peer, for a target that takes 50 ms for one token and `ms_for_64` for
     /// 64. Each of the peer's drafters has an agreement, and the ms that a step takes.
     fn predict(ms_for_64: u64, drafters: &[(f32, u64)]) -> [f64; 2] {
+        predict_for(1, ms_for_64, drafters)
+    }
+
+    /// The same for so many streams, each with a peer.
+    fn predict_for(streams: usize, ms_for_64: u64, drafters: &[(f32, u64)]) -> [f64; 2] {
         let curve =
             |ms: [u64; 2]| Curve::new([1, 64].into_iter().zip(ms.map(Duration::from_millis)));
         let chats = vec![Chat::new(vec![Message::new(Role::User, "Can I print?")]); 8];
@@ -138,12 +143,12 @@ mod tests {
             RecordedDrafter { name: String::new(), recording, passes: curve([ms, 6 * ms]) }
         };
         let measurements = Measurements {
-            shape: Shape { prompt_tokens: 32, reply_tokens: 60, streams: 1 },
+            shape: Shape { prompt_tokens: 32, reply_tokens: 60, streams },
             target: curve([50, ms_for_64]),
             own_drafter: curve([5, 10]),
             drafters: drafters.iter().map(drafter).collect(),
         };
-        let evening = Evening { streams: 1, peers: 1, round_trip_ms: 2.0 };
+        let evening = Evening { streams, peers: streams, round_trip_ms: 2.0 };
         [Arm::NoPeers, Arm::Mesh].map(|arm| measurements.tpot_ms(evening, arm))
     }
 
@@ -153,6 +158,12 @@ mod tests {
         assert!((50.0..52.0).contains(&alone) && helped < alone / 2.0, "{alone} {helped}");
         let [alone, helped] = predict(64 * 50, &[(0.8, 5)]);
         assert!(helped > 0.95 * alone, "{alone} {helped}");
+    }
+
+    #[test]
+    fn a_slight_gain_on_a_busy_anchor_is_predicted_to_be_lost_to_the_peers_messages() {
+        let [alone, helped] = predict_for(32, 200, &[(0.7, 20)]);
+        assert!(helped > alone, "{alone} {helped}");
     }
 
     #[test]

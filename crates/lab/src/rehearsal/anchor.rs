@@ -14,6 +14,10 @@ const PLANNING: Duration = Duration::from_micros(450);
 const PLANNING_A_STREAM: Duration = Duration::from_micros(5);
 const PLANNING_WITH_A_PEER: Duration = Duration::from_micros(12);
 
+/// A real model keeps every core busy, so each message of a peer stops one of its threads, and with it the
+/// whole pass. This is what one stream's peer costs a pass. `journal/predicting.md` says how it was estimated.
+const INTERRUPTIONS_BY_A_PEER: Duration = Duration::from_micros(400);
+
 /// What was measured of a pair of real models, for the stand-in to imitate.
 #[derive(Debug)]
 pub struct Measured {
@@ -36,6 +40,8 @@ pub(super) struct Anchor {
     running: Option<Running>,
     /// The time that exporting the last pass's KV blocks for their standbys takes.
     exports: Duration,
+    /// Whether its model is taken to run on the cores that also serve the peers.
+    shares_cores: bool,
 }
 
 enum Running {
@@ -70,6 +76,7 @@ impl Anchor {
             transfer_cost: TransferCost::beside(&cost),
             running: None,
             exports: Duration::ZERO,
+            shares_cores: measured.is_some(),
         }
     }
 
@@ -94,9 +101,10 @@ impl Anchor {
         let streams = self.engine.stream_counts().0 as u32;
         let with_peers = streams.min(self.engine.peer_counts().drafting as u32);
         let planning = PLANNING + PLANNING_A_STREAM * streams + PLANNING_WITH_A_PEER * with_peers;
+        let interruptions = INTERRUPTIONS_BY_A_PEER * with_peers * u32::from(self.shares_cores);
         let wait = match running {
             Running::Drafts(_) => planning / 4,
-            Running::Pass(..) => planning.max(self.exports),
+            Running::Pass(..) => planning.max(self.exports) + interruptions,
         };
         self.running = Some(running);
         Some(now + time + wait)
