@@ -256,9 +256,6 @@ impl Scheduler {
     /// `drafted` has what those passes made, once no more of them will run.
     fn limits(&self, streams: &Streams, drafted: Option<&OwnDrafts>, now: Instant) -> Limits {
         let decoding = streams.values().filter(|stream| stream.is_decoding());
-        if !self.timed_batches.cover(decoding.clone().filter(|it| it.is_ready()).count()) {
-            return Limits::default();
-        }
         let (terms, spent) = (self.terms(streams, now), self.draft_passes.spent);
         let has_own_draft = |it| drafted.is_some_and(|own| own.steps(it).next().is_some());
         let each = decoding.map(|it| terms.limits(&it.timing, has_own_draft(it)));
@@ -347,7 +344,11 @@ impl Scheduler {
         elapsed: Duration,
     ) -> PassTime {
         let spent = std::mem::take(&mut self.draft_passes.spent);
-        let time = PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
+        let mut time =
+            PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
+        if !self.timed_batches.cover(counts.streams()) {
+            time.assume_costly_drafts(counts, &self.cost);
+        }
         if self.cost.is_settled() {
             self.settle_waste_cap(counts, &time, spent.reading);
         }

@@ -99,6 +99,12 @@ impl PassTime {
         }
     }
 
+    /// Takes from the streams' reserve the most that the drafts may have cost, since the pass's time cannot show that.
+    pub(super) fn assume_costly_drafts(&mut self, counts: &TokenCounts, cost: &CostModel) {
+        let most = cost.at_risk(counts.drafts(), self.drafts_expected) * MAX_COST_ERROR;
+        self.overrun = most - self.drafts_expected;
+    }
+
     /// What each stream in the pass is charged. It leaves out delays that the machine is blamed for.
     pub(crate) fn charged(&self) -> Seconds {
         self.baseline + self.for_own + self.for_peers

@@ -294,13 +294,16 @@ fn an_anchor_that_has_not_timed_its_model_verifies_no_drafts_and_reports_no_spee
 }
 
 #[test]
-fn a_batch_far_larger_than_any_before_has_drafts_only_once_it_has_been_timed() {
-    let passes_with_none = |streams| {
-        let mut anchor = Anchor::new(4).with_drafts();
-        (4..streams).for_each(|stream| anchor.scene.add_stream(owned(stream, 20)));
-        (0..100).take_while(|_| anchor.pass(true) == 0).count()
+fn drafts_in_a_batch_far_larger_than_any_before_are_taken_to_be_costly_until_it_has_been_timed() {
+    let doubted_passes = |decode| {
+        let mut scheduler = Anchor::new(4).scheduler;
+        let counts = TokenCounts { decode, draft_rejected: 2, ..Default::default() };
+        let elapsed = ms(22.0 + decode as f32).duration();
+        (0..100)
+            .take_while(|_| scheduler.learn(&counts, 1.0, elapsed).withheld_slack(1) > ms(17.0))
+            .count()
     };
-    assert_eq!([6, 8].map(passes_with_none), [0, PASSES_TO_TIME_A_BATCH]);
+    assert_eq!([6, 8].map(doubted_passes), [0, PASSES_TO_TIME_A_BATCH]);
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! How large a batch the anchor has timed often enough to verify drafts in it.
+//! How large a batch the anchor has timed often enough to see what drafts cost in it.
 //!
 //! Drafts are charged for what a pass takes beyond the cost model's time for it with none. In a batch far larger
 //! than those that it was fitted to, that time is a guess, and a guess that is too high hides costly drafts.
-//! So the first passes of such a batch have no drafts.
+//! So in the first passes of such a batch, the streams' reserve pays for drafts as if they had cost the most.
 
 use crate::constants::passes::{BATCH_GROWTH, PASSES_TO_TIME_A_BATCH};
 
@@ -19,7 +19,7 @@ impl TimedBatches {
         self.largest.sort_unstable();
     }
 
-    /// Whether a pass for so many `streams` may have drafts.
+    /// Whether the time of a pass for so many `streams` is known.
     pub(super) fn cover(&self, streams: usize) -> bool {
         streams <= 1 + (self.largest[0] as f32 * BATCH_GROWTH) as usize
     }
