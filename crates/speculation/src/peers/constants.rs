@@ -142,6 +142,8 @@ pub(crate) mod trust {
     pub(crate) const SUSPECT_BELOW: f32 = 0.9;
     /// Chosen. Each right token that comes in time lets its peer be late for this long without a quarantine.
     pub(crate) const GRACE_A_TOKEN: Duration = Duration::from_millis(50);
+    /// Chosen. This much of that time is never spent, so that a few tokens excuse nothing.
+    pub(crate) const LEAST_GRACE: Duration = Duration::from_millis(400);
     /// Chosen. The most of that time that a peer can save up.
     pub(crate) const MAX_GRACE: Duration = Duration::from_secs(10);
     /// Chosen. How much of it a peer spends at once by giving a stream nothing at all.

@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use protocol::drafting::MAX_JOBS;
 
-use crate::peers::constants::trials::LEAST_SERVED;
 use crate::peers::constants::trust::{
-    CONCLUSIVE_EVIDENCE, DOUBTFUL_EVIDENCE, GRACE_A_TOKEN, LATENESS_FADING, MAX_GRACE,
+    CONCLUSIVE_EVIDENCE, DOUBTFUL_EVIDENCE, GRACE_A_TOKEN, LATENESS_FADING, LEAST_GRACE, MAX_GRACE,
     SUSPECT_BELOW,
 };
 
@@ -60,17 +59,17 @@ pub(crate) struct Conduct {
 }
 
 impl Conduct {
-    /// Credits it with a right token. Those of its trial earn no grace.
+    /// Credits it with a right token.
     pub(crate) fn serve(&mut self, in_time: bool) {
         self.served += 1;
-        if in_time && self.served > LEAST_SERVED {
+        if in_time {
             self.grace = MAX_GRACE.min(self.grace + GRACE_A_TOKEN);
         }
     }
 
     /// Spends this much of its grace on being late, if it has that much.
     pub(crate) fn excuse(&mut self, time: Duration) -> bool {
-        let Some(left) = self.grace.checked_sub(time).filter(|left| !left.is_zero()) else {
+        let Some(left) = self.grace.checked_sub(time).filter(|&left| left >= LEAST_GRACE) else {
             return false;
         };
         self.grace = left;
@@ -80,7 +79,7 @@ impl Conduct {
 
     /// Takes back a little of the evidence of lateness, if it has grace left. Says whether any was.
     pub(crate) fn fade_lateness(&mut self) -> bool {
-        let fades = !self.grace.is_zero() && self.is_suspect();
+        let fades = self.grace >= LEAST_GRACE && self.is_suspect();
         if fades {
             self.shortfalls().for_each(|test| test.add(-LATENESS_FADING));
         }
