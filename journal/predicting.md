@@ -106,3 +106,8 @@ and all larger ones. So each size now takes its median, raised by the share that
 
 The 1.7B's real figures are single short runs on a busy machine. **With peers under load, the aim is still missed.** Charging each stream 0.4 ms a pass for its peer's messages raised the last row only to 15.9, so that was not kept.
 Real peers were also slower under load than when they were timed alone, since four shared each VM.
+
+## What peers' messages cost
+
+That charge of 0.4 ms was adopted later. [Bursts like those of peers' messages](tracing-real-peers.md#threads-that-are-preempted) lengthened passes by 6 to 17%, and the release's real peers fell short of the prediction by a fifth at 32 streams.
+There the charge is 13 ms on a pass of about 60 ms. So it is an estimate that roughly fits those runs, and no new run has tested it.

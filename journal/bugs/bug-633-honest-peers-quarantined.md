@@ -1,7 +1,12 @@
-# Bug 633 (open): honest peers are quarantined
+# Bug 633: honest peers were quarantined for being late
 
-Honest real peers are still quarantined at times for sending no usable drafts: about 5% of them a minute at 8 and 32 streams, and a lone stream's one peer about once a minute. Each is then out of use for some seconds. It was listed as a known issue of 0.2.
+**How it showed.** In runs with real peers, about 5% were quarantined each minute. [Three causes were mended](../tracing-real-peers.md#why-honest-peers-were-quarantined). The other case that was traced had been late for six passes.
 
-[Three causes were mended](../tracing-real-peers.md#why-honest-peers-were-quarantined). The one other case that was traced had been late for six passes in a row. No fix has been tried since it was listed.
+**Cause.** A few late passes were conclusive evidence of failure, however long the peer had served.
 
-**Test.** `a_peer_that_has_long_been_right_is_not_quarantined_for_a_short_spell_of_late_drafts` is expected to fail. It shows that cause, with eight late drafts, and not the rate on real peers.
+**Fix.** Each timely right token earns 50 ms of grace, up to 10 s. Every verdict of lateness or silence is paid from that first. The evidence still lowers the peer's worth, so its stream finds another.
+A doubted peer gets no job and so could never clear itself, which is why that evidence fades while it is idle. Wrong tokens are never excused.
+
+**Cost.** A hostile peer that drafts 110 tokens well can give one stream nothing without a quarantine. The rate among real peers has not been measured again.
+
+**Test.** `a_peer_that_has_long_been_right_is_not_quarantined_for_a_short_spell_of_late_drafts` and `a_good_peer_may_be_late_or_silent_for_seconds_again_and_again_but_not_for_ever`.

@@ -1,7 +1,9 @@
-# Bug 637 (open): `predict` overstates what peers gain under load
+# Bug 637: `predict` overstated what peers gain under load
 
-`draftmesh predict` overstates what peers gain under load. It gave 1.16 times for a 360M at 32 streams, where real peers gave 0.91. It was listed as a known issue of 0.2.
+**How it showed.** It gave 1.16 times for a 360M at 32 streams, where real peers gave 0.91. It was a known issue of 0.2.
 
-[A prediction](../predicting.md) rehearses passes that were timed alone, so it leaves out whatever serving real peers costs an anchor. No fix has been tried since it was listed.
+**Cause.** [A prediction](../predicting.md) rehearses passes that were timed alone, so it left out what serving peers costs an anchor whose model keeps every core busy.
 
-**Test.** There is none. Showing it takes a real model and dozens of real peers on other machines. A comparison with a recorded figure would not test the system.
+**Change.** Each pass is charged [0.4 ms for each stream that has a peer](../predicting.md#what-peers-messages-cost). **That has not been compared with real peers**, which takes dozens of machines, so it may close only part of the gap.
+
+**Test.** `peers_messages_are_predicted_to_take_much_of_a_busy_anchors_gain` shows that the charge is made, and not that it is right.

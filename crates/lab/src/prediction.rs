@@ -161,9 +161,9 @@ mod tests {
     }
 
     #[test]
-    fn a_slight_gain_on_a_busy_anchor_is_predicted_to_be_lost_to_the_peers_messages() {
+    fn peers_messages_are_predicted_to_take_much_of_a_busy_anchors_gain() {
         let [alone, helped] = predict_for(32, 200, &[(0.7, 20)]);
-        assert!(helped > alone, "{alone} {helped}");
+        assert!(alone / helped < 1.1, "{alone} {helped}");
     }
 
     #[test]

@@ -99,6 +99,9 @@ impl Mesh {
 
     fn handle(&mut self, anchor: usize, event: PeerEvent) {
         match event {
+            PeerEvent::TooCostly { .. } => {
+                unreachable!("this server has no limit on its processor time")
+            }
             PeerEvent::Joined { peer, name, outbox, .. } => {
                 let sampling =
                     Sampling { key: 1, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
