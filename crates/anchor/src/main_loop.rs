@@ -10,7 +10,6 @@ mod runner;
 mod speed;
 mod stalls;
 mod status;
-mod thread;
 mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -119,7 +118,9 @@ pub fn start(
         .run()
         .map(|Err(error)| error)
     };
-    async move { if is_simulated { run().await } else { thread::run_apart(run).await } }
+    // The model is idle from the end of one pass until the loop has planned the next. As a task among others,
+    // the loop would first have to wait for its turn.
+    async move { if is_simulated { run().await } else { crate::thread::run_apart("passes", run).await } }
 }
 
 struct MainLoop {

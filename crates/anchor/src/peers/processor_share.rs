@@ -127,12 +127,12 @@ pub(super) async fn enforce(admission: watch::Sender<Admission>, events: mpsc::S
 mod tests {
     use super::*;
 
-    /// Runs a minute in which a `crowd` joins as fast as it is let in, and each peer keeps `each` of a processor
-    /// busy. Returns the share of the processors that they took, and the fewest peers after the first 20 s.
+    /// Runs five minutes in which a `crowd` joins as fast as it is let in, and each peer keeps `each` of a processor
+    /// busy. Returns the share of the processors that they took, and the fewest peers after the first two.
     fn besiege(processors: usize, crowd: f64, each: f64, is_short: bool) -> (f64, f64) {
         let (mut budget, period) = (Budget::new(processors), REVIEW_EVERY.as_secs_f64());
         let (mut peers, mut fewest, mut taken) = (0.0, crowd, 0.0);
-        for review in 0..600 {
+        for review in 0..3_000 {
             let room = match budget.admission() {
                 Admission::Open => 50.0,
                 Admission::Paced(pause) => period / pause.as_secs_f64(),
@@ -144,9 +144,9 @@ mod tests {
             taken += ran.as_secs_f64();
             let took = ThreadTime { ran, waited: ran * u32::from(is_short) };
             peers *= 1.0 - budget.review(REVIEW_EVERY, took).unwrap_or(0.0);
-            fewest = if review < 200 { peers } else { fewest.min(peers) };
+            fewest = if review < 1_200 { peers } else { fewest.min(peers) };
         }
-        (taken / 60.0 / processors as f64, fewest)
+        (taken / 300.0 / processors as f64, fewest)
     }
 
     #[test]
