@@ -24,6 +24,7 @@ mod relief;
 mod rests;
 mod sampling;
 mod slack;
+mod timed_batches;
 mod waste_cap;
 
 use std::ops::Add;
@@ -41,6 +42,7 @@ use self::prefill::PrefillQueue;
 use self::relief::Relief;
 use self::sampling::SamplingQueue;
 use self::slack::{Limits, Terms};
+use self::timed_batches::TimedBatches;
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
     FURTHEST_TAIL, JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR,
@@ -60,6 +62,7 @@ use crate::verify::{PassPlan, TokenCounts};
 pub(crate) struct Scheduler {
     policy: Policy,
     cost: CostModel,
+    timed_batches: TimedBatches,
     prefill: PrefillQueue,
     pub(crate) sampling: SamplingQueue,
     waste_cap: WasteCap,
@@ -89,6 +92,7 @@ impl Scheduler {
             prefill,
             sampling,
             waste_cap,
+            timed_batches: TimedBatches::default(),
             relief: Relief::default(),
             offers: OfferCache::default(),
             usual,
@@ -273,8 +277,19 @@ impl Scheduler {
         let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
         let rest_of_pass = self.usual.decoding.max(fixed);
         // A pass that gives each stream several tokens must also do the prefill of several passes.
-        let overhead = rest_of_pass / self.cost.prefill_token() * self.usual.tokens_each.max(1.0);
-        let tokens = prefill::chunk(&waiting, overhead);
+        let chunk = |tokens_each: f32| {
+            prefill::chunk(
+                &waiting,
+                rest_of_pass / self.cost.prefill_token() * tokens_each.max(1.0),
+            )
+        };
+        // A stream that its peers fail gains one token all the same. So what peers add to the chunk must fit
+        // in every stream's slack.
+        let decoding = streams.values().filter(|stream| stream.is_decoding());
+        let spare =
+            decoding.map(|it| (slack::saved(&it.timing) / self.cost.prefill_token()) as usize);
+        let most = spare.min().map(|spare| chunk(self.usual.unaided_tokens_each()) + spare);
+        let tokens = chunk(self.usual.tokens_each).min(most.unwrap_or(usize::MAX));
         // A short chunk limits pauses, but must not starve prompts. Nor should it be mostly overhead,
         // unless a longer one would pause replies for too long.
         let is_decoding = streams.values().any(Stream::is_decoding);
@@ -329,7 +344,11 @@ impl Scheduler {
         elapsed: Duration,
     ) -> PassTime {
         let spent = std::mem::take(&mut self.draft_passes.spent);
-        let time = PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
+        let mut time =
+            PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
+        if !self.timed_batches.cover(counts.streams()) {
+            time.assume_costly_drafts(counts, &self.cost);
+        }
         if self.cost.is_settled() {
             self.settle_waste_cap(counts, &time, spent.reading);
         }
@@ -338,6 +357,7 @@ impl Scheduler {
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());
+            self.timed_batches.add(counts.streams());
         }
         if counts.decode > 0 && self.cost.is_settled() {
             self.usual.add(counts, weighted_tokens, &time);
