@@ -6,7 +6,8 @@
 //! - Before it asks to be added, a replica writes on its disk how far the log had come. A request that is
 //!   older than the removal of its id is refused.
 //! - An erased machine has only its settings, which would join it again at its next boot. So the id and the
-//!   address with which it joined are *barred*. A founder's settings join nothing, so it needs no bar.
+//!   address under which it was listed are *barred*. A founder needs that too, since it may have been a pilot
+//! or have been invited again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +60,7 @@ pub(super) fn unlist(
 ) {
     let Some((removed, keeper)) = nodes.remove(&id).zip(nodes.get_mut(&leader)) else { return };
     let mut barred = &bars(keeper) | &bars(&removed);
-    barred.extend((!removed.founder).then_some((id, removed.address)));
+    barred.insert((id, removed.address));
     let removals = &mut keeper.removals;
     for (id, index) in removed.removals.into_iter().chain([(id, index)]) {
         let latest = removals.entry(id).or_default();

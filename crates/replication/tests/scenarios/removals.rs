@@ -279,6 +279,23 @@ fn a_removed_anchor_that_is_erased_stays_out_even_after_the_leader_that_removed_
     }
 }
 
+/// A pilot's secrets folder gives it anchors to join, and so does an invitation that replaces a founder.
+#[test]
+fn so_does_a_founder_whose_settings_have_come_to_name_anchors_to_join() {
+    let mut cluster = founded(3, 1, 11);
+    cluster.start(3);
+    cluster.recovers();
+    cluster.tell(1, Action::Remove(0));
+    cluster.until(|cluster| !cluster.members(1).concat().contains(&0));
+    cluster.configure(0, |settings| {
+        settings.anchors.retain(|id, _| id.0 == 0);
+        settings.join = vec!["anchor-1:1".into()];
+    });
+    cluster.restart_after(0, MemoryDisk::wipe);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.failure(0), Some(Error::Removed));
+}
+
 #[test]
 fn a_removed_anchor_that_empties_its_own_corrupt_disk_does_not_join_again() {
     let mut cluster = founded(3, 1, 9);
