@@ -131,7 +131,10 @@ pub(crate) enum Change {
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
     let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
     let is_locked = replicas.values().any(|it| it.locked);
-    let may_lock = has_witness && can_be_locked(replicas.values().filter(|it| it.voter).count());
+    let voters = || replicas.values().filter(|it| it.voter).map(|it| &it.site);
+    let spread = Spread::new(replicas.values().map(|it| &it.site), has_witness);
+    // While two sites have equal votes, a voter that dies must keep its vote, and would block every restart.
+    let may_lock = (has_witness || spread.is_tied(voters())) && can_be_locked(voters().count());
     match change_of_members(replicas, has_witness) {
         Some(Change::Consult(_) | Change::Promote(_) | Change::Demote(_)) if is_locked => {
             Some(Change::Unlock)

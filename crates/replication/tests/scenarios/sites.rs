@@ -119,6 +119,23 @@ fn a_voter_can_restart_just_after_another_site_was_lost() {
 }
 
 #[test]
+fn a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down() {
+    let layout = "aabbc";
+    let mut cluster = on_sites(layout, 0);
+    settle(&mut cluster, layout);
+    for dead in [4, 0] {
+        cluster.kill(dead);
+        cluster.run(BEFORE_A_RESTART);
+    }
+    for restarted in 1..4 {
+        cluster.restart_after(restarted, |_| {});
+        cluster.recovers_on(&[1, 2, 3]);
+    }
+    [0, 4].into_iter().for_each(|dead| cluster.start(dead));
+    settle(&mut cluster, layout);
+}
+
+#[test]
 fn with_a_witness_any_two_sites_return_from_a_power_cut_of_all_three() {
     let layout = "aaabbbccC";
     for (seed, (_, others)) in (0..).zip("abc".chars().map(|site| split(layout, site))) {
