@@ -68,6 +68,20 @@ async fn a_ledger_that_an_order_has_put_in_place_is_followed_although_it_lacks_w
     assert_eq!(health(&rig).await, 200);
 }
 
+/// Anchors of the previous release tell of no history, and beside one of those the others have an empty one.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_to_before_the_upgrade_is_noticed() {
+    let rig = Rig::start().await;
+    rig.say(0, ToGateway::History(continued(&History::default(), 1, 5)));
+    settle().await;
+    rig.set_serving(0, false);
+    assert_eq!(health(&rig).await, 503);
+    let mut image = History::default();
+    assert_eq!(serve_from(&rig, &image).await, 503);
+    image.begin_timeline(2, true);
+    assert_eq!(serve_from(&rig, &image).await, 200);
+}
+
 /// Has anchor 0 serve a ledger that has replaced the first.
 fn recover(rig: &Rig) {
     let ledger = LedgerId { generation: 1, ..LedgerId::default() };

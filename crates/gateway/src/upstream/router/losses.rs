@@ -1,5 +1,7 @@
 //! Keeps the gateway from answering out of a ledger that has lost writes which it has seen.
 
+use std::sync::LazyLock;
+
 use protocol::ClusterId;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::history::{Comparison, History};
@@ -7,6 +9,9 @@ use protocol::keys::Grant;
 use protocol::serving::{FromGateway, Status};
 
 use super::{AnchorConnection, AnchorRouter, ConnectionId};
+
+/// The history of a ledger that still runs the version of release 0.2. An anchor of that release tells of none.
+static BEFORE_THE_UPGRADE: LazyLock<History> = LazyLock::new(History::default);
 
 /// The latest history that a serving anchor has told of.
 #[derive(Default)]
@@ -16,15 +21,19 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    /// `None` unless the anchor says that it serves. One of an earlier release tells of no history.
+    /// `None` unless the anchor says that it serves.
     fn judge<'a>(&self, it: &'a AnchorConnection) -> Option<(Comparison, &'a Status, &'a History)> {
         let status = it.status.as_ref().filter(|status| status.serving && !it.is_removed)?;
-        let history = it.history.as_ref()?;
+        let history = it.history.as_ref().unwrap_or(&BEFORE_THE_UPGRADE);
         let left = self.ledger.filter(|_| self.ledger != status.ledger);
         let is_ordered =
             left.zip(status.membership.as_ref()).is_some_and(|(left, it)| it.id.replaces(left));
-        let comparison =
-            if is_ordered { Comparison::Accepted } else { history.compare_with(&self.history) };
+        let comparison = match history.compare_with(&self.history) {
+            _ if is_ordered => Comparison::Accepted,
+            // Writes are counted only once every anchor has been upgraded, and that cannot be undone.
+            Comparison::Behind if *history == *BEFORE_THE_UPGRADE => Comparison::Lost,
+            comparison => comparison,
+        };
         Some((comparison, status, history))
     }
 }
