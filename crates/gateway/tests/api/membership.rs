@@ -43,6 +43,20 @@ async fn a_gateway_never_goes_back_to_a_ledger_that_was_replaced() {
     assert_eq!(anchors_serving(&rig).await, 3);
 }
 
+/// An image of a whole server may bring back a release that does not stop for the chosen ledger.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_leave_a_chosen_ledger_for_the_recovery_that_was_given_up_for_it() {
+    let rig = following(4, &[5]).await;
+    rig.say(0, serving(0, 0, 5, &[4]));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 2);
+    // The operator has chosen that recovery after all.
+    rig.say(1, serving(1, 0, 5, &[4]));
+    rig.say(2, serving(2, 0, 5, &[4]));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 3);
+}
+
 #[tokio::test(start_paused = true)]
 async fn nor_does_one_that_starts_after_its_server_has_served_the_later_ledger() {
     let ledger = LedgerId { generation: 5, ..LedgerId::default() };

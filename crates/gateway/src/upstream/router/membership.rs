@@ -77,11 +77,17 @@ impl AnchorRouter {
         }
         let ours = self.ledger.or(known.map(|known| known.ledger));
         let is_ordered = |ours| status.membership.as_ref().is_some_and(|it| it.id.replaces(ours));
-        if ours.is_none_or(|ours| ours.cluster != its.cluster || ours == its || is_ordered(ours)) {
+        if ours.is_none_or(|ours| ours.cluster != its.cluster || ours == its) {
             return true;
         }
         let others = self.connections.iter().enumerate().filter(|(index, _)| *index != from.0);
         let is_served = others.clone().any(|(_, other)| other.serving().is_some());
+        if ours.is_some_and(is_ordered) {
+            // If each has replaced the other, the anchors of ours stop unless it was chosen last.
+            let serving = others.filter(|(_, other)| other.serving().is_some());
+            let mut served = serving.filter_map(|(_, it)| it.status.as_ref()?.membership.as_ref());
+            return !served.any(|ours| ours.id.replaces(its));
+        }
         let holders = others
             .filter_map(|(_, other)| other.status.as_ref().or(other.disowned.as_ref()))
             .chain([status]);
