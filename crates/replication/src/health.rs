@@ -136,6 +136,8 @@ struct Leadership {
     committed: u64,
     /// When it last committed something, or had nothing to commit.
     progressed: Instant,
+    /// When it last followed or led.
+    campaign_began: Instant,
     reach: Reach,
     quorum: SlowQuorum,
 }
@@ -146,6 +148,7 @@ impl Leadership {
             since: Instant::now(),
             committed: 0,
             progressed: Instant::now(),
+            campaign_began: Instant::now(),
             reach: Reach::default(),
             quorum: SlowQuorum::default(),
         }
@@ -160,9 +163,17 @@ impl Leadership {
             // Behind a congested link, a leader often loses touch with its quorum for a moment.
             let reach =
                 if metrics.state.is_leader() { take(&mut self.reach) } else { Reach::default() };
-            *self = Self { reach, ..Self::new() };
+            let campaign_began =
+                if metrics.state.is_follower() { Instant::now() } else { self.campaign_began };
+            let quorum = match metrics.state.is_candidate() {
+                true => SlowQuorum::after_campaign(campaign_began, Instant::now()),
+                false if metrics.state.is_leader() => take(&mut self.quorum),
+                false => SlowQuorum::default(),
+            };
+            *self = Self { reach, campaign_began, quorum, ..Self::new() };
             return false;
         }
+        self.campaign_began = Instant::now();
         let committed = metrics.cluster_committed.next_index();
         if committed > self.committed || committed >= metrics.last_log_index.map_or(0, |it| it + 1)
         {

@@ -31,6 +31,12 @@ pub(super) struct SlowQuorum {
 }
 
 impl SlowQuorum {
+    /// A vote waits for the same disks as a commit, so a slow campaign counts as the first slow commit.
+    pub(super) fn after_campaign(began: Instant, now: Instant) -> Self {
+        let slow = (now > began + SLOW_AFTER).then_some((1, now));
+        Self { slow, crawling_since: Some(began), ..Self::default() }
+    }
+
     /// Takes the number of entries that are `committed`, and that each voter has `stored`. Returns whether the
     /// quorum is slow.
     pub(super) fn observe(&mut self, committed: u64, stored: &[u64], now: Instant) -> bool {
