@@ -1,7 +1,8 @@
 //! The task that commits the first tokens of replies, if they would otherwise wait for a heartbeat that is
 //! in flight. Across sites a heartbeat takes two round trips, so one is in flight most of the time.
 //!
-//! A stream still has only one append in flight, which keeps its appends in order.
+//! The next heartbeat repeats those tokens, and the ledger ignores whichever copy comes second. So a reply's
+//! later tokens need not wait for this commit, which would double the pause after its first token.
 
 use std::sync::Arc;
 
@@ -12,10 +13,6 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
     loop {
         let heartbeat = local.outbox.first_tokens().await;
         let (anchor, session) = (local.anchor, local.session().unwrap_or_default());
-        let heartbeat = Heartbeat { anchor, session, ..heartbeat };
-        if replica.propose(Command::Heartbeat(heartbeat.clone())).await.is_err() {
-            local.outbox.put_back(heartbeat);
-        }
-        local.outbox.note_first_tokens_sent();
+        _ = replica.propose(Command::Heartbeat(Heartbeat { anchor, session, ..heartbeat })).await;
     }
 }

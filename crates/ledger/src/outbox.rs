@@ -34,7 +34,7 @@ struct Contents {
     appends: BTreeMap<StreamId, Append>,
     /// A heartbeat has been taken, and its proposer has not come back for more.
     is_heartbeat_in_flight: bool,
-    /// The streams whose first tokens are in flight beside it. Their later tokens wait for those.
+    /// The streams whose first tokens have been sent ahead since it was taken.
     overtaking: BTreeSet<StreamId>,
     cancelled: BTreeSet<StreamId>,
     peers: PeerSupply,
@@ -93,8 +93,9 @@ impl Outbox {
     pub(crate) fn take(&self) -> Heartbeat {
         let mut contents = self.contents();
         contents.is_heartbeat_in_flight = true;
-        let appends = contents.take_appends(|_| true);
-        if contents.appends.keys().any(|stream| !contents.overtaking.contains(stream)) {
+        contents.overtaking.clear();
+        let appends = contents.take_appends();
+        if !contents.appends.is_empty() {
             self.urgent.notify_one();
         }
         Heartbeat {
@@ -107,25 +108,18 @@ impl Outbox {
         }
     }
 
-    /// Waits for first tokens that have come while a heartbeat is in flight, and moves them into another.
+    /// Waits for first tokens that have come while a heartbeat is in flight, and copies them into another.
     pub(crate) async fn first_tokens(&self) -> Heartbeat {
         loop {
             self.first_tokens.notified().await;
-            let mut contents = self.contents();
-            let appends = contents.take_appends(is_first);
+            let Contents { appends, overtaking, peers, load, .. } = &mut *self.contents();
+            let mut copies = Contents::default();
+            let is_new = |append: &&Append| is_first(append) && overtaking.insert(append.stream);
+            copies.add(appends.values().filter(is_new).cloned());
+            let appends = copies.take_appends();
             if !appends.is_empty() {
-                contents.overtaking = appends.iter().map(|append| append.stream).collect();
-                let Contents { peers, load, .. } = *contents;
-                return Heartbeat { peers, load, appends, ..Heartbeat::default() };
+                return Heartbeat { peers: *peers, load: *load, appends, ..Heartbeat::default() };
             }
-        }
-    }
-
-    /// Notes that those tokens have been committed or put back.
-    pub(crate) fn note_first_tokens_sent(&self) {
-        let mut contents = self.contents();
-        if take(&mut contents.overtaking).iter().any(|it| contents.appends.contains_key(it)) {
-            self.urgent.notify_one();
         }
     }
 
@@ -153,12 +147,9 @@ impl Contents {
         }
     }
 
-    fn take_appends(&mut self, is_wanted: fn(&Append) -> bool) -> Vec<Append> {
+    fn take_appends(&mut self) -> Vec<Append> {
         let (mut room, mut part) = (MOST_BYTES_PER_HEARTBEAT, None);
-        let fits = |stream: &StreamId, waiting: &mut Append| {
-            if !is_wanted(waiting) || self.overtaking.contains(stream) {
-                return false;
-            }
+        let fits = |_: &StreamId, waiting: &mut Append| {
             let token_bytes = bytes_per_token(waiting);
             let (fitting, tokens) = ((room / token_bytes) as usize, waiting.tokens.len());
             room = room.saturating_sub(tokens as u64 * token_bytes);
@@ -243,16 +234,14 @@ mod tests {
     }
 
     #[test]
-    fn a_first_token_overtakes_a_heartbeat_but_is_not_overtaken_by_the_second() {
+    fn a_first_token_overtakes_a_heartbeat_and_the_second_neither_overtakes_it_nor_waits_for_it() {
         let outbox = Outbox::default();
         outbox.take();
         outbox.append(append(0, 0..1));
         let first = outbox.first_tokens().now_or_never().unwrap();
         assert_eq!(first.appends, append(0, 0..1));
         outbox.append(append(0, 1..2));
-        assert_eq!(outbox.take().appends, []);
-        outbox.put_back(first);
-        outbox.note_first_tokens_sent();
+        assert!(outbox.first_tokens().now_or_never().is_none());
         assert_eq!(outbox.take().appends, append(0, 0..2));
     }
 
