@@ -1,7 +1,7 @@
 //! This anchor's copy of the state, shared between the replica that writes it and those who read.
 
 use std::io::{self, Write};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use model::Fingerprint;
@@ -34,6 +34,8 @@ pub(crate) struct Local {
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
+    /// See [`LedgerReport::drains`](protocol::report::LedgerReport::drains).
+    pub drains: AtomicU32,
     /// See [`Ledger::full`](crate::Ledger::full).
     pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
@@ -43,6 +45,8 @@ pub(crate) struct Local {
     pub exported: watch::Sender<Option<u64>>,
     /// See [`Ledger::note_revocations`](crate::Ledger::note_revocations).
     pub reported_revocations: watch::Sender<Vec<Weak<Vec<Grant>>>>,
+    /// What the secrets folder keeps from peers, until the ledger has taken that over.
+    pub saved_access: watch::Sender<protocol::SavedAccess>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Whether this process has been given a session. A witness needs none, and has only to catch up.
@@ -78,12 +82,14 @@ impl Local {
             outbox,
             metrics,
             draining,
+            drains: AtomicU32::default(),
             full: watch::Sender::default(),
             grants: watch::Sender::default(),
             page: watch::Sender::default(),
             layout: watch::Sender::default(),
             exported: watch::Sender::default(),
             reported_revocations: watch::Sender::default(),
+            saved_access: watch::Sender::new(settings.saved_access),
             revision,
             has_joined: watch::Sender::default(),
             decision_needed,
@@ -137,6 +143,9 @@ impl Local {
         let mut state = self.unverified_state();
         let result = change(&mut state);
         let (anchors, anchor) = (state.anchors(), self.anchor);
+        if anchors.is_draining(anchor) && !*self.draining.borrow() && *self.has_joined.borrow() {
+            self.drains.fetch_add(1, Ordering::Relaxed);
+        }
         announce(&self.draining, anchors.is_draining(anchor));
         announce(&self.revision, (anchors.session(anchor), anchors.revision(anchor)));
         let (grants, page) = (state.settings().grants(), state.settings().page());

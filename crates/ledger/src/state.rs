@@ -43,7 +43,7 @@ use protocol::{AnchorId, StreamId};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::anchors::Member;
-pub(crate) use self::anchors::{Anchor, Anchors};
+pub(crate) use self::anchors::{AccessTable, Anchor, Anchors};
 pub(crate) use self::cells::LOST_CHATS;
 pub(crate) use self::charges::Charges;
 use self::checksums::{Checksummed, Guarded};
@@ -51,7 +51,7 @@ use self::clocks::Clocks;
 use self::daily_totals::DailyTotals;
 pub(crate) use self::directory::BYTES_PER_CLAIM;
 use self::directory::Directory;
-pub use self::directory::{Lease, LeaseTable};
+pub use self::directory::{Lease, LeaseTable, began_in_one_ledger};
 use self::embedding_models::EmbeddingModels;
 use self::enrolment::Enrolment;
 pub(crate) use self::expiring::ENTRY_BYTES;

@@ -15,7 +15,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use link::{Generation, Identity};
-use protocol::Address;
+use protocol::{AccessChoice, Address};
 use secrets::{Export, SavedUsage};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -35,6 +35,9 @@ pub(super) struct Backup {
     /// Whether `export` came from the ledger, and not from a secrets folder during an outage.
     pub is_current: bool,
     pub export: Export,
+    /// What the service kept from peers, whichever server's settings said so.
+    #[serde(default)]
+    pub peer_access: AccessChoice,
     #[serde(default)]
     pub daily_totals: SavedUsage,
     /// Where the anchors were.
@@ -68,6 +71,8 @@ impl Backup {
 
     /// Replaces `path` in one step, with a file that only its owner can read.
     pub(super) fn save(&self, path: &Path) -> Result<()> {
+        // If the name is a symbolic link, it is the file behind it that the operator keeps safe.
+        let path = path.canonicalize().unwrap_or(path.into());
         let folder = path.with_file_name(".");
         let mut file = NamedTempFile::with_prefix_in(".backup-", &folder)?;
         file.write_all(self.encode().as_bytes())?;
@@ -154,6 +159,7 @@ pub(super) mod tests {
             made_at_s: 1_800_000_000,
             is_current: true,
             export: Export { page, ..Export::of([key]) },
+            peer_access: AccessChoice::default(),
             daily_totals: SavedUsage::default(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
