@@ -7,7 +7,7 @@ An independent check of the core ran anchors on sites a, a, b, b and c. It kille
 Taking one vote of a, a, b, b would let one site commit alone, so the dead voter kept its vote. With no witness the voters were not locked, so one that restarted waited for all.
 
 ## Fix
-Four or six voters that are divided equally between two sites are locked, with or without a witness. The safety of locking never depended on one.
+Four or six voters that are divided equally between two sites are locked, with or without a witness. So are any four or six of which a dead one must keep its vote, as the search found beside a removal. The safety of locking never depended on one.
 Taking two votes at once was not built, since it would leave two voters, and would need a double promotion to undo.
 
 ## Cost
