@@ -52,7 +52,8 @@ use std::time::Duration;
 use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
 use protocol::cells::Layout;
-use protocol::cluster::MembershipId;
+use protocol::cluster::{LedgerId, MembershipId};
+use protocol::history::History;
 use protocol::usage::LAST_REPORT_TIMEOUT;
 use protocol::{Address, ClusterId};
 use secrets::{Keyring, Kind};
@@ -77,6 +78,9 @@ use crate::metrics::Metrics;
 use crate::service::Service;
 use crate::state::Gateway;
 
+/// One history for each cluster, with the ledger that had it.
+pub type Histories = Vec<(LedgerId, History)>;
+
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -96,6 +100,8 @@ pub struct Settings {
     pub last_membership: Option<MembershipId>,
     /// The layout of the service, if the gateway has known one before. It publishes each later one here.
     pub layout: watch::Sender<Option<Arc<Layout>>>,
+    /// The latest history that the gateway has seen of each cluster, in earlier runs too. It keeps this up to date.
+    pub histories: watch::Sender<Histories>,
     /// The API keys and the operator's key.
     pub keys: Keyring,
     /// Whether the chat page may be used with no API key.
@@ -141,6 +147,7 @@ impl Settings {
             cluster: None,
             last_membership: None,
             layout: watch::Sender::default(),
+            histories: watch::Sender::default(),
             keys,
             patrons: false,
             page: PageOptions::default(),

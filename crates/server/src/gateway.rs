@@ -1,5 +1,7 @@
 //! `draftmesh gateway`: the OpenAI API, in front of the anchors.
 
+mod history_file;
+
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -146,6 +148,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         cluster: secrets.cluster().context("cannot use --secrets")?,
         last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),
         layout,
+        histories: history_file::keep_in(&flags.secrets),
         keys,
         patrons: flags.patrons,
         seed: None,

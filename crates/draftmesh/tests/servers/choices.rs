@@ -80,6 +80,22 @@ async fn nor_does_it_from_a_pilot_that_was_rolled_back() {
 }
 
 #[tokio::test]
+async fn a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_back() {
+    let mut servers = cluster("--stand-in").await;
+    let key = servers[0].run("secrets add DIR api-key old").await;
+    let (images, path, _) = write_after_images(&mut servers).await;
+    for (server, image) in servers.iter_mut().zip(&images) {
+        server.stop().await;
+        copy(&["var"], image.path(), server.root.path());
+    }
+    servers.iter_mut().for_each(Server::start);
+    servers[0].until_status_says("accept the loss by running `draftmesh anchors choose`").await;
+    assert_eq!(servers[0].http(&format!("GET {path}"), &key, "").await.0, 503);
+    servers[0].run("anchors choose 0 --yes").await;
+    assert_eq!(fetch(&servers[0], &path, &key).await, 404);
+}
+
+#[tokio::test]
 async fn a_recovery_keeps_a_revocation_that_only_a_running_gateway_knows_of() {
     let mut servers = cluster("--stand-in").await;
     let (images, path, added) = write_after_images(&mut servers).await;

@@ -15,8 +15,8 @@ use tokio::sync::{SetOnce, watch};
 
 use super::page::KnownPage;
 use super::unread::Unread;
-use crate::Settings;
 use crate::metrics::Metrics;
+use crate::{Histories, Settings};
 
 /// A link's queue has room for every choice of every client to be opened, followed, backed up,
 /// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     pub(crate) metrics: Arc<Metrics>,
     /// `None` for a cluster on its own.
     pub(crate) layout: watch::Sender<Option<Arc<Layout>>>,
+    /// See [`Settings::histories`].
+    pub(super) histories: watch::Sender<Histories>,
     pub(super) delays: Delays,
     pub(super) keys: Keyring,
     /// The most messages that may wait for one anchor.
@@ -47,6 +49,7 @@ impl Shared {
         Arc::new(Self {
             metrics,
             layout: settings.layout.clone(),
+            histories: settings.histories.clone(),
             delays,
             keys: settings.keys.clone(),
             outbox_capacity: SPARE_MESSAGES + MESSAGES_PER_STREAM * streams,

@@ -51,6 +51,24 @@ async fn neither_more_writes_nor_another_restart_hide_a_rollback_until_it_is_acc
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_restarted_refuses_a_rollback_and_nothing_else() {
+    let image = continued(&History::default(), 1, 5);
+    let (seen, rolled_back) = (continued(&image, 2, 1), continued(&image, 3, 100));
+    let mut accepted = rolled_back.clone();
+    accepted.begin_timeline(3, true);
+    for (history, expected) in
+        [(rolled_back, 503), (accepted, 200), (continued(&seen, 3, 0), 200), (image, 200)]
+    {
+        let histories = tokio::sync::watch::Sender::default();
+        let start = async || Rig::with(|settings| settings.histories = histories.clone()).await;
+        assert_eq!(serve_from(&start().await, &seen).await, 200);
+        for _ in 0..2 {
+            assert_eq!(serve_from(&start().await, &history).await, expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_gateway_serves_again_with_no_order_if_the_later_ledger_comes_back() {
     let (rig, image) = (Rig::start().await, continued(&History::default(), 1, 5));
     let later = continued(&image, 2, 1);

@@ -9,6 +9,7 @@ use protocol::keys::Grant;
 use protocol::serving::{FromGateway, Status};
 
 use super::{AnchorConnection, AnchorRouter, ConnectionId};
+use crate::Histories;
 
 /// The history of a ledger that still runs the version of release 0.2. An anchor of that release tells of none.
 static BEFORE_THE_UPGRADE: LazyLock<History> = LazyLock::new(History::default);
@@ -21,6 +22,32 @@ pub(super) struct Seen {
 }
 
 impl Seen {
+    /// What an earlier run of this gateway saw of the ledger that an anchor serves, if the anchor lacks some of
+    /// that. A ledger that has begun afresh does not count.
+    fn recall(histories: &Histories, it: &AnchorConnection) -> Option<Self> {
+        let (_, status, history) = Self::default().judge(it)?;
+        let (ledger, seen) = histories.iter().find(|(ledger, seen)| {
+            // A pilot's ledger has a new id after every start, but keeps its first write.
+            let mut first_write = seen.clone();
+            first_write.writes = 1;
+            let is_related = history.compare_with(&first_write) == Comparison::Complete;
+            (status.ledger == Some(*ledger) || is_related)
+                && status.ledger.is_some_and(|its| its.cluster == ledger.cluster)
+                && history.lacks(seen.last_write())
+        })?;
+        Some(Self { ledger: Some(*ledger), history: seen.clone() })
+    }
+
+    /// Returns whether that has changed the `histories`.
+    fn record(&self, histories: &mut Histories) -> bool {
+        let Some(ledger) = self.ledger else { return false };
+        let latest = (ledger, self.history.clone());
+        let is_news = !histories.contains(&latest);
+        histories.retain(|(its, _)| its.cluster != ledger.cluster);
+        histories.push(latest);
+        is_news
+    }
+
     /// `None` unless the anchor says that it serves.
     fn judge<'a>(&self, it: &'a AnchorConnection) -> Option<(Comparison, &'a Status, &'a History)> {
         let status = it.status.as_ref().filter(|status| status.serving && !it.is_removed)?;
@@ -42,6 +69,11 @@ impl AnchorRouter {
     /// Takes in the anchors' histories, and marks those that lack a write. Returns whether a mark has changed.
     pub(super) fn mark_losses(&mut self) -> bool {
         for connection in &self.connections {
+            if self.seen.ledger.is_none()
+                && let Some(seen) = Seen::recall(&self.shared.histories.borrow(), connection)
+            {
+                self.seen = seen;
+            }
             let Some((comparison, status, history)) = self.seen.judge(connection) else { continue };
             // Another ledger's keys replace these anyway, and those of a service outlast any one ledger.
             if comparison == Comparison::Accepted
@@ -55,6 +87,7 @@ impl AnchorRouter {
                 self.seen = Seen { ledger: status.ledger, history: history.clone() };
             }
         }
+        self.shared.histories.send_if_modified(|histories| self.seen.record(histories));
         let mut has_changed = false;
         for connection in &mut self.connections {
             let lost = self.seen.judge(connection).filter(|it| it.0 == Comparison::Lost);
