@@ -16,6 +16,8 @@ The pause is seven commits long. The anchor must miss three rounds. Then its evi
 Evicting after two missed rounds saves one commit of the seven, and [evicted running anchors three to five times as often](bug-390-slow-commits-stretch-a-lease.md#cost), so it was taken out.
 Moving the streams in the round that evicts their owner would save another. That was not built, because a late heartbeat can still cancel the eviction.
 
+Both savings together would leave five commits, which is still not under 5 s. No design could meet the limit for every speed, since the new owner and then its tokens must be committed one after the other.
+
 ## Test
 `replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_commits_take_a_second` is expected to fail.
 

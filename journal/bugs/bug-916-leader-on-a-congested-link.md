@@ -12,7 +12,7 @@ The leader goes by pings, which wait behind the proposals. If most voters' pings
 ## What is left
 The leader is now replaced, and no request was refused in any run. But the longest pause was still 2.3 to 7.3 s over ten faults, against a limit of 5 s, at a load average of about 100.
 In the logs the leader took seconds to notice, probably because both followers' pings are seldom late at the same moment. Counting a voter that is late twice in 4 s was built, gave 2.7 to 9.0 s, and was dropped.
-The pause is still open, and no test shows it. On a simulated link that is only slow, the followers' commits paused for at most 2.5 s.
+Nine later faults gave 1.9 to 5.3 s. `a_leader_behind_a_congested_link_that_loses_packets_is_replaced_within_5_s` shows that the leader notices late, and is expected to fail. No test shows the pause itself. On a simulated link that is only slow, the followers' commits paused for at most 2.5 s.
 A link that also loses 1 to 4% of its packets, with TCP's doubling waits, was simulated too and not kept. Its longest pause was 4.8 s, which is still within the limit.
 
 ## Test

@@ -83,7 +83,6 @@ async fn replies_pause_for_under_2_5_s_while_each_anchor_gets_a_twentieth_of_the
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it times real processes, so it needs an idle machine"]
-#[should_panic(expected = "stalling disks paused a reply")]
 async fn replies_pause_for_under_2_5_s_while_trusted_disks_stall_for_under_half_a_second() {
     let (cluster, folder) = start(None, &["--trust-disk"]).await;
     let [library, marker] = ["stalling_syncs.so", "stall"].map(|name| folder.path().join(name));

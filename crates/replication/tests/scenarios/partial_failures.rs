@@ -83,3 +83,19 @@ fn no_one_serves_while_heartbeats_flow_and_nothing_commits() {
     cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(2)));
     cluster.recovers();
 }
+
+/// Each follower's proposals stall for up to seconds, but seldom at the same moment as the other's.
+#[test]
+#[should_panic(expected = "it still leads")]
+fn a_leader_behind_a_congested_link_that_loses_packets_is_replaced_within_5_s() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::serving(3, seed);
+        let [leader, follower] = cluster.roles();
+        let term = cluster.status(follower).term;
+        cluster.set_bulk(1_000);
+        cluster.set_firewall(leader, Firewall::InboundLoss(200_000, 2));
+        cluster.until(|it| it.others(leader).any(|other| !it.status(other).serving));
+        cluster.run(ms(5_000));
+        assert!(cluster.status(follower).term > term, "it still leads");
+    }
+}

@@ -14,8 +14,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use link::{Io, Listener, Network, Simulated};
 use protocol::Address;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
+
+/// TCP sends a lost packet again after this long, and doubles the wait whenever that is lost too.
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
 pub(crate) struct Sockets(Arc<Mutex<Table>>);
@@ -45,6 +50,8 @@ pub(crate) enum Firewall {
     ReceivedOver(usize),
     /// None, but each connection that others dial delivers only this many bytes in a second.
     InboundRate(u32),
+    /// As `InboundRate`, and this percentage of the packets is lost and sent again.
+    InboundLoss(u32, u32),
     /// None, but a bit of this text is flipped whenever it is received, as in a faulty buffer.
     Garbling(&'static str),
 }
@@ -85,6 +92,7 @@ impl Sockets {
             reads_stuck: false,
             writes_stuck: false,
             next_read: None,
+            losses: SmallRng::seed_from_u64(number),
         })
     }
 }
@@ -122,6 +130,7 @@ struct Socket {
     reads_stuck: bool,
     writes_stuck: bool,
     next_read: Option<Pin<Box<Sleep>>>,
+    losses: SmallRng,
 }
 
 type Polled<T> = Poll<io::Result<T>>;
@@ -136,7 +145,10 @@ impl Socket {
         let table = self.sockets.0.lock().unwrap();
         match table.firewall {
             _ if self.dialled.as_ref().is_some_and(|it| table.blocked.contains(it)) => true,
-            Firewall::Open | Firewall::InboundRate(_) | Firewall::Garbling(_) => false,
+            Firewall::Open
+            | Firewall::InboundRate(_)
+            | Firewall::InboundLoss(..)
+            | Firewall::Garbling(_) => false,
             Firewall::InboundPort => self.dialled.is_none(),
             Firewall::OutboundPort => self.dialled.is_some(),
             Firewall::AllData => true,
@@ -146,7 +158,13 @@ impl Socket {
     }
 
     /// Reads a little, once the bytes before it have had their time.
-    fn trickle(&mut self, context: &mut Context, into: &mut ReadBuf, rate: u32) -> Polled<()> {
+    fn trickle(
+        &mut self,
+        context: &mut Context,
+        into: &mut ReadBuf,
+        rate: u32,
+        percent_lost: u32,
+    ) -> Polled<()> {
         if let Some(wait) = &mut self.next_read {
             ready!(wait.as_mut().poll(context));
         }
@@ -154,7 +172,12 @@ impl Socket {
         let mut packet = ReadBuf::new(&mut packet[..into.remaining().min(1_000)]);
         ready!(self.with(|io| io.poll_read(context, &mut packet)))?;
         into.put_slice(packet.filled());
-        let time = Duration::from_secs(packet.filled().len() as u64) / rate;
+        let mut time = Duration::from_secs(packet.filled().len() as u64) / rate;
+        let mut wait = RETRANSMIT_AFTER;
+        while self.losses.random_ratio(percent_lost, 100) {
+            time += wait;
+            wait *= 2;
+        }
         self.next_read = Some(Box::pin(sleep(time)));
         Poll::Ready(Ok(()))
     }
@@ -182,8 +205,12 @@ impl AsyncRead for Socket {
         into: &mut ReadBuf,
     ) -> Polled<()> {
         let firewall = self.sockets.0.lock().unwrap().firewall;
-        if let (Firewall::InboundRate(rate), None) = (firewall, &self.dialled) {
-            return self.trickle(context, into, rate);
+        match (firewall, &self.dialled) {
+            (Firewall::InboundRate(rate), None) => return self.trickle(context, into, rate, 0),
+            (Firewall::InboundLoss(rate, lost), None) => {
+                return self.trickle(context, into, rate, lost);
+            }
+            _ => {}
         }
         let before = into.filled().len();
         if !self.reads_stuck {
