@@ -226,6 +226,10 @@ impl replication::Machine for Applier {
         self.0.state().settings().target().model == Some(self.0.model.fingerprint)
     }
 
+    fn history(&self) -> Option<protocol::history::History> {
+        Some(self.0.state().history().clone())
+    }
+
     fn snapshot(&self) -> State {
         self.0.state().clone()
     }

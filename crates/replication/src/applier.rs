@@ -135,6 +135,7 @@ impl Applier {
             self.checkpoints.note_storing(&snapshot.0);
             self.checkpoints.confirm(snapshot);
         }
+        self.note_history();
         self.count.send_replace(count);
         self.unchecked_bytes.send_replace(0);
     }
@@ -171,6 +172,11 @@ impl Applier {
             Ok::<_, Error>(twin.checkpoint().state.encoded_like(&original).digest()? == digest)
         };
         if self.io_mode.run(is_repeated).await? { Ok(()) } else { Err(Error::Damaged { index }) }
+    }
+
+    fn note_history(&self) {
+        let history = lock(&self.applied).machine.history();
+        history.into_iter().for_each(|history| self.log.note_history(history));
     }
 
     fn meta(&self) -> SnapshotMeta {
@@ -244,6 +250,7 @@ impl RaftStateMachine<Types> for Applier {
                 proposer.send(outcome);
             }
         }
+        self.note_history();
         Ok(())
     }
 

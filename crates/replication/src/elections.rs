@@ -34,6 +34,10 @@ const MISSED_HEARTBEAT: Duration = HEARTBEAT.saturating_add(TICK);
 /// An election that has given no leader is repeated after once to twice this time.
 const RETRY_AFTER: Duration = Duration::from_millis(150);
 
+/// A voter whose disk is this slow lets the others campaign first. Its own election would wait for that disk,
+/// and so would the one that follows if it is a witness.
+const SLOW_WRITE: Duration = Duration::from_millis(950);
+
 /// Starts an election as soon as the leader is known to be dead, and again until there is a new one.
 pub(crate) async fn replace_dead_leaders(
     node: &Node,
@@ -43,6 +47,7 @@ pub(crate) async fn replace_dead_leaders(
     let metrics = raft.server_metrics();
     let (mut last_vote, mut voted) = (metrics.borrow_watched().vote, None);
     let (mut lease, mut retry, mut next_try) = (LEASE, RETRY_AFTER, Instant::now());
+    let mut last_heard = None;
     loop {
         let (vote, leads, heard) = {
             let now = metrics.borrow_watched();
@@ -65,7 +70,13 @@ pub(crate) async fn replace_dead_leaders(
         };
         let has_crashed = heard.is_some_and(|at| at.elapsed() > MISSED_HEARTBEAT)
             && node.connections.has_crashed(vote.leader_id.node_id);
-        if has_crashed {
+        last_heard = heard.or(last_heard);
+        let is_early = last_heard.is_some_and(|at| node.delays().is_within(lease + LEASE, at));
+        if is_early && node.log.write_time() > SLOW_WRITE {
+            if has_crashed {
+                end_lease(node, raft, vote).await;
+            }
+        } else if has_crashed {
             end_lease(node, raft, vote).await;
             // Wait a random moment. The others learn of the crash at the same time, and should not
             // all campaign at once.

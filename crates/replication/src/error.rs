@@ -84,6 +84,9 @@ pub enum Error {
         /// Where the digests were compared.
         index: u64,
     },
+    /// The others were rolled back, and an operator has accepted that. The files have been put in quarantine.
+    #[error("an operator has given up what only this anchor had, so it copies the others' ledger")]
+    GivenUp,
     /// The voters' states differ, and no majority says which is right. The disk is kept.
     #[error(
         "the voters' copies of the ledger differ at entry {index} and none has a majority, so this \
@@ -123,7 +126,7 @@ impl Error {
     }
 
     pub(crate) fn voids_disk(&self) -> bool {
-        matches!(self, Self::Diverged { .. })
+        matches!(self, Self::Diverged { .. } | Self::GivenUp)
     }
 }
 

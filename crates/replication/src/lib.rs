@@ -36,6 +36,7 @@ mod metrics;
 mod node;
 pub mod operator;
 mod preview;
+mod purging;
 mod raft;
 mod replica;
 mod rpc;

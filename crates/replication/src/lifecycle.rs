@@ -31,7 +31,9 @@ use crate::rpc::connections::Connections;
 use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine};
-use crate::{Disk, Error, Settings, Status, divergence, elections, health, operator, versions};
+use crate::{
+    Disk, Error, Settings, Status, divergence, elections, health, operator, purging, versions,
+};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 /// An order that finds the queue full is dropped, and its sender repeats it.
@@ -81,6 +83,7 @@ pub(crate) async fn start(
         stop: stop.clone(),
         members: members.subscribe(),
         known: Arc::default(),
+        snapshots_sent: Arc::default(),
         muted_until: Arc::default(),
     };
     let node = Arc::new(Node {
@@ -191,6 +194,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         never = handover::pass_on(node, raft) => Ok(never),
         never = deputy::volunteer(node) => Ok(never),
         never = health::resume(node) => Ok(never),
+        never = purging::run(node, raft) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use postcard::de_flavors::io::io::IOReader;
+use protocol::history::History;
 use protocol::{AnchorId, Malformed, decode, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -53,6 +54,12 @@ pub trait Machine: Send + 'static {
     /// stops only on the word of one that serves and says so.
     fn has_own_model(&self) -> bool {
         true
+    }
+
+    /// The state's history, if it keeps one. A disk that has writes which the others have gone on without is
+    /// then kept. This is called after every batch of commands, so it must be cheap.
+    fn history(&self) -> Option<History> {
+        None
     }
 
     /// The present state. No command is applied while this runs, so it must be cheap. The result is
@@ -145,6 +152,7 @@ pub(crate) trait ErasedMachine: Send {
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
     fn has_own_model(&self) -> bool;
+    fn history(&self) -> Option<History>;
     fn freeze(&self, version: u32) -> FrozenState;
     fn thaw(&mut self, state: &FrozenState);
     fn make_room(&mut self);
@@ -171,6 +179,10 @@ impl<M: Machine> ErasedMachine for M {
 
     fn has_own_model(&self) -> bool {
         Machine::has_own_model(self)
+    }
+
+    fn history(&self) -> Option<History> {
+        Machine::history(self)
     }
 
     fn freeze(&self, version: u32) -> FrozenState {

@@ -17,6 +17,7 @@ pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod removals;
 pub(crate) mod requests;
+pub(crate) mod rollbacks;
 pub(crate) mod silence;
 pub(crate) mod spread;
 mod survey;

@@ -22,6 +22,7 @@ use crate::membership::deputy::Appointment;
 use crate::membership::floor::Floor;
 use crate::membership::hearing::Hearing;
 use crate::membership::policy::Member;
+use crate::membership::rollbacks;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
 use crate::raft::{LEASE, MAX_LAG, Types, instant};
@@ -107,6 +108,8 @@ impl Node {
 
     pub(crate) fn report(&self) -> Report {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
+        let mut extensions = self.log.rivalry().added_to(Extensions::default());
+        rollbacks::set_history(&mut extensions, &self.log.history());
         Report {
             id: self.settings.id,
             site: self.settings.site.clone(),
@@ -123,7 +126,7 @@ impl Node {
             serves_model: serving && self.applier.has_own_model(),
             summary: self.log.summary(),
             former: lock(&self.former).clone(),
-            extensions: self.log.rivalry().added_to(Extensions::default()),
+            extensions,
         }
     }
 

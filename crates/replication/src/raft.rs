@@ -85,9 +85,8 @@ pub(crate) fn config() -> Arc<Config> {
         // Snapshots are normally taken on a timer. This limit bounds the log when commands come
         // very fast.
         snapshot_policy: SnapshotPolicy::LogsSinceLast(100_000),
-        // Keep no entries from before a snapshot. They hold text that has since been erased, which
-        // must not be sent to another replica's disk.
-        max_in_snapshot_log_to_keep: 0,
+        // `purging` says when entries leave memory.
+        max_in_snapshot_log_to_keep: u64::MAX,
         install_snapshot_timeout: 600_000,
         ..Config::default()
     };

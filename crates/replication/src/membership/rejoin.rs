@@ -38,6 +38,7 @@ use crate::ancestry::Ancestry;
 use crate::founding::orders::{self, Orders};
 use crate::founding::plan;
 use crate::membership::description;
+use crate::membership::rollbacks::Writes;
 use crate::membership::survey::{Admission, Survey};
 use crate::node::Node;
 use crate::rpc::dispatch::through_leader;
@@ -234,6 +235,7 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
         let is_stopped = !survey.may_go_on() && node.raft.get().is_none();
         node.awaits_choice.store(is_stopped, Ordering::Relaxed);
         let step = match () {
+            () if matches!(survey.writes, Writes::GivenUp) => return Err(Error::GivenUp),
             () if !survey.may_go_on() => None,
             () if survey.is_alone() && survey.best().last.is_none() => Some(Step::FoundAlone),
             () if survey.best().is_inherited => {
@@ -243,7 +245,10 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
                 let own_word = (trusted && survey.may_trust_disk()).then(Admission::default);
                 survey.admission().or(own_word).map(Step::TakePart)
             }
-            () => register(node, survey, is_new).await?.map(Step::TakePart),
+            () => {
+                let admission = register(node, survey, is_new).await?;
+                admission.filter(|_| matches!(survey.writes, Writes::Shared)).map(Step::TakePart)
+            }
         };
         ready_since = step.as_ref().and(ready_since.or(Some(Instant::now())));
         if let Some((step, since)) = step.zip(ready_since)

@@ -15,6 +15,7 @@ use crate::founding::plan::founders;
 use crate::founding::precedence::Rivalry;
 use crate::membership::lost_disks::LostDisks;
 use crate::membership::policy::{Member, is_locked};
+use crate::membership::rollbacks::Writes;
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
@@ -46,6 +47,8 @@ pub(super) struct Survey<'a> {
     rivals: BTreeSet<AnchorId>,
     /// Whether a replica that answered the latest round serves the ledger of `best`.
     is_served: bool,
+    /// What that round showed of the writes on this disk.
+    pub(super) writes: Writes,
     /// The sources of foundings that keep this replica from voting, as of that round.
     unsettled: BTreeSet<AnchorId>,
     /// The other voters' reports in the latest round.
@@ -68,6 +71,7 @@ impl<'a> Survey<'a> {
             best,
             rivals: BTreeSet::new(),
             is_served: false,
+            writes: Writes::default(),
             unsettled: BTreeSet::new(),
             reports,
             learners: BTreeMap::new(),
@@ -224,6 +228,7 @@ impl<'a> Survey<'a> {
         node.metrics.rivals.set(self.rivals.len() as i64);
         self.is_served =
             answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
+        self.writes = Writes::of(&own, answers);
         node.served_elsewhere.send_replace(self.is_served);
         node.log.change_rivalry(|rivalry| {
             for answer in answers {
@@ -257,6 +262,7 @@ impl<'a> Survey<'a> {
         let rivals = self.best.members.voter_ids().filter(|id| self.rivals.contains(id)).count();
         (self.is_served || rivals == 0 || 2 * rivals < voters)
             && !self.node.log.rivalry().stops(self.best.ledger())
+            && !matches!(self.writes, Writes::LostBy(_))
             && !self.has_met_the_others()
             && (self.node.log.chosen().is_none() || self.node.report().has_chosen(&self.best))
     }
@@ -398,6 +404,9 @@ impl<'a> Survey<'a> {
     pub(super) fn awaited(&self) -> Option<Awaited> {
         let mut rivals = self.rivals.clone();
         rivals.extend(self.node.log.rivalry().obstacles(self.best.ledger()).map(|it| it.holder));
+        if let Writes::LostBy(losers) = &self.writes {
+            rivals.extend(losers);
+        }
         if !self.may_go_on() && !rivals.is_empty() {
             return Some(Awaited::Choice(rivals.into_iter().collect()));
         }

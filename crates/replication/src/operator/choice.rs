@@ -7,13 +7,15 @@ use futures::future::join_all;
 use link::Links;
 use openraft::LogIdOptionExt;
 use protocol::cluster::LedgerId;
+use protocol::history::Comparison;
 use protocol::{Address, AnchorId};
 use tokio::time::{Instant, sleep};
 
 use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone};
 use crate::ancestry::LogSummary;
 use crate::founding::precedence::Rivalry;
-use crate::rpc::messages::Order;
+use crate::membership::rollbacks::compare;
+use crate::rpc::messages::{Order, Report};
 
 /// What keeping one anchor's ledger would do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +26,7 @@ pub struct Choice {
     pub address: Address,
     /// That ledger.
     pub kept: LedgerId,
-    /// The other ledgers that anchors which answer hold.
+    /// The other ledgers that anchors which answer hold, and their copies of this one from before a rollback.
     pub given_up: Vec<Side>,
     /// Where the anchors that hold the ledger which is kept have answered.
     pub holders: Vec<Address>,
@@ -70,18 +72,30 @@ pub async fn plan_choice(
         return Err(Refusal::Ambiguous(keeper));
     }
     let (address, log) = (answer.address.clone(), answer.report.summary.clone());
+    let keepers = answer.report.clone();
+    let has_lost = |one: &Report, other: &Report| {
+        one.summary.ledger() == other.summary.ledger() && compare(one, other) == Comparison::Lost
+    };
+    let rolled_back = answers.iter().map(|it| &it.report).filter(|it| has_lost(it, &keepers));
+    let rolled_back = Vec::from_iter(rolled_back.map(|it| it.id));
+    if !keepers.serving && !rolled_back.is_empty() {
+        return Err(Refusal::RolledBack(rolled_back));
+    }
     answers.sort_by_key(|answer| std::cmp::Reverse(answer.report.held().last));
     let (mut given_up, mut displaced) = (Vec::<Side>::new(), Vec::new());
     for Answer { report, address } in &answers {
         let held = report.held();
-        let is_other = |its: &LedgerId| its.cluster == kept.cluster && *its != kept;
+        let is_other = |its: &LedgerId| {
+            its.cluster == kept.cluster && (*its != kept || has_lost(&keepers, report))
+        };
         let Some(ledger) = held.ledger().filter(is_other) else { continue };
         let listings = log.members.get_node(&report.id).zip(held.members.get_node(&report.id));
         if listings.is_some_and(|(kept, own)| kept.address != own.address) {
             displaced.push(address.clone());
         }
         if given_up.iter().all(|side| side.ledger != ledger) {
-            let shared = shared_entries(held, &log);
+            // After a rollback, nothing says at which entry two logs of one ledger parted.
+            let shared = if ledger == kept { 0 } else { shared_entries(held, &log) };
             let lost = held.last.next_index() - shared;
             given_up.push(Side { ledger, shared, lost, ..Side::default() });
         }

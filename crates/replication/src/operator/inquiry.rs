@@ -56,6 +56,13 @@ pub enum Refusal {
     /// The anchor whose ledger is to be kept has none, or only part of one.
     #[error("{0} has no whole ledger to keep; name another anchor")]
     NothingToKeep(AnchorId),
+    /// These anchors hold the same ledger as the one to be kept, and have gone on without some of its writes.
+    #[error(
+        "the ledger was rolled back on {}; to undo that, stop those anchors, put back their later \
+         disks or move their --data away, and start them again",
+        names(.0)
+    )]
+    RolledBack(Vec<AnchorId>),
     /// Two ledgers list different anchors under one number, and the operator has not said which is meant.
     #[error(
         "two ledgers each have their own {0}; start the one that you mean, and name only that one in --anchors"

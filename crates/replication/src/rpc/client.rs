@@ -24,7 +24,7 @@ use super::messages::{MAX_CALLS, Reply, Request};
 use crate::machine::CHUNK_BYTES;
 use crate::membership::policy::Member;
 use crate::raft::{Entry, LEASE, Snapshot, SnapshotData, Types, Vote};
-use crate::{Error, IoMode, Unavailable};
+use crate::{Error, IoMode, Unavailable, lock};
 
 /// A leader stops sending entries to a follower that has answered nothing for this long. A leader
 /// that can send but not receive would otherwise keep renewing its lease with that follower, and
@@ -181,6 +181,8 @@ impl Client {
         }
         let channel = Channel::open(self.connection.route.clone());
         channel.call(Request::Chunk(Bytes::new())).await?;
+        let index = meta.last_log_id.map_or(0, |last| last.index);
+        lock(&self.connections.snapshots_sent).insert(self.connection.route.to, index);
         // If the encoder runs inline, as in a simulation, it cannot wait for room in the queue.
         let room =
             if self.connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
@@ -196,7 +198,6 @@ impl Client {
         let (sent, ()) = futures::try_join!(encoding, sending)?;
         if sent != digest {
             // The state has gone bad in memory since it was confirmed.
-            let index = meta.last_log_id.map_or(0, |last| last.index);
             self.connections.applier.fatal.raise(Error::Damaged { index });
             return Err(Unavailable);
         }

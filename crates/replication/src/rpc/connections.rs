@@ -33,6 +33,8 @@ pub(crate) struct Connections {
     pub(crate) stop: CancellationToken,
     pub(crate) members: watch::Receiver<Membership<AnchorId, Member>>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
+    /// The last index of the snapshot that each replica has been sent, until it has caught up. See `purging`.
+    pub(crate) snapshots_sent: Arc<Mutex<BTreeMap<AnchorId, u64>>>,
     pub(crate) muted_until: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -80,6 +82,11 @@ impl Connections {
     /// The round trip to a replica, which is zero until it has been measured.
     pub(crate) fn round_trip(&self, id: AnchorId) -> Duration {
         lock(&self.known).get(&id).map_or(Duration::ZERO, |it| *lock(&it.route.round_trip))
+    }
+
+    pub(crate) fn has_answered_within(&self, id: AnchorId, time: Duration) -> bool {
+        let heard = lock(&self.known).get(&id).and_then(|it| *it.route.heard.borrow());
+        heard.is_some_and(|at| at.elapsed() < time)
     }
 
     /// The replicas that have just refused a connection, and so have crashed. A stall can cause

@@ -8,6 +8,7 @@ mod compaction_wait;
 mod continuation;
 #[cfg(feature = "simulation")]
 mod damage;
+mod history;
 mod ledger;
 mod promotion;
 pub(super) mod writer;
@@ -16,16 +17,19 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::cluster::LedgerId;
 use tokio::sync::{Notify, oneshot, watch};
 
+use self::history::NotedHistory;
 use super::inheritance::Inherited;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
 use crate::ancestry::LogSummary;
+use crate::membership::rollbacks;
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
 
@@ -43,6 +47,7 @@ struct Shared {
 
 struct Memory {
     header: Header,
+    history: NotedHistory,
     /// Present while the log is one of an earlier format, whose header exists only in memory.
     inherited: Option<Inherited>,
     /// The id of the last entry before `entries`. It can be earlier than the snapshot, while a
@@ -50,6 +55,8 @@ struct Memory {
     purged: Option<LogId>,
     entries: VecDeque<Entry>,
     unwritten: Unwritten,
+    /// How long the writer's latest commit took.
+    write_time: Duration,
     /// How many snapshots from a leader are being installed. See [`Log::installing`].
     installs: usize,
     /// The index from which Raft has asked for the log to be cleared during such an installation.
@@ -125,11 +132,13 @@ impl Log {
         let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
         let memory = Mutex::new(Memory {
+            history: NotedHistory::new(rollbacks::history(&header.extensions)),
             header,
             inherited,
             purged,
             entries,
             unwritten: Unwritten::default(),
+            write_time: Duration::ZERO,
             installs: 0,
             truncate_from: None,
         });

@@ -8,6 +8,7 @@ use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
 use crate::random_faults::for_seeds;
+use crate::sockets::Firewall;
 
 const SECRET: &str = "what a patron asked";
 
@@ -109,6 +110,19 @@ fn erased_text_leaves_the_disks_of_anchors_that_keep_restarting() {
         served += ms(1_000);
     }
     assert!(!cluster.anchors().any(|anchor| holds_secret(&cluster, anchor)), "it is still there");
+}
+
+#[test]
+fn a_replica_catches_up_although_its_snapshot_takes_longer_than_two_compactions() {
+    let mut cluster = Cluster::serving(3, 6);
+    let [leader, emptied] = cluster.roles();
+    keep(&mut cluster, leader, &"x".repeat(900_000));
+    cluster.run(2 * COMPACT_EVERY);
+    cluster.restart_after(emptied, MemoryDisk::wipe);
+    cluster.run(ms(2));
+    cluster.set_firewall(emptied, Firewall::InboundRate(100_000));
+    cluster.always(2 * COMPACT_EVERY, |cluster| !cluster.status(emptied).serving);
+    cluster.until(|cluster| cluster.status(emptied).serving);
 }
 
 #[test]

@@ -27,6 +27,7 @@ mod removals;
 mod replays;
 mod restored_pilots;
 mod returning_voters;
+mod rollbacks;
 mod sites;
 mod snapshots;
 mod sockets;

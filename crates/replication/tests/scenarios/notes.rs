@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use draftmesh_replication::Machine;
+use protocol::history::History;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -17,6 +18,10 @@ pub(crate) enum Command {
     Ignore(Vec<u8>),
     /// Does nothing, except in the release that runs on this anchor, which keeps [`LASTING_DAMAGE`].
     Misapply(usize),
+    BeginTimeline {
+        id: u64,
+        accepts_loss: bool,
+    },
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +29,8 @@ pub(crate) struct State {
     pub(crate) notes: Vec<u64>,
     pub(crate) kept: Vec<String>,
     pub(crate) old_record: OldRecord,
+    /// It counts the texts that are kept, from the first timeline on.
+    pub(crate) history: Option<History>,
 }
 
 /// No command changes it, and a state shares it with its clones, as the ledger does an ended stream.
@@ -105,7 +112,13 @@ impl Machine for Notes {
                 self.agreed.check(place, note);
                 state.notes.push(note);
             }
-            Command::Keep(text) => state.kept.push(text),
+            Command::Keep(text) => {
+                state.kept.push(text);
+                state.history.iter_mut().for_each(|history| history.writes += 1);
+            }
+            Command::BeginTimeline { id, accepts_loss } => {
+                state.history.get_or_insert_default().begin_timeline(id, accepts_loss);
+            }
             Command::EraseKept => state.kept.clear(),
             Command::Misapply(anchor) if self.misapplies == Some(anchor) => {
                 state.kept.push(LASTING_DAMAGE.into());
@@ -113,6 +126,10 @@ impl Machine for Notes {
             Command::Ignore(_) | Command::Misapply(_) => {}
         }
         place
+    }
+
+    fn history(&self) -> Option<History> {
+        self.state.lock().unwrap().history.clone()
     }
 
     fn snapshot(&self) -> State {

@@ -1,4 +1,4 @@
-//! The entries that go into one message to another replica.
+//! The entries that another replica lacks.
 
 use openraft::{EntryPayload, LogIdOptionExt};
 
@@ -9,14 +9,16 @@ use crate::raft::{Ballot, Entry, LogId};
 /// The size of one message of entries. The last entry may take it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
+fn command_bytes(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(command) = &entry.payload { command.bytes.len() } else { 0 }
+}
+
 impl Memory {
     pub(super) fn message(&self, start: u64, end: u64) -> Vec<Entry> {
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let room = bytes < MESSAGE_BYTES;
-            if let EntryPayload::Normal(command) = &entry.payload {
-                bytes += command.bytes.len();
-            }
+            bytes += command_bytes(entry);
             room
         };
         self.between(start, end).take_while(fits).cloned().collect()
@@ -30,6 +32,14 @@ impl Memory {
 }
 
 impl Log {
+    /// The memory that the entries from `start` up to `end` take.
+    pub(crate) fn bytes_between(&self, start: u64, end: u64) -> usize {
+        lock(&self.0.memory)
+            .between(start, end)
+            .map(|it| size_of::<Entry>() + command_bytes(it))
+            .sum()
+    }
+
     /// The next entries for a log that ends with `last` and matches this one before the index `from`, and the id
     /// of the entry before them. They begin later if this log has been compacted. `None` unless this log is
     /// ahead of that one, and all of it is older than `ballot`.

@@ -70,6 +70,7 @@ impl Writer {
                 io::Result::Ok(file)
             })
             .await?;
+            lock(&log.0.memory).write_time = started.elapsed();
             commit_seconds.observe(started.elapsed().as_secs_f64());
         }
         if let Some(ballot) = ballot {
@@ -83,6 +84,13 @@ impl Writer {
             _ = moved.send(old);
         }
         Ok(Self { log, file, disk, durable_ballot })
+    }
+}
+
+impl Log {
+    /// How long the latest write to the disk took.
+    pub(crate) fn write_time(&self) -> Duration {
+        lock(&self.0.memory).write_time
     }
 }
 

@@ -1,0 +1,84 @@
+//! A disk that returns after the voters have gone on from images older than it.
+
+use draftmesh_replication::operator::plan_choice;
+use draftmesh_replication::{DiskCopy, Error};
+use protocol::cluster::Awaited;
+
+use crate::branches::keep;
+use crate::cluster::{Action, Cluster, ms};
+use crate::notes::Command;
+use crate::recovery::id;
+
+const LATER: &str = "only on the later disks";
+
+fn begin_timeline(cluster: &mut Cluster, id: u64, accepts_loss: bool) {
+    let before = cluster.state(1).history;
+    cluster.tell(1, Action::Propose(Command::BeginTimeline { id, accepts_loss }));
+    cluster.until(|it| it.state(1).history != before);
+}
+
+/// Stops every anchor, and puts images back on the three voters. Returns each anchor's later disk.
+fn rolled_back(size: usize, seed: u64) -> (Cluster, Vec<DiskCopy>) {
+    let mut cluster = Cluster::serving(size, seed);
+    cluster.allow_splits();
+    let copy_all = |it: &Cluster| Vec::from_iter(it.anchors().map(|any| it.disk(any).copy()));
+    begin_timeline(&mut cluster, 1, false);
+    let images = copy_all(&cluster);
+    keep(&mut cluster, 1, LATER);
+    cluster.run(ms(300));
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    let later = copy_all(&cluster);
+    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
+    (cluster, later)
+}
+
+fn go_on(cluster: &mut Cluster) {
+    cluster.commits_through(&[0, 1, 2]);
+    begin_timeline(cluster, 2, false);
+    keep(cluster, 1, "since the rollback");
+}
+
+#[track_caller]
+fn keeps_its_disk(cluster: &mut Cluster, anchor: usize) {
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.stored(anchor).kept, [LATER]);
+    assert!(matches!(cluster.awaited(anchor), Some(Awaited::Choice(_))));
+}
+
+#[test]
+fn later_disks_that_are_put_back_one_at_a_time_are_kept_and_serve_once_all_are_back() {
+    for (seed, order) in (0..).zip([[0, 1, 2], [2, 0, 1], [1, 2, 0]]) {
+        let (mut cluster, later) = rolled_back(3, seed);
+        go_on(&mut cluster);
+        for anchor in order {
+            cluster.restart_after(anchor, |disk| disk.roll_back(&later[anchor]));
+            if anchor != order[2] {
+                keeps_its_disk(&mut cluster, anchor);
+            }
+        }
+        cluster.commits_through(&[0, 1, 2]);
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == [LATER]));
+    }
+}
+
+#[test]
+fn a_learner_keeps_what_the_voters_have_lost_until_an_operator_accepts_the_loss() {
+    for starts_first in [false, true] {
+        let (mut cluster, _) = rolled_back(4, 3);
+        if starts_first {
+            cluster.start(3);
+        }
+        go_on(&mut cluster);
+        cluster.start(3);
+        keeps_its_disk(&mut cluster, 3);
+        let mut plan = |keeper| {
+            cluster.operate(async move |links, all| plan_choice(links, all, id(keeper)).await)
+        };
+        assert!(plan(3).unwrap_err().to_string().contains("rolled back"));
+        assert_eq!(plan(1).unwrap().given_up[0].anchors, [id(3)]);
+        begin_timeline(&mut cluster, 3, true);
+        cluster.commits_through(&[3]);
+        assert_eq!(cluster.state(3).kept, ["since the rollback"]);
+        assert!(cluster.take_restarts().iter().all(|it| matches!(it, (3, Error::GivenUp))));
+    }
+}
