@@ -93,10 +93,13 @@ async fn answer(
             CellReply::Records(Records::Terminals(rows))
         }
         CellRequest::Model => {
-            let (name, fingerprint) = ledger.named_model();
-            CellReply::Model(name, fingerprint)
+            let (model, permission) = ledger.named_model();
+            CellReply::Model(model, permission)
         }
         CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
+        CellRequest::Claims(first) => {
+            CellReply::Claims(ledger.inventory(generation).await?.claim_copies(first))
+        }
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)
         }

@@ -20,9 +20,11 @@ mod pool;
 mod prefixes;
 mod probe;
 mod prober;
+mod reading_limit;
 mod referral;
 #[cfg(test)]
 pub(crate) mod scene;
+mod shedding;
 mod team;
 mod trials;
 mod window_costs;
@@ -311,6 +313,7 @@ impl Peers {
 
     pub(crate) fn set_ticket_key(&mut self, key: TicketKey) {
         self.balancer.set_ticket_key(key);
+        self.pool.reading_limit.key = key;
     }
 
     pub(crate) fn supply(&self) -> PeerSupply {

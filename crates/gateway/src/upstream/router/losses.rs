@@ -1,5 +1,7 @@
 //! Keeps the gateway from answering out of a ledger that has lost writes which it has seen.
 
+use std::sync::LazyLock;
+
 use protocol::ClusterId;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::history::{Comparison, History};
@@ -7,6 +9,10 @@ use protocol::keys::Grant;
 use protocol::serving::{FromGateway, Status};
 
 use super::{AnchorConnection, AnchorRouter, ConnectionId};
+use crate::Histories;
+
+/// The history of a ledger that still runs the version of release 0.2. An anchor of that release tells of none.
+static BEFORE_THE_UPGRADE: LazyLock<History> = LazyLock::new(History::default);
 
 /// The latest history that a serving anchor has told of.
 #[derive(Default)]
@@ -16,15 +22,45 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    /// `None` unless the anchor says that it serves. One of an earlier release tells of no history.
+    /// What an earlier run of this gateway saw of the ledger that an anchor serves, if the anchor lacks some of
+    /// that. A ledger that has begun afresh does not count.
+    fn recall(histories: &Histories, it: &AnchorConnection) -> Option<Self> {
+        let (_, status, history) = Self::default().judge(it)?;
+        let (ledger, seen) = histories.iter().find(|(ledger, seen)| {
+            // A pilot's ledger has a new id after every start, but keeps its first write.
+            let mut first_write = seen.clone();
+            first_write.writes = 1;
+            let is_related = history.compare_with(&first_write) == Comparison::Complete;
+            (status.ledger == Some(*ledger) || is_related)
+                && status.ledger.is_some_and(|its| its.cluster == ledger.cluster)
+                && history.lacks(seen.last_write())
+        })?;
+        Some(Self { ledger: Some(*ledger), history: seen.clone() })
+    }
+
+    /// Returns whether that has changed the `histories`.
+    fn record(&self, histories: &mut Histories) -> bool {
+        let Some(ledger) = self.ledger else { return false };
+        let latest = (ledger, self.history.clone());
+        let is_news = !histories.contains(&latest);
+        histories.retain(|(its, _)| its.cluster != ledger.cluster);
+        histories.push(latest);
+        is_news
+    }
+
+    /// `None` unless the anchor says that it serves.
     fn judge<'a>(&self, it: &'a AnchorConnection) -> Option<(Comparison, &'a Status, &'a History)> {
         let status = it.status.as_ref().filter(|status| status.serving && !it.is_removed)?;
-        let history = it.history.as_ref()?;
+        let history = it.history.as_ref().unwrap_or(&BEFORE_THE_UPGRADE);
         let left = self.ledger.filter(|_| self.ledger != status.ledger);
         let is_ordered =
             left.zip(status.membership.as_ref()).is_some_and(|(left, it)| it.id.replaces(left));
-        let comparison =
-            if is_ordered { Comparison::Accepted } else { history.compare_with(&self.history) };
+        let comparison = match history.compare_with(&self.history) {
+            _ if is_ordered => Comparison::Accepted,
+            // Writes are counted only once every anchor has been upgraded, and that cannot be undone.
+            Comparison::Behind if *history == *BEFORE_THE_UPGRADE => Comparison::Lost,
+            comparison => comparison,
+        };
         Some((comparison, status, history))
     }
 }
@@ -33,6 +69,11 @@ impl AnchorRouter {
     /// Takes in the anchors' histories, and marks those that lack a write. Returns whether a mark has changed.
     pub(super) fn mark_losses(&mut self) -> bool {
         for connection in &self.connections {
+            if self.seen.ledger.is_none()
+                && let Some(seen) = Seen::recall(&self.shared.histories.borrow(), connection)
+            {
+                self.seen = seen;
+            }
             let Some((comparison, status, history)) = self.seen.judge(connection) else { continue };
             // Another ledger's keys replace these anyway, and those of a service outlast any one ledger.
             if comparison == Comparison::Accepted
@@ -46,6 +87,7 @@ impl AnchorRouter {
                 self.seen = Seen { ledger: status.ledger, history: history.clone() };
             }
         }
+        self.shared.histories.send_if_modified(|histories| self.seen.record(histories));
         let mut has_changed = false;
         for connection in &mut self.connections {
             let lost = self.seen.judge(connection).filter(|it| it.0 == Comparison::Lost);
