@@ -84,8 +84,11 @@ impl StoredResponse {
         let mut head = None;
         for seal in seals.iter().copied().map(Some).chain(seals.is_empty().then_some(None)) {
             let Some(opened) = self.fetch(StreamAction::Find, seal).await? else {
-                let has_existed = self.kind == RequestKind::Resume || self.has_record().await?;
-                return if has_existed { Err(Refusal::Erased.into()) } else { Ok(None) };
+                // The record is a tombstone unless another copy of the request has only just made it.
+                let is_erased = self.kind == RequestKind::Resume
+                    || self.has_record().await?
+                        && self.fetch(StreamAction::Find, seal).await?.is_none();
+                return if is_erased { Err(Refusal::Erased.into()) } else { Ok(None) };
             };
             head = self.head(opened)?;
             if head.is_some() {
