@@ -100,7 +100,7 @@ pub(crate) async fn serve(
     drop(listener);
     server.closed.cancel();
     let replies = async { while connections.join_next().await.is_some() {} };
-    if !drain(replies, settings.drain, &metrics).await {
+    if !drain(replies, settings.drain, metrics).await {
         tracing::warn!("stopping with replies that have stalled; raise --drain to wait longer");
     } else if timeout(settings.drain, service.finish_cancelling()).await.is_err() {
         tracing::warn!("stopping with streams not cancelled; raise --drain to wait longer");
