@@ -308,8 +308,13 @@ impl World {
     }
 
     /// Every ledger is lost. The new cluster must know all that the backup or any folder does.
-    async fn restore(&mut self, mut at: usize) {
-        let mut left = [self.lose(0).await, self.lose(1).await, self.lose(2).await];
+    async fn restore(&mut self, at: usize) {
+        let left = [self.lose(0).await, self.lose(1).await, self.lose(2).await];
+        self.restore_with(at, left).await;
+    }
+
+    /// The same, once the servers are `left` with this knowledge.
+    async fn restore_with(&mut self, mut at: usize, mut left: [Knowledge; 3]) {
         let mut expected = self.in_backup.clone();
         left.iter().for_each(|folder| expected.learn(folder));
         let name = *NAMES.choose(&mut self.random).unwrap();
@@ -345,6 +350,9 @@ impl World {
                         "{refusal}"
                     );
                     restoring.kill().await;
+                    if refusal.contains("First stop the services") {
+                        futures::future::join_all(self.servers.iter_mut().map(Server::stop)).await;
+                    }
                     at = other;
                     continue 'attempt;
                 }
@@ -356,6 +364,18 @@ impl World {
         // The images may know what has just been lost for good.
         self.images.clear();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_began_with_revoked_certificates_can_be_moved_as_its_advice_says() {
+    let mut world = World::new(0).await;
+    world.take(Step::RevokeCertificates).await;
+    futures::future::join_all(world.servers[..2].iter_mut().map(Server::erase)).await;
+    world.servers[2].lose_data().await;
+    world
+        .restore_with(0, [Knowledge::default(), Knowledge::default(), world.in_cluster.clone()])
+        .await;
+    world.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

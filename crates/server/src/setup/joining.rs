@@ -160,11 +160,20 @@ fn check_certificates(here: &Installation, offered: &Contents) -> Result<()> {
         }
         false => "run `invite` on another server",
     };
+    let first_step = match offered.awaits_founding() {
+        true => {
+            "First stop the services that it has started on other servers, since an anchor with a revoked \
+             certificate cannot show that it has no ledger"
+        }
+        false => {
+            "If the cluster has been restored from an older backup, first run `draftmesh secrets rotate \
+             --revoke-old` there"
+        }
+    };
     let generation = folder.generation().unwrap_or_default();
     ensure!(
         offered.generation.oldest_valid >= generation.oldest_valid,
-        "the inviter has missed a revocation of certificates; {advice}. If the cluster has been restored \
-         from an older backup, first run `draftmesh secrets rotate --revoke-old` there"
+        "the inviter has missed a revocation of certificates; {advice}. {first_step}"
     );
     let missing =
         Vec::from_iter(folder.hosts().unwrap_or_default().difference(&offered.hosts).cloned());
