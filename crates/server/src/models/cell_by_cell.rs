@@ -76,7 +76,9 @@ fn in_order(layout: &Layout, chosen: &[CellId]) -> Result<Vec<Turn>> {
     ensure!(!turns.is_empty(), "there is no default cell; name the cells with --cell");
     // The directory would refuse to drain that cell, but only after the model had been sent and tried.
     let defaults = Vec::from_iter(layout.serving().filter(|(_, cell)| cell.is_default));
-    let is_only_default = matches!(defaults[..], [(only, _)] if turns[0].cell == Some(only));
+    let first_default =
+        turns.iter().filter_map(|it| it.cell).find(|id| layout.cells[id].is_default);
+    let is_only_default = matches!(defaults[..], [(only, _)] if first_default == Some(only));
     ensure!(!(is_only_default && turns[0].can_be_spared), CellsError::LastDefault);
     Ok(turns)
 }
@@ -156,6 +158,16 @@ mod tests {
             async |turn: &Turn| (turn.cell == Some(CellId(0))).then_some(()).context("no room");
         let error = take_turns(&turns, change).await.unwrap_err().to_string();
         assert!(error.contains("complete in cell-0, but not in cell-1"), "{error}");
+    }
+
+    #[test]
+    fn the_only_default_cell_is_refused_at_once_although_another_comes_first() {
+        let mut layout = Layout::default();
+        for (id, is_default) in [(0, false), (1, true)] {
+            let (description, stage) = (CellDescription::default(), Stage::Serving);
+            layout.cells.insert(CellId(id), Cell { description, stage, is_default });
+        }
+        assert!(in_order(&layout, &[CellId(0), CellId(1)]).is_err());
     }
 
     #[test]
