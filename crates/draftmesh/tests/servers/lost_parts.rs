@@ -152,3 +152,15 @@ async fn a_cell_is_recovered_from_its_witness_by_a_command_in_another_cell() {
     first[0].run("anchors recover --cell 1 --yes").await;
     until(async || first[0].http("GET /health", "", "").await.1["anchors_serving"] == 6).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_in_a_removed_cell_covers_the_cells_that_were_added_later() {
+    let mut service = Service::start().await;
+    service.first[0].run("cells remove 1").await;
+    let mut later = set_up(&mut service.first[0], "cells invite", [""; 3]).await;
+    stop(&mut later).await;
+    let output = service.second[0].try_run("backup -").await;
+    let [backup, said] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(said.contains("cell-2 did not answer"), "{said}");
+    assert!(backup.contains(&later[0].address()));
+}

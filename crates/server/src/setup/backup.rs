@@ -16,6 +16,7 @@ use super::named_files::{self, SavedFile};
 use super::{earlier_backup, environment, restrictions, saved_usage};
 use crate::maintenance::links;
 use crate::secrets::keys::Keys;
+use crate::service;
 
 /// The flags of `draftmesh backup`.
 #[derive(clap::Args)]
@@ -52,7 +53,8 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
             "Warning: the backup may lack some of the daily totals and terminals: {reason:#}"
         );
     }
-    let (anchors, layout) = (folder.anchors(), folder.layout().unwrap_or_default());
+    let (anchors, layout) =
+        (folder.anchors(), service::layout(&secrets).await?.unwrap_or_default());
     let listed = Vec::from_iter(layout.parts().flat_map(|(_, addresses)| addresses).cloned());
     let links = links(&secrets)?;
     // In a service the directory has the record that counts, and the last answer for a name is kept.

@@ -17,6 +17,7 @@ use super::environment::{self, variables_in};
 use super::installation::CONFIG;
 use super::old_cluster;
 use crate::maintenance::links;
+use crate::service;
 
 /// Each one's name under `[anchor]`, its variable, and its values from the loosest to the strictest.
 const SETTINGS: [(&str, &str, [&str; 3]); 2] = [
@@ -30,8 +31,11 @@ pub(super) async fn in_force(secrets: &Path, more: &[Address]) -> Result<AccessC
     let (folder, links) = (Folder::at(secrets), links(secrets)?);
     let mut members = old_cluster::members_in(&folder);
     if folder.membership().is_none() {
+        // The folder lists only the machines of a founding, which may still run with an earlier attempt's settings.
         members.clear();
     }
+    let latest = service::layout(secrets).await?.unwrap_or_default();
+    members.extend(latest.parts().flat_map(|(_, addresses)| addresses).cloned());
     members.extend(more.iter().cloned());
     let answers = join_all(members.iter().map(|it| read_access_choice(&links, it))).await;
     let saved = folder.saved_access().context("cannot use the secrets folder")?;

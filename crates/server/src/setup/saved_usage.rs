@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::saved_terminals::{self, SavedTerminals};
 use crate::maintenance::{LONGEST_SILENCE, known_anchors, links};
 use crate::secrets::keys::patiently;
-use crate::service::layout_held_by;
+use crate::service::{self, layout_held_by};
 
 /// A cell, or a cluster on its own.
 struct Cluster {
@@ -37,7 +37,7 @@ pub(super) async fn read(
     let is_restored = folder.restored_terminals()?.is_empty();
     if let Ok(anchors) = known_anchors(anchors, secrets) {
         let links = links(secrets)?;
-        let clusters = clusters(&links, &folder, anchors).await;
+        let clusters = clusters(&links, secrets, anchors).await?;
         let readings = clusters.iter().map(|cluster| {
             patiently(Instant::now() + LONGEST_SILENCE, async || {
                 Ok((
@@ -70,7 +70,7 @@ pub(super) async fn add(secrets: &Path, sheets: &[Sheet]) -> Result<()> {
         !folder.anchors().is_empty(),
         "--secrets: give the folder of an anchor that is running"
     );
-    let clusters = clusters(&links, &folder, folder.anchors()).await;
+    let clusters = clusters(&links, secrets, folder.anchors()).await?;
     let mut turns = clusters.iter().filter(|cluster| cluster.is_serving).cycle();
     patiently(Instant::now() + LONGEST_SILENCE, async || {
         let mut reading = turns.next().context("no cell is serving")?.open(&links).await?;
@@ -82,17 +82,20 @@ pub(super) async fn add(secrets: &Path, sheets: &[Sheet]) -> Result<()> {
     .await
 }
 
-async fn clusters(links: &Links, folder: &Folder, anchors: Vec<Address>) -> Vec<Cluster> {
-    let Some(Layout { cells, .. }) = layout_held_by(links, &anchors).await.or(folder.layout())
+async fn clusters(links: &Links, secrets: &Path, anchors: Vec<Address>) -> Result<Vec<Cluster>> {
+    // A cell that was removed or cut off does not know of later ones, so the directory is asked too.
+    let (own, of_service) = tokio::join!(layout_held_by(links, &anchors), service::layout(secrets));
+    let Some(Layout { cells, .. }) =
+        own.into_iter().chain(of_service?).max_by_key(|it| it.revision)
     else {
-        return vec![Cluster { cell: None, id: None, anchors, is_serving: true }];
+        return Ok(vec![Cluster { cell: None, id: None, anchors, is_serving: true }]);
     };
-    Vec::from_iter(cells.into_iter().map(|(id, cell)| Cluster {
+    Ok(Vec::from_iter(cells.into_iter().map(|(id, cell)| Cluster {
         cell: Some(id),
         id: Some(cell.description.cluster),
         anchors: cell.description.anchors,
         is_serving: cell.stage == Stage::Serving,
-    }))
+    })))
 }
 
 impl Cluster {
