@@ -279,3 +279,21 @@ async fn unlisted_anchors_are_noticed_beside_an_empty_one_and_after_a_revocation
     let refusal = safe.restore(&replacement, "--no-standby").refusal().await;
     assert!(refusal.contains("has revoked these certificates"), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_anchor_that_starts_while_a_restore_listens_is_not_taken_for_the_old_cluster() {
+    let (mut first, second) = (pilot().await, Server::bare());
+    let safe = Safe::of(&first).await;
+    first.erase().await;
+    let mut abandoned = safe.restore(&first, &second.name);
+    abandoned.next_join().await.unwrap();
+    abandoned.kill().await;
+    let mut restoring = safe.restore(&second, &first.name);
+    let calling = async {
+        until(async || tokio::net::TcpStream::connect(second.address()).await.is_ok()).await;
+        first.start();
+        std::future::pending().await
+    };
+    let join = tokio::select! { join = restoring.next_join() => join, never = calling => never };
+    assert!(join.is_some(), "{:?}", restoring.outcome().await);
+}

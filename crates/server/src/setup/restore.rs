@@ -178,7 +178,15 @@ impl Restore {
         };
         let own =
             old_cluster::listen_address(&cluster.servers[0].name, cluster.inviting.listen.ip());
-        old_cluster::check_no_anchor_calls(&identity, &own, check().await?).await?;
+        let (oldest_valid, empty_anchors_run) = (identity.oldest_valid(), check().await?);
+        if let Err(call) =
+            old_cluster::check_no_anchor_calls(&identity, &own, empty_anchors_run).await
+        {
+            // The caller may be an anchor of an earlier attempt, which was still starting when it was asked.
+            ensure!(!empty_anchors_run && check().await?, call);
+            old_cluster::check_no_anchor_calls(&identity, &own, true).await?;
+            old_cluster::check_met_no_revocation(&identity, oldest_valid)?;
+        }
         named_files::report_differences(here, &backup.files, "the backup's");
         let export = self.agree(backup, &folder)?;
         cluster.prepare()?;
