@@ -96,6 +96,8 @@ fn a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short(
 fn a_terminal_that_only_a_forgotten_cell_had_seen_stays_on_the_list() {
     let setup = Setup { adjust: Some(with_operator), ..Setup::TWO_MODELS };
     let mut service = with_gateways(Service::with(setup));
+    // An anchor whose census still lacks the second cell would refuse the terminal, and so list it too.
+    service.run(async { sleep(Duration::from_secs(3)).await });
     Fleet::start(&mut service, 1, "token", 1);
     service.run(async { sleep(Duration::from_secs(30)).await });
     service.sim.crash("fleet-1");

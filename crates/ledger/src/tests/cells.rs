@@ -134,6 +134,11 @@ impl Cluster {
         });
         let routed = OpenStream { routing: under_claim(3), ..opening(903) };
         self.apply(Command::SubmitForDefault(request(&routed)));
+        let second = request(&OpenStream { routing: under_claim(4), ..opening(904) });
+        self.apply(Command::submit(second.with_twin(Some(StreamId(902))), false, crate::VERSION));
+        let copies =
+            CellUpdate::KeepClaims(vec![(StreamId(905), SECOND_CELL, AccountId(0))], SECOND);
+        self.apply(Command::UpdateCell(GENERATION, copies));
         self.become_directory();
         let (claim, layout) = (self.claim(900, FIRST, None), self.layout());
         self.claim(900, SECOND_CELL, Some(claim));
