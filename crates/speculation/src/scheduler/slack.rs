@@ -10,7 +10,7 @@ use crate::seconds::Seconds;
 use crate::stream::Timing;
 
 /// The most that the drafts of one pass may take.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Limits {
     /// For verifying all of them.
     pub(super) verifying: Seconds,
@@ -101,6 +101,12 @@ pub(super) fn left(timing: &Timing, baseline: Seconds, tolerance: f32) -> Second
 /// whatever is left of its earlier tokens'. Nothing is lent. A debt is not counted, since [`left`] has it.
 fn earned(timing: &Timing, baseline: Seconds) -> Seconds {
     with_loan(timing, baseline, PROMISED_TOLERANCE, 0).max(baseline * PROMISED_TOLERANCE)
+}
+
+/// The slack that a stream's tokens so far have left for peers. The next token's is kept for verifying drafts.
+pub(super) fn saved(timing: &Timing) -> Seconds {
+    let Timing { baseline, taken, .. } = timing.without_own_drafts();
+    (baseline * (1.0 + PROMISED_TOLERANCE) - taken).max(Seconds::ZERO)
 }
 
 /// The next pass earns the slack of one token. A young stream may also borrow that of its first

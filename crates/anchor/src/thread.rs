@@ -1,7 +1,4 @@
-//! Gives the pass loop a thread of its own.
-//!
-//! The model is idle from the end of one pass until the loop has planned the next. As a task among
-//! others, the loop would first wait for its turn behind hundreds of peers' connections.
+//! Gives one part of the anchor a thread and a runtime of its own.
 
 use std::thread;
 
@@ -11,13 +8,14 @@ use tokio::sync::oneshot;
 use crate::Error;
 
 /// Runs the future that `make` returns on a new thread, until it ends or the returned future is dropped.
-pub(super) async fn run_apart<F: Future<Output = Error>>(
+pub(crate) async fn run_apart<F: Future<Output = Error>>(
+    name: &str,
     make: impl FnOnce() -> F + Send + 'static,
 ) -> Error {
     let (mut ended, end) = oneshot::channel();
     let run = move || {
-        let runtime = Builder::new_current_thread().enable_time().build();
-        runtime.expect("a runtime with no I/O needs nothing").block_on(async {
+        let runtime = Builder::new_current_thread().enable_all().build();
+        runtime.expect("a new anchor can open a few files").block_on(async {
             tokio::select! {
                 biased;
                 () = ended.closed() => {}
@@ -25,6 +23,6 @@ pub(super) async fn run_apart<F: Future<Output = Error>>(
             }
         });
     };
-    thread::Builder::new().name("passes".into()).spawn(run).expect("the loop needs a thread");
+    thread::Builder::new().name(name.into()).spawn(run).expect("a new anchor can start a thread");
     end.await.unwrap_or(Error::Broken)
 }
