@@ -18,6 +18,8 @@ From ledger version 21, streams take turns (`placement/preemption.rs`). An orpha
 This entry used to say that turns could not keep the limit if hundreds of streams shared room for three. That was wrong at the reference cost: a round of turns takes about twice the prefill of all the text.
 Three anchors prefill the 800,000 tokens that they admit in 27 s. A model that is several times slower can pass 90 s with that much text, as it would after any restart.
 
+Three real anchors ran eight replies of 4,200 tokens, and were restarted with room for three. No reply paused for over 41 s, and each had the oracle's text.
+
 ## Cost
 While the caches are too small, up to half of the anchors' time can go to prefill, and every stream pauses instead of a few. Nothing changes while all streams fit.
 
