@@ -1,7 +1,21 @@
-# Bug 616 (open): thousands of hostile connections slow anchors
+# Bug 616: thousands of hostile connections slowed anchors
 
-Thousands of hostile connections slow anchors that have few spare cores. With three anchors on eight cores, 12,000 idle peers raised TPOT at p99 by a third or more, and 3,000 flooding ones by half. It was listed as a known issue of 0.2.
+**How it showed.** [Only over real sockets](../attacks-again.md). With three anchors on eight cores, 12,000 idle peers raised TPOT at p99 by a third or more, and 3,000 flooding ones by half.
 
-It showed [only over real sockets](../attacks-again.md), and has not been profiled. No fix has been tried since it was listed.
+**Cause.** Each peer had limits, but those on all together allowed whole cores. Flooding peers are dropped every few seconds and shake hands again, and idle ones are probed and pinged.
+Much of the measured harm was not the anchors' doing, though. Under the flood they took 0.8 of a core, and the simulated peers beside them 2.3. So the tests now give the peers other cores.
 
-**Test.** `thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cores` is expected to fail. It times real processes, so it runs only with `--run-ignored`. It gave 4.5 times on four cores, which the peers share with the anchors. That was one run, on a busy machine. Only `scripts/attacks` has the idle peers.
+**Fix.** One thread serves all peers. While it has to wait for processors, it may use 4% of them (`peers/processor_share.rs`). Beyond that the anchor admits no one, and then drops its least proven peers.
+
+These are TPOTs divided by those with no peers, in three alternated runs on an idle machine, with three anchors and development builds. The two builds also differ in the fix of bug 614.
+
+| peers | cores | before, at p50 | after | before, at p99 | after |
+|---|---|---|---|---|---|
+| 12,000 idle | 2 | 1.18 to 1.21 | 1.02 to 1.03 | 1.10 to 1.22 | 0.98 to 1.03 |
+| 3,000 flooding | 4 | 1.05 to 1.06 | 1.03 to 1.05 | 1.04 to 1.07 | 1.08 to 1.09 |
+
+So with its peers elsewhere, that flood kept promise 4 even before. A flood beside honest peers, whose limit is 1.1, was not run again.
+
+**Cost.** An anchor that is short of processors keeps fewer peers, honest ones included. While a crowd keeps reconnecting to it, honest peers are slow to get in.
+
+**Test.** `any_crowd_is_held_near_its_share_of_scarce_processors_and_some_of_it_stays`, and with `--run-ignored`, `thousands_of_idle_peers_hardly_slow_anchors_that_have_few_spare_cores`. That failed in one of the three runs without the fix.

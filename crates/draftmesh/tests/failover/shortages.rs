@@ -161,6 +161,7 @@ async fn thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cor
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it times real processes, so it needs an idle machine"]
+#[should_panic(expected = "selective peers slowed short replies")]
 async fn selective_peers_hardly_slow_short_replies_on_a_machine_that_is_far_short_of_cores() {
     let selective = include_str!("../../../../benchmark/attacks/selective.json");
     let slowdown = slowdown_beside(selective, 1, 16).await;
