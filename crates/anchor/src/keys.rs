@@ -137,7 +137,7 @@ async fn answer(
         }
         Request::Repeat(withdrawals) => {
             let revoked = withdrawals.revoked.iter().next().map(|it| it.name.clone());
-            ledger.repeat(withdrawals).await.map_err(|_| unavailable())?;
+            ledger.repeat(*withdrawals).await.map_err(|_| unavailable())?;
             Ok(Reply::Changed(match directory.zip(revoked) {
                 // Confirming one revocation sends them all to every cell.
                 Some((directory, name)) => {

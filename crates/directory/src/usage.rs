@@ -17,8 +17,6 @@ use crate::cell_links::{CellLinks, Failure};
 const COPY_EVERY: Duration = Duration::from_secs(20);
 /// Once in so many rounds the earlier days are read too, since a restored backup can add to them.
 const ROUNDS_PER_FULL_COPY: u32 = 180;
-/// Totals are kept for two years, and a wrong clock must not make a gap of centuries.
-const LONGEST_GAP_DAYS: usize = 2 * 366;
 
 pub(crate) async fn run(cells: &CellLinks) -> Infallible {
     loop {
@@ -63,9 +61,7 @@ pub(crate) async fn note_gap(
         Some(&day) => day,
         None => sheets_of(cells, others).await.iter().map(|it| it.id.day).fold(today, Ord::min),
     };
-    let days = std::iter::successors(Some(today.max(first)), |day| day.previous());
-    let days = days.take_while(|&day| day >= first).take(LONGEST_GAP_DAYS);
-    keep(cells, days.map(|day| Sheet::gap(day, lost)).collect()).await
+    keep(cells, Sheet::gaps(first, today, lost)).await
 }
 
 /// The directory's sheets, but for those of which one of `holders` is known to have as late a copy.

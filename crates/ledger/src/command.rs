@@ -13,6 +13,7 @@ use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
 use protocol::cluster::LedgerId;
 use protocol::export::{Export, ServerChange};
+use protocol::holdings::PrivateChats;
 use protocol::keys::{KeyChange, KeyRefusal};
 use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
@@ -97,6 +98,10 @@ pub(crate) enum Command {
         is_for_default: bool,
         twin: StreamId,
     },
+    /// Takes in the records of private chats that another copy of the ledger had. From version 21.
+    KeepPrivate(PrivateChats),
+    /// Records that an operator has chosen not to repeat these keys' revocations. From version 21.
+    DeclineRevocations(BTreeSet<CallerId>),
 }
 
 impl Command {

@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
+use protocol::cluster::Awaited;
+use protocol::holdings::lost_chats;
 use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -39,6 +41,8 @@ pub(crate) struct Heartbeater {
     status: watch::Receiver<Status>,
     departure: watch::Sender<Departure>,
     last_heartbeat: Instant,
+    /// The ledger has stopped for a rival since this anchor last joined it.
+    has_met_rival: bool,
 }
 
 impl Heartbeater {
@@ -49,7 +53,7 @@ impl Heartbeater {
         departure: watch::Sender<Departure>,
     ) -> Self {
         let (status, last_heartbeat) = (replica.status(), Instant::now());
-        Self { settings, local, replica, status, departure, last_heartbeat }
+        Self { settings, local, replica, status, departure, last_heartbeat, has_met_rival: false }
     }
 
     pub(crate) async fn run(mut self) {
@@ -60,13 +64,18 @@ impl Heartbeater {
         while session.is_some() || self.intent() == Intent::Stay {
             // Send heartbeats only while this replica is serving. Otherwise an anchor that can send
             // but not receive would seem alive, yet never learn which streams it has been given.
-            let mut status = self.status.clone();
+            let (mut status, mut awaited) = (self.status.clone(), self.replica.awaited());
+            let stopped = awaited.wait_for(|it| matches!(it, Some(Awaited::Choice(_))));
             tokio::select! {
                 biased;
                 is_stopped = status.wait_for(|status| status.serving).map(|it| it.is_err()) => {
                     if is_stopped {
                         return;
                     }
+                }
+                true = stopped.map(|it| it.is_ok()), if !self.has_met_rival => {
+                    self.has_met_rival = true;
+                    continue;
                 }
                 refusal = self.check_model_as_learner() => {
                     self.local.other_model.send_replace(Some(refusal));
@@ -142,12 +151,26 @@ impl Heartbeater {
             self.replica.propose(Command::Import(old_keys)).await?;
         }
         self.record_peer_access().await?;
+        self.note_lost_chats().await?;
         let outcome = self.replica.propose(Command::Join(self.introduction())).await?;
         if outcome != Outcome::TableWanted {
             return Ok(outcome);
         }
         let table = Some(self.settings.token_table.clone());
         self.replica.propose(Command::Join(Join { table, ..self.introduction() })).await
+    }
+
+    /// A ledger that has just been recovered, or goes on in place of a rival, may lack records of private chats.
+    /// The anchor says so before it serves, since the operator's command would come too late, or be interrupted.
+    async fn note_lost_chats(&mut self) -> Result<(), Unavailable> {
+        let last_joined = self.local.state().anchors().generation;
+        let is_recovered = self.replica.ledger().is_some_and(|it| it.generation != last_joined)
+            && self.replica.replaced().contains(&last_joined);
+        if (is_recovered || self.has_met_rival) && self.local.state().version() >= 21 {
+            self.replica.propose(Command::KeepPrivate(lost_chats())).await?;
+        }
+        self.has_met_rival = false;
+        Ok(())
     }
 
     /// Whether the secrets folder shows that the ledger, with which this replica has caught up, is an old

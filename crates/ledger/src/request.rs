@@ -89,6 +89,9 @@ pub struct StreamRequest {
     /// the state does not keep it.
     #[serde(skip)]
     pub(crate) twin: Option<StreamId>,
+    /// Its chat has had an earlier turn. Only the anchor that submits it knows that.
+    #[serde(skip)]
+    pub(crate) is_later_turn: bool,
 }
 
 impl StreamRequest {
@@ -127,6 +130,7 @@ impl StreamRequest {
             model_name: opening.model.clone(),
             most_bytes,
             twin: None,
+            is_later_turn: !opening.is_first_turn(),
         }
     }
 

@@ -44,7 +44,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::anchors::Member;
 pub(crate) use self::anchors::{AccessTable, Anchor, Anchors};
-pub(crate) use self::cells::LOST_CHATS;
 pub(crate) use self::charges::Charges;
 use self::checksums::{Checksummed, Guarded};
 use self::clocks::Clocks;

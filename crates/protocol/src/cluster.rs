@@ -158,8 +158,8 @@ impl fmt::Display for Awaited {
             ),
             Self::Keys => "this server's secrets folder has changes of the keys or the page that \
                 the ledger lacks, so the ledger is an old copy; run `draftmesh anchors recover`, \
-                which brings them back, or give them up by deleting keys.json there and \
-                restarting the anchor"
+                which brings them back, as `draftmesh anchors choose` does if another anchor serves, \
+                or give them up by deleting keys.json there and restarting the anchor"
                 .into(),
             Self::Loss => "the ledger lacks confirmed writes that this gateway has seen, so it is \
                 an old copy; bring back the later one, or accept the loss by running `draftmesh \

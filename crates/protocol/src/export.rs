@@ -88,7 +88,7 @@ pub enum Request {
     /// Asks for the revocations that running gateways know of and the anchor lacks. This needs no quorum.
     ReadGateways,
     /// Has the ledger commit those of these that it lacks.
-    Repeat(Withdrawals),
+    Repeat(Box<Withdrawals>),
     /// Has the ledger record that an operator accepts the loss of whatever it lacks.
     AcceptLoss,
     /// Asks for the gateways' certificates in the anchor's secrets folder, without their key. This needs link

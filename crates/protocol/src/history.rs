@@ -4,12 +4,13 @@
 //! indexes too. So the history is divided into *timelines*, as PostgreSQL's is. One begins whenever an anchor
 //! starts or a leader is elected, and its id is never used again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::digest;
 use crate::integrity::Checked;
+use crate::{CallerId, digest};
 
 /// A gateway that has missed more timelines than this cannot tell that nothing was lost, so it waits too.
 const MAX_TIMELINES: usize = 1024;
@@ -21,6 +22,8 @@ pub struct History {
     timelines: Arc<Checked<Vec<Timeline>>>,
     /// The writes of all timelines together.
     pub writes: u64,
+    /// The keys whose revocations in other copies an operator has chosen not to repeat in this one.
+    declined: Arc<Checked<BTreeSet<CallerId>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,7 +59,8 @@ pub enum Comparison {
 
 impl Default for History {
     fn default() -> Self {
-        Self { timelines: Arc::new(Checked::new(vec![Timeline::default()])), writes: 0 }
+        let timelines = Arc::new(Checked::new(vec![Timeline::default()]));
+        Self { timelines, writes: 0, declined: Arc::default() }
     }
 }
 
@@ -75,6 +79,17 @@ impl History {
     /// Whether the two differ at most in their number of writes.
     pub fn is_in_timeline_of(&self, other: &Self) -> bool {
         self.timelines.last() == other.timelines.last()
+            && self.declined.len() == other.declined.len()
+    }
+
+    /// Records that an operator has chosen not to repeat the revocations of `keys`.
+    pub fn decline_revocations(&mut self, keys: BTreeSet<CallerId>) {
+        Arc::make_mut(&mut self.declined).edit(|declined| declined.extend(keys));
+    }
+
+    /// Whether an operator has chosen not to repeat the revocation of `key`.
+    pub fn has_declined(&self, key: CallerId) -> bool {
+        self.declined.contains(&key)
     }
 
     /// An id for each acceptance of a loss, oldest first.

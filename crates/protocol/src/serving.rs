@@ -438,6 +438,9 @@ pub enum ToGateway {
     },
     /// Belongs to the `Report` that follows.
     Supplement(Supplement),
+    /// Where the cluster's witnesses are, from link version 15 on. A gateway dials them only while no anchor
+    /// serves, so that a recovery on one of them can learn of its revocations.
+    Witnesses(Vec<Address>),
 }
 
 /// How an anchor is doing.

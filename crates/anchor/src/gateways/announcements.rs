@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::Ledger;
-use protocol::AnchorId;
 use protocol::cells::Layout;
 use protocol::cluster::{Awaited, Membership};
 use protocol::history::History;
@@ -13,6 +12,7 @@ use protocol::integrity::Checked;
 use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
 use protocol::serving::{Status, ToGateway};
+use protocol::{Address, AnchorId};
 use replication::Listing;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -31,6 +31,8 @@ pub(crate) struct Announcements {
     status: Status,
     /// As it was last sent.
     history: Option<History>,
+    /// As they were last sent.
+    witnesses: Vec<Address>,
     link_version: u8,
     /// The ledger knows of these for as long as they are kept here.
     reported_revocations: Arc<Vec<Grant>>,
@@ -55,6 +57,7 @@ impl Announcements {
         Self {
             status: Status { boot_id: ledger.boot_id(), site: ledger.site().clone(), ..status },
             history: None,
+            witnesses: Vec::new(),
             link_version: *link::VERSIONS.start(),
             reported_revocations: Arc::default(),
             review: Instant::now(),
@@ -96,7 +99,16 @@ impl Announcements {
         }
         // The gateway has ignored the list of anchors if it was waiting for an operator to accept a loss.
         self.listings.mark_changed();
+        self.witnesses.clear();
         Some(ToGateway::History(self.history.insert(now).clone()))
+    }
+
+    fn next_witnesses(&mut self) -> Option<ToGateway> {
+        let listings = self.listings.borrow();
+        let now =
+            Vec::from_iter(listings.values().filter(|it| it.witness).map(|it| it.address.clone()));
+        let is_news = std::mem::replace(&mut self.witnesses, now.clone()) != now;
+        (is_news && self.link_version >= FIRST_WITH_HISTORY).then_some(ToGateway::Witnesses(now))
     }
 
     fn next_setting(&mut self) -> Option<ToGateway> {
@@ -150,8 +162,8 @@ impl Announcements {
                     if self.is_membership_outdated() {
                         return self.status();
                     }
-                    if let Some(history) = self.next_history(true) {
-                        return history;
+                    if let Some(news) = self.next_witnesses().or_else(|| self.next_history(true)) {
+                        return news;
                     }
                 }
             }

@@ -20,6 +20,7 @@ mod lost_parts;
 mod models;
 mod offers;
 mod outage_reasons;
+mod recoveries;
 mod replacing;
 mod restored_pilots;
 mod restores;

@@ -151,7 +151,7 @@ fn includes(answer: &Value, told: &Value) -> bool {
 }
 
 /// The privacy that the ledger gives a chat's next turn, which asks for none. Only a gateway is told that.
-async fn privacy_of(server: &Server, turn: &Value) -> Privacy {
+pub(crate) async fn privacy_of(server: &Server, turn: &Value) -> Privacy {
     let messages = turn["body"]["messages"].as_array().unwrap().iter().map(|message| {
         let role = match message["role"].as_str().unwrap() {
             "system" => model::Role::System,

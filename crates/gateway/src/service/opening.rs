@@ -7,9 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::Role;
 use protocol::cells::{ClaimRequest, RouteRequest, Routing};
-use protocol::serving::{OpenStream, Opened, Refusal, StreamAction, first_turn};
+use protocol::serving::{OpenStream, Opened, Refusal, StreamAction};
 use protocol::{CellId, Position};
 use tokio::time::{Instant, sleep};
 
@@ -49,10 +48,7 @@ impl Attempt {
 /// A directory that has lost records of private chats answers without a level, so that the stream runs as
 /// private. A chat that has had no reply yet had no record to lose.
 fn with_first_turns_level(routing: Routing, request: &OpenStream) -> Routing {
-    let messages = request.callers_messages();
-    let is_first = routing.generation.is_some()
-        && first_turn(messages).len() == messages.len()
-        && messages.iter().all(|it| it.role != Role::Assistant);
+    let is_first = routing.generation.is_some() && request.is_first_turn();
     Routing {
         chat_privacy: routing.chat_privacy.or(is_first.then_some(request.privacy)),
         ..routing

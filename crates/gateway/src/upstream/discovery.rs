@@ -26,6 +26,8 @@ pub(super) async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>) {
                 addresses
                     .extend(spawn_blocking(move || folder.anchors()).await.unwrap_or_default());
             }
+            // A recovery on a witness must learn of the revocations that this gateway knows.
+            addresses.extend(upstream.router().witnesses.clone());
             upstream.router().set_recorded(addresses);
         }
     }

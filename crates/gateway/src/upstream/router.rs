@@ -38,6 +38,8 @@ pub(super) struct AnchorRouter {
     membership: Option<MembershipId>,
     seen: losses::Seen,
     acceptances: acceptances::Known,
+    /// The cluster's witnesses, as an anchor last listed them.
+    pub(super) witnesses: Vec<Address>,
     /// Places in `connections` that are not in use.
     vacant: Vec<ConnectionId>,
     /// The addresses in the settings, which are always dialled.
@@ -84,6 +86,7 @@ impl AnchorRouter {
             membership: contacts.last_membership.clone(),
             seen: losses::Seen::default(),
             acceptances: acceptances::Known::default(),
+            witnesses: Vec::new(),
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),
@@ -271,6 +274,8 @@ impl AnchorRouter {
             }
             ToGateway::History(history) => {
                 self.handle_history(connection, history);
+                // The history says which revocations an operator has declined.
+                self.share_copies();
                 self.follow_missed_acceptance();
             }
             ToGateway::Writes(writes) => {
@@ -299,6 +304,7 @@ impl AnchorRouter {
             }
             ToGateway::Load(load) => self.load = Some(load),
             ToGateway::Anchors(listed) => self.handle_listing(listed),
+            ToGateway::Witnesses(addresses) => self.witnesses = addresses,
             ToGateway::Migrated(migrations) => {
                 for (stream, epoch, owner) in migrations {
                     self.follows.migrated(stream, epoch, owner, &mut self.connections);

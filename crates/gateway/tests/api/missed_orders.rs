@@ -74,3 +74,18 @@ async fn a_gateway_returns_to_a_replaced_ledger_only_for_an_acceptance_that_must
         assert_eq!(returning.serve(&rig, anchors, &key()).await, expected, "{case}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_that_a_recovery_lacks_holds_until_an_operator_declines_it() {
+    let (rig, image) = (Rig::start().await, Ledger::default().after_a_write(10));
+    assert_eq!(image.clone().after_a_write(11).serve(&rig, 3, &key().revoked()).await, 401);
+    let mut ledger = image;
+    for generation in [1, 2] {
+        ledger = ledger.recovered(generation);
+        assert_eq!(ledger.serve(&rig, 3, &key()).await, 401);
+    }
+    ledger.history.decline_revocations([key().caller()].into());
+    rig.say(0, ToGateway::History(ledger.history));
+    settle().await;
+    assert_eq!(rig.get("/v1/models").await.status, 200);
+}

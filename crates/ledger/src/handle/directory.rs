@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use protocol::cells::enrolment::{NamedModel, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
+use protocol::holdings::LOST_CHATS;
 use protocol::serving::Refusal;
 use protocol::usage::{Day, Sheet, SheetId};
 use protocol::{AccountId, CellId, ChatId, Privacy, StreamId, digest};
@@ -16,7 +17,6 @@ use super::enrolment::{in_parts, private_chats};
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, DirectoryCommand, Outcome};
 use crate::placement::check_room_in_directory;
-use crate::state::LOST_CHATS;
 
 /// The directory as one replica has it, without the claims themselves.
 #[derive(Clone, Debug, Default)]

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use futures::future::try_join_all;
 use protocol::export::Export;
 use protocol::history::History;
-use protocol::holdings::{Fate, Holdings, Withdrawals};
+use protocol::holdings::{Fate, Holdings, LOST_CHATS, PrivateChats, Withdrawals, lost_chats};
 use protocol::keys::{Grant, Grants};
 use protocol::serving::{Refusal, StreamAction};
 use protocol::{AccountId, StreamId};
@@ -17,10 +17,13 @@ use super::Ledger;
 use crate::command::{Command, Outcome};
 use crate::local::Applier;
 use crate::placement::Tombstones;
-use crate::timelines;
+use crate::state::State;
+use crate::{Role, timelines};
 
 /// The most replies in one message, which then takes about 6 MB.
 const REPLIES_PER_MESSAGE: usize = 200_000;
+/// The same for private chats. It is more than a ledger has room for by default.
+const CHATS_PER_MESSAGE: usize = 300_000;
 
 impl Ledger {
     /// The history, as far as this replica has applied it.
@@ -65,13 +68,23 @@ impl Ledger {
     /// Returns once this ledger has committed those of `withdrawals` that it lacked.
     pub async fn repeat(
         &self,
-        Withdrawals { revoked, erased }: Withdrawals,
+        Withdrawals { revoked, erased, mut private_chats, declined, confirmed }: Withdrawals,
     ) -> Result<(), Refusal> {
         self.catch_up().await?;
         let revocations = Export::of(revoked.iter().map(Grant::revoked));
-        if !self.export().covers(&revocations) {
-            self.try_commit(Command::Import(revocations)).await.ok_or(Refusal::Unavailable)?;
+        let import = Export::combine([revocations, confirmed]);
+        let commit = async |command| self.try_commit(command).await.ok_or(Refusal::Unavailable);
+        if !self.export().covers(&import) {
+            commit(Command::Import(import)).await?;
             self.until_exported().await;
+        }
+        // A directory gets its records back from its cells.
+        private_chats.retain(|chat, _| *chat != LOST_CHATS || self.role() != Role::Directory);
+        if self.version() >= 21 && !private_chats.is_empty() {
+            commit(Command::KeepPrivate(private_chats)).await?;
+        }
+        if self.version() >= 21 && !declined.is_empty() {
+            commit(Command::DeclineRevocations(declined)).await?;
         }
         let erasures = erased.into_iter().map(|(id, account)| self.erase_again(id, account));
         try_join_all(erasures).await.map(drop)
@@ -111,5 +124,17 @@ fn holdings_of(preview: Preview<Applier>, first: StreamId) -> Result<Holdings, R
     let next = replies.keys().nth(REPLIES_PER_MESSAGE).copied();
     replies.retain(|id, _| next.is_none_or(|next| *id < next));
     let (keys, page) = (Grants::clone(settings.grants()), settings.page().verified().clone());
-    Ok(Holdings { export: Export { ledger: None, keys, page }, replies, next })
+    let private_chats = if first.0 == 0 { private_chats(&state) } else { PrivateChats::new() };
+    Ok(Holdings { export: Export { ledger: None, keys, page }, replies, next, private_chats })
+}
+
+/// That this ledger has lost records says nothing about another, so only the chats that it knows are listed.
+fn private_chats(state: &State) -> PrivateChats {
+    let known = state.settings().private_chats().iter().filter(|(chat, _)| *chat != LOST_CHATS);
+    let mut known = known.map(|(chat, entry)| (chat, (*entry.value.verified(), entry.account)));
+    let mut listed = PrivateChats::from_iter(known.by_ref().take(CHATS_PER_MESSAGE));
+    if known.next().is_some() {
+        listed.extend(lost_chats());
+    }
+    listed
 }

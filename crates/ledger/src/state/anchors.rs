@@ -92,7 +92,7 @@ pub(crate) struct Anchors {
     roster: Roster,
     terminals: TerminalTable,
     /// The generation of the ledger that an anchor last joined.
-    pub(super) generation: u64,
+    pub(crate) generation: u64,
     access: Since<ACCESS_VERSION, AccessTable>,
 }
 

@@ -6,18 +6,15 @@ use protocol::cells::enrolment::{CellUpdate, PrivateChat, Records};
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{Claim, ClaimRequest, Layout, RouteRequest, Routing, Stage};
 use protocol::export::Export;
+use protocol::holdings::LOST_CHATS;
 use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::Refusal;
 use protocol::terminals::ListChanges;
-use protocol::{CellId, ChatId, ChatTurn, Privacy, StreamId};
+use protocol::{CellId, ChatTurn, Privacy, StreamId};
 
 use super::{Directory, Enrolment, Parts};
 use crate::command::{DirectoryCommand, Outcome};
-
-/// The record of this chat stands for all that were lost with a cell which the directory had not read. It is
-/// handed over, imported and expired as they would have been.
-pub(crate) const LOST_CHATS: ChatId = ChatId(u64::MAX);
 
 impl Parts {
     /// The layout of the service, if this is the ledger of a cell or of a directory.
@@ -250,7 +247,7 @@ impl Parts {
         Outcome::CellsChanged(Ok(()))
     }
 
-    fn keep_private(&mut self, chats: Vec<PrivateChat>) {
+    pub(super) fn keep_private(&mut self, chats: Vec<PrivateChat>) {
         for (chat, privacy, account) in chats {
             self.settings.remember_privacy(chat, privacy, account, self.clocks.expiry());
         }

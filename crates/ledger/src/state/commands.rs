@@ -53,6 +53,15 @@ impl Parts {
                 self.history.begin_timeline(boot_id, accepts_loss);
                 Outcome::Recorded
             }
+            Command::KeepPrivate(chats) => {
+                let record = |(chat, (privacy, account))| (chat, privacy, account);
+                self.keep_private(chats.into_iter().map(record).collect());
+                Outcome::Recorded
+            }
+            Command::DeclineRevocations(keys) => {
+                self.history.decline_revocations(keys);
+                Outcome::Recorded
+            }
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request, false),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use protocol::changes::ChangeCount;
 use protocol::export::{Export, ServerChange};
+use protocol::holdings::LOST_CHATS;
 use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
 use protocol::page::{Page, PageChange, PageRefusal};
@@ -67,13 +68,27 @@ impl Settings {
 
     /// A turn's privacy. A chat stays as private as it has ever been, since later turns repeat it.
     pub(crate) fn level_of(&self, turn: ChatTurn) -> Privacy {
-        let records = [turn.chat, turn.former_chat].map(|it| self.private_chats.get(it));
-        records.into_iter().flatten().map(|it| *it.verified()).fold(turn.privacy, Ord::max)
+        let ids = [turn.chat, turn.former_chat].into_iter().filter(|id| *id != LOST_CHATS);
+        let records = ids.filter_map(|id| self.private_chats.get(id));
+        records.map(|it| *it.verified()).fold(turn.privacy, Ord::max)
+    }
+
+    /// Has a later turn run as private if its chat's record may have been lost. That leaves no new record,
+    /// or every open chat would stay private for as long as it went on. In a service, the directory decides this.
+    pub(crate) fn allow_for_lost_chats(&self, request: &mut StreamRequest) {
+        if std::mem::take(&mut request.is_later_turn)
+            && request.routing.is_none()
+            && self.private_chats.get(LOST_CHATS).is_some()
+        {
+            request.privacy = self.level_of(request.turn());
+            request.former_chat = LOST_CHATS;
+        }
     }
 
     /// A request's privacy. If the directory could not be asked, the chat may have been private in another cell.
     pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
-        match request.routing.is_some_and(|it| it.chat_privacy.is_none()) {
+        let is_unknown = request.routing.is_some_and(|it| it.chat_privacy.is_none());
+        match is_unknown || request.former_chat == LOST_CHATS {
             true => Privacy::Private,
             false => self.level_of(request.turn()),
         }

@@ -92,3 +92,26 @@ fn the_record_of_a_private_chat_names_no_address_and_stays_with_its_first_accoun
     let charged = cluster.state.records(Records::PrivateChats).1.largest(|_| true);
     assert_eq!(charged, Some(AccountId::of_address(0x78)));
 }
+
+#[test]
+fn later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer() {
+    fn level(cluster: &mut Cluster, opening: &OpenStream) -> Privacy {
+        let mut request = request(opening);
+        cluster.state.settings().allow_for_lost_chats(&mut request);
+        assert_eq!(cluster.submit_all(std::iter::once(request)), 1);
+        cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy
+    }
+    let mut cluster = Cluster::new();
+    cluster.apply(Command::KeepPrivate(protocol::holdings::lost_chats()));
+    let lost_at = cluster.state.records(Records::PrivateChats).0;
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert_eq!(level(&mut cluster, &opening(0)), Privacy::Open);
+    assert_eq!(level(&mut cluster, &next_turn(0, 1)), Privacy::Private);
+    let trusted = OpenStream { privacy: Privacy::Trusted, ..next_turn(2, 3) };
+    assert_eq!(level(&mut cluster, &trusted), Privacy::Private);
+
+    // Nothing has prolonged the doubt, and only what a caller asked for will outlast it.
+    assert_eq!(cluster.state.records(Records::PrivateChats).0, lost_at);
+    let recorded = |chat| cluster.state.settings().level_of(next_turn(chat, 4).turn());
+    assert_eq!([0, 2].map(recorded), [Privacy::Open, Privacy::Trusted]);
+}

@@ -168,6 +168,9 @@ fn history() -> Vec<Command> {
     for accepts_loss in [false, true] {
         cluster.apply(Command::BeginTimeline { boot_id: 7, accepts_loss });
     }
+    let chat = (protocol::ChatId(7), (Privacy::Trusted, AccountId(7)));
+    cluster.apply(Command::KeepPrivate([chat].into()));
+    cluster.apply(Command::DeclineRevocations([protocol::CallerId(7)].into()));
     for digest in [1, 2] {
         cluster.apply(Command::RecordEmbeddingModel("mini".into(), [digest; 32]));
     }

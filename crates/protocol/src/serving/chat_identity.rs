@@ -19,6 +19,13 @@ impl OpenStream {
         }
     }
 
+    /// Whether the chat has had no earlier turn, whose privacy this one would have to keep.
+    pub fn is_first_turn(&self) -> bool {
+        let messages = self.callers_messages();
+        first_turn(messages).len() == messages.len()
+            && messages.iter().all(|it| it.role != Role::Assistant)
+    }
+
     /// Which chat this is a turn of.
     pub fn turn(&self) -> ChatTurn {
         let id =

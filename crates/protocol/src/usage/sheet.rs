@@ -47,6 +47,15 @@ impl Sheet {
         Self::new(SheetId { day, ledger: !u64::from(cell.0) }, 0, &Lines::default())
     }
 
+    /// A [gap](Self::gap) for each day from `today` back to `first`.
+    pub fn gaps(first: Day, today: Day, cell: CellId) -> Vec<Self> {
+        /// Totals are kept for two years, and a wrong clock must not make a gap of centuries.
+        const LONGEST_GAP_DAYS: usize = 2 * 366;
+        let days = std::iter::successors(Some(today.max(first)), |day| day.previous());
+        let days = days.take_while(|&day| day >= first).take(LONGEST_GAP_DAYS);
+        days.map(|day| Self::gap(day, cell)).collect()
+    }
+
     /// The forgotten cell, if this is a [gap](Self::gap).
     pub fn lost_cell(&self) -> Option<CellId> {
         (!self.id.ledger).try_into().ok().filter(|_| self.revision == 0).map(CellId)

@@ -46,6 +46,8 @@ pub struct Side {
     pub addresses: Vec<Address>,
     /// Whether it serves.
     pub is_serving: bool,
+    /// Whether one of its voters has not answered, and so may have later entries.
+    pub has_silent_voter: bool,
     /// How many entries it has in common with the ledger that is kept.
     pub shared: u64,
     /// How many later entries only it holds.
@@ -83,7 +85,9 @@ pub async fn plan_choice(
         if given_up.iter().all(|side| side.ledger != ledger) {
             let shared = shared_entries(held, &log);
             let lost = held.last.next_index() - shared;
-            given_up.push(Side { ledger, shared, lost, ..Side::default() });
+            let is_silent = |id| answers.iter().all(|answer| answer.report.id != id);
+            let has_silent_voter = held.members.voter_ids().any(is_silent);
+            given_up.push(Side { ledger, has_silent_voter, shared, lost, ..Side::default() });
         }
         for side in given_up.iter_mut().filter(|side| side.ledger == ledger) {
             let place = side.anchors.partition_point(|id| *id < report.id);

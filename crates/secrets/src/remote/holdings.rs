@@ -1,5 +1,7 @@
 //! How a command reads a ledger that is to be given up, and repeats its revocations and erasures in another.
 
+use std::mem::take;
+
 use link::{Links, Purpose};
 use protocol::export::{Reply, Request};
 use protocol::holdings::{Holdings, Withdrawals};
@@ -11,7 +13,7 @@ use super::{Connection, NoAnswer};
 /// The link version from which an anchor understands these requests.
 const FIRST_VERSION: u8 = 15;
 /// Few enough that a slow disk commits them before the request times out.
-const ERASURES_PER_REQUEST: usize = 1000;
+const RECORDS_PER_REQUEST: usize = 1000;
 
 /// `None` if the anchor runs an earlier release.
 pub(super) async fn open(links: &Links, address: &Address) -> Result<Option<Connection>, NoAnswer> {
@@ -40,6 +42,7 @@ pub async fn read_holdings(links: &Links, address: &Address) -> Result<Holdings,
     while let Some(first) = all.next {
         let mut part = connection.ask(&Request::ReadHoldings(first), holdings).await?;
         part.replies.append(&mut all.replies);
+        part.private_chats.append(&mut all.private_chats);
         all = part;
     }
     Ok(all)
@@ -62,12 +65,18 @@ pub async fn repeat(
         return Ok(());
     }
     let mut connection = require(links, address).await?;
-    let keys = Withdrawals { revoked: withdrawals.revoked.clone(), ..Withdrawals::default() };
-    commit(&mut connection, Request::Repeat(keys)).await?;
-    for erased in Vec::from_iter(withdrawals.erased.clone()).chunks(ERASURES_PER_REQUEST) {
+    let mut keys = withdrawals.clone();
+    let (chats, erased) = (take(&mut keys.private_chats), take(&mut keys.erased));
+    commit(&mut connection, Request::Repeat(keys.into())).await?;
+    for chats in Vec::from_iter(chats).chunks(RECORDS_PER_REQUEST) {
+        let private_chats = chats.iter().copied().collect();
+        let part = Withdrawals { private_chats, ..Withdrawals::default() };
+        commit(&mut connection, Request::Repeat(part.into())).await?;
+    }
+    for erased in Vec::from_iter(erased).chunks(RECORDS_PER_REQUEST) {
         let part =
             Withdrawals { erased: erased.iter().copied().collect(), ..Withdrawals::default() };
-        commit(&mut connection, Request::Repeat(part)).await?;
+        commit(&mut connection, Request::Repeat(part.into())).await?;
     }
     Ok(())
 }

@@ -31,7 +31,8 @@ there is any such thing, or how much. It could be:
   - the last tokens of other streams, so that a client's resume is refused;
   - erasures, so that an erased stream can be read again, or runs again;
   - revocations, so that a revoked key or join token works again;
-  - new keys, and orders to drain or remove an anchor.";
+  - new keys, and orders to drain or remove an anchor; or
+  - records of private chats, so for a day no peer will draft a chat's later turns.";
 
 pub(super) const UNDO: &str = "\
 Now undo what may have come back:

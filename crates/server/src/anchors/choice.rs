@@ -5,8 +5,9 @@ use std::slice::from_ref;
 use anyhow::Result;
 use protocol::AnchorId;
 use protocol::cluster::names;
-use protocol::holdings::{Fate, Holdings, Withdrawals};
+use protocol::holdings::{Fate, Holdings, Withdrawals, lost_chats};
 use replication::operator::{self, Choice, Side};
+use secrets::Export;
 use secrets::remote::repeat;
 
 use super::bootstrap::{UNDO, UNDO_ORDERS};
@@ -22,6 +23,10 @@ const NO_OTHER: &str = "\
 No anchor that answers holds another. Gateways that have seen writes which this one lacks would serve
 from it again, without those writes.";
 
+const CHATS_IN_DOUBT: &str = "\
+Records of private chats may be lost. Unless the rest of a service of cells has them, no peer would
+draft a chat's later turns for a day.";
+
 /// Says what only the other ledgers hold, asks, and has their anchors copy that of `keeper`.
 pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()> {
     let choice = operator::plan_choice(order.links, order.anchors, keeper).await?;
@@ -29,6 +34,11 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
     let kept = order.read_logs(from_ref(&choice.address)).await?;
     let found = list_differences(&order, &choice, &kept).await?;
     let mut agreed = order.select(found.clone(), &kept.export.keys)?;
+    agreed.confirmed = list_rolled_back(&order, &choice, &kept).await?;
+    if may_miss_commits(&choice) {
+        println!("{CHATS_IN_DOUBT}");
+        agreed.private_chats.extend(lost_chats());
+    }
     confirm("give that up", order.yes)?;
 
     // A ledger that serves has gone on while the operator read the list.
@@ -45,7 +55,12 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
     }
     order.save(choice.kept.cluster, &mut agreed)?;
     // If the ledger serves already, no gateway then moves to it before it has these. Otherwise this fails.
-    _ = repeat(order.links, &choice.address, &agreed).await;
+    // The keeper itself may be waiting for what only its folder has.
+    for holder in &choice.holders {
+        if repeat(order.links, holder, &agreed).await.is_ok() {
+            break;
+        }
+    }
     operator::choose(order.links, order.anchors, &choice, order.wait).await?;
     order.finish(choice.kept.cluster, &choice.address, &agreed).await?;
     println!("The cluster is serving.");
@@ -55,6 +70,30 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
         println!("{UNDO_ORDERS}");
     }
     Ok(())
+}
+
+/// Whether some of what is given up may be in no log that the command has read.
+fn may_miss_commits(Choice { given_up, unheard, .. }: &Choice) -> bool {
+    given_up.is_empty()
+        || !unheard.is_empty()
+        || given_up.iter().any(|side| side.is_serving || side.has_silent_voter)
+}
+
+/// Prints and returns the keys and the page that `kept` itself once had, going by its anchors' secrets folders.
+/// An anchor does not serve from a ledger that lacks what its folder has.
+async fn list_rolled_back(order: &Order<'_>, choice: &Choice, kept: &Holdings) -> Result<Export> {
+    let folders = order.read_exports(&choice.holders).await?;
+    let later = Export::combine(folders.into_iter().filter(|it| it.ledger == Some(choice.kept)));
+    let mut lost = Export::default();
+    for grant in later.keys.in_force().into_iter().filter(|it| !kept.export.keys.covers(it)) {
+        println!("A secrets folder would bring back this key: {}", keys::describe(&grant));
+        lost.keys.merge([grant]);
+    }
+    if later.page.revision > kept.export.page.revision {
+        println!("A secrets folder would bring back later settings of the chat page.");
+        lost.page = later.page;
+    }
+    Ok(lost)
 }
 
 /// Prints all that the other copies have and `kept` lacks, and returns the part that can be repeated.
@@ -93,7 +132,7 @@ async fn list_differences(
     elsewhere.revoked = Vec::from_iter(elsewhere.revoked.iter().filter(is_news).cloned()).into();
     withdrawals::print("according to a gateway or a secrets folder", &elsewhere);
     withdrawals::add(&mut found, elsewhere);
-    if found != Withdrawals::default() {
+    if found.revoked.revision() > 0 || !found.erased.is_empty() {
         println!("Those revocations and erasures would be repeated in the ledger that is kept.");
     }
     Ok(found)

@@ -1,4 +1,4 @@
-//! Keeps in force the revocations and erasures that a recovery or a choice would otherwise undo.
+//! Keeps in force the revocations, erasures and private chats that a recovery or a choice would otherwise undo.
 //!
 //! The command reads them from every other copy in reach, lists them, and has the ledger that is kept commit
 //! them as ordinary commands. Nothing else passes from one ledger to another.
@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use link::Links;
-use protocol::holdings::{Fate, Holdings, Withdrawals};
+use protocol::holdings::{Fate, Holdings, PrivateChats, Withdrawals};
 use protocol::{Address, ClusterId, StreamId};
 use secrets::remote::{accept_loss, read_folders, read_gateways, read_holdings, repeat};
 use secrets::{Export, Folder, Grant, Grants, Kind, write_private};
@@ -48,6 +48,7 @@ impl Order<'_> {
                 "cannot read an anchor's revocations and erasures, so nothing was changed",
             )?;
             all.export = Export::combine([all.export, held.export]);
+            add_chats(&mut all.private_chats, held.private_chats);
             for (id, fate) in held.replies {
                 if fate != Fate::Kept || !all.replies.contains_key(&id) {
                     all.replies.insert(id, fate);
@@ -66,11 +67,14 @@ impl Order<'_> {
 
     /// Only the revocations in their secrets folders.
     pub(super) async fn read_folders(&self, addresses: &[Address]) -> Result<Vec<Grant>> {
+        Ok(Export::combine(self.read_exports(addresses).await?).revocations().keys.into())
+    }
+
+    /// All that is in their secrets folders.
+    pub(super) async fn read_exports(&self, addresses: &[Address]) -> Result<Vec<Export>> {
         let read = async || Ok(read_folders(self.links, addresses).await?);
         let folders = patiently(Instant::now() + self.wait.min(LONGEST_SILENCE), read).await;
-        let folders =
-            folders.context("cannot read an anchor's revocations, so nothing was changed")?;
-        Ok(Export::combine(folders).revocations().keys.into())
+        folders.context("cannot read an anchor's revocations, so nothing was changed")
     }
 
     /// The revocations that running gateways have told the anchors at `addresses` of. Each gateway tells
@@ -149,11 +153,23 @@ impl Order<'_> {
 }
 
 pub(super) fn add(all: &mut Withdrawals, more: Withdrawals) {
-    all.revoked.merge(Vec::from(more.revoked));
-    all.erased.extend(more.erased);
+    let Withdrawals { revoked, erased, private_chats, declined, confirmed } = more;
+    all.revoked.merge(Vec::from(revoked));
+    all.erased.extend(erased);
+    add_chats(&mut all.private_chats, private_chats);
+    all.declined.extend(declined);
+    all.confirmed = Export::combine([std::mem::take(&mut all.confirmed), confirmed]);
 }
 
-/// The revocations and erasures that `other` has and `kept` lacks.
+fn add_chats(all: &mut PrivateChats, more: PrivateChats) {
+    for (chat, (privacy, account)) in more {
+        let (strictest, _) = all.entry(chat).or_insert((privacy, account));
+        *strictest = privacy.max(*strictest);
+    }
+}
+
+/// The revocations and erasures that `other` has and `kept` lacks, and all its private chats. A chat that
+/// both know may have had a later turn there, so that the record in `kept` would expire too soon.
 pub(super) fn only_in(other: &Holdings, kept: &Holdings) -> Withdrawals {
     let mut revoked = Vec::from(other.export.revocations().keys);
     revoked.retain(|grant| !kept.export.keys.covers(grant));
@@ -161,7 +177,12 @@ pub(super) fn only_in(other: &Holdings, kept: &Holdings) -> Withdrawals {
         (Fate::Erased(account), None | Some(Fate::Kept)) => Some((*id, *account)),
         _ => None,
     });
-    Withdrawals { revoked: revoked.into(), erased: erased.collect() }
+    Withdrawals {
+        revoked: revoked.into(),
+        erased: erased.collect(),
+        private_chats: other.private_chats.clone(),
+        ..Withdrawals::default()
+    }
 }
 
 /// Lists `withdrawals`, which were made at `place`.
@@ -170,6 +191,9 @@ pub(super) fn print(place: &str, withdrawals: &Withdrawals) {
         println!("  Revoked {place}: {}", describe(grant));
     }
     print_replies(&format!("Replies erased or expired {place}"), withdrawals.erased.keys());
+    if !withdrawals.private_chats.is_empty() {
+        println!("  Private chats, which would stay private: {}", withdrawals.private_chats.len());
+    }
 }
 
 pub(super) fn print_replies<'a>(heading: &str, ids: impl Iterator<Item = &'a StreamId>) {
@@ -181,21 +205,25 @@ pub(super) fn print_replies<'a>(heading: &str, ids: impl Iterator<Item = &'a Str
     }
 }
 
-/// Those of `found` that the operator has `named`. Naming nothing means all.
+/// Those of `found` that the operator has `named`. Naming nothing means all. Chats stay private in any case,
+/// since that refuses no one.
 fn narrow(mut found: Withdrawals, named: &[String]) -> Result<Withdrawals> {
-    let named = BTreeSet::from_iter(named.iter().map(String::as_str));
-    if named.is_empty() || named == ["all"].into() || found == Withdrawals::default() {
+    let mut named = BTreeSet::from_iter(named.iter().map(String::as_str));
+    let has_choice = found.revoked.revision() > 0 || !found.erased.is_empty();
+    if named.is_empty() || named == ["all"].into() || !has_choice {
         return Ok(found);
     } else if named == ["none"].into() {
-        return Ok(Withdrawals::default());
+        named.clear();
     }
     let is_listed =
         |name: &str| name == "erasures" || found.revoked.iter().any(|it| it.name == name);
     if let Some(name) = named.iter().find(|name| !is_listed(name)) {
         bail!("nothing was changed, since no revocation of `{name}` is listed; check that name");
     }
-    let revoked = found.revoked.iter().filter(|grant| named.contains(&*grant.name));
-    found.revoked = Vec::from_iter(revoked.cloned()).into();
+    let (revoked, declined): (Vec<_>, _) =
+        Vec::from(found.revoked).into_iter().partition(|grant| named.contains(&*grant.name));
+    found.revoked = revoked.into();
+    found.declined = declined.iter().map(Grant::caller).collect();
     found.erased.retain(|_, _| named.contains("erasures"));
     Ok(found)
 }
@@ -206,6 +234,7 @@ mod tests {
 
     use link::{Identity, Tcp};
     use protocol::AccountId;
+    use protocol::holdings::lost_chats;
     use secrets::KeyLimits;
 
     use super::*;
@@ -214,7 +243,13 @@ mod tests {
         let revoked =
             |name: &&str| Grant::new(name, Kind::ApiKey, KeyLimits::default(), name).revoked();
         let erased = erased.iter().map(|id| (StreamId(*id), AccountId(7))).collect();
-        Withdrawals { revoked: Vec::from_iter(names.iter().map(revoked)).into(), erased }
+        let revoked = Vec::from_iter(names.iter().map(revoked)).into();
+        Withdrawals { revoked, erased, private_chats: lost_chats(), ..Withdrawals::default() }
+    }
+
+    fn declining(names: &[&str], rest: Withdrawals) -> Option<Withdrawals> {
+        let declined = withdrawals(names, &[]).revoked.iter().map(Grant::caller).collect();
+        Some(Withdrawals { declined, ..rest })
     }
 
     #[test]
@@ -222,9 +257,9 @@ mod tests {
         let found = withdrawals(&["ann", "shop"], &[1]);
         for (answer, expected) in [
             ("all", Some(found.clone())),
-            ("none", Some(Withdrawals::default())),
-            ("shop", Some(withdrawals(&["shop"], &[]))),
-            ("erasures,ann", Some(withdrawals(&["ann"], &[1]))),
+            ("none", declining(&["ann", "shop"], withdrawals(&[], &[]))),
+            ("shop", declining(&["ann"], withdrawals(&["shop"], &[]))),
+            ("erasures,ann", declining(&["shop"], withdrawals(&["ann"], &[1]))),
             ("shpo", None),
             ("none,all", None),
         ] {

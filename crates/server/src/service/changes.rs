@@ -9,6 +9,7 @@ use protocol::{Address, CellId};
 use tokio::time::{Instant, sleep};
 
 use super::directory::Directory;
+use super::usage_gaps;
 use crate::confirmation::confirm;
 use crate::maintenance::LONGEST_SILENCE;
 
@@ -115,7 +116,17 @@ impl Changes {
                      its totals, and for a day no peer would draft a chat's later turns."
                 );
             }
+            let has_no_totals = self.directory.runs_earlier_release().await;
+            if has_no_totals {
+                println!(
+                    "The directory runs release 0.2, which keeps no copy of a cell's daily totals. All that \
+                     {cell} has counted would be lost, unless a backup has it."
+                );
+            }
             confirm("forget it", yes)?;
+            if has_no_totals && listed.stage != Stage::Joining {
+                usage_gaps::note(self.directory.links(), &status, cell).await?;
+            }
         }
         self.order(cell, CellChange::Forget).await
     }

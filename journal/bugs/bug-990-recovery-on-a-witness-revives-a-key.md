@@ -1,0 +1,18 @@
+# Bug 990: a recovery on a witness brought back a revoked key
+
+## How it showed
+An independent check of the core revoked a key while the witness was down, lost the three anchors, and recovered the witness. A gateway that had run throughout then accepted the key.
+
+## Cause
+Gateways told only anchors of their revocations, so the command heard of none. The gateway then replaced its keys with the new ledger's.
+
+## Fix
+A witness now hears gateways' revocations. Anchors tell gateways where the witnesses are, and a gateway dials them while no anchor serves.
+
+That would still miss a gateway which is paused or cut off during the order. So a gateway that follows an operator's order also carries its revocations along, and goes on reporting them, until the ledger has them or an operator has declined them.
+Carrying them for good would bring back [bug 232](bug-232-revoked-operator-revokes-honest-keys.md), so the ledger records what `--repeat` declined. For the same reason a carried revocation reaches no secrets folder, from which a recovery would import it unasked.
+
+It costs one more look-up in an empty map for each request. A carried revocation holds only at that gateway and until it restarts, since a gateway faces the public and may not write to the ledger by itself.
+
+## Test
+`a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds` and `a_revocation_that_a_recovery_lacks_holds_until_an_operator_declines_it`.

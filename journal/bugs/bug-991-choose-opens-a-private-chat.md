@@ -1,0 +1,18 @@
+# Bug 991: `anchors choose` and `recover` opened private chats to peers
+
+## How it showed
+An independent check of the core made a chat private on the side of a split that was then given up. Peers drafted 8 of its 8 next turns.
+
+## Cause
+The commands repeated only revocations and erasures. Only a directory had a rule for records of private chats that may have been lost.
+
+## Fix
+Both commands copy the records of every other ledger that they read. Where records may be in no such log, the ledger gets the record that stands for lost ones, as a directory does, and later turns run as private until it expires after a day.
+An anchor commits that itself before it serves a ledger that was just recovered or had stopped for a rival, since the command would come too late. The command commits it after a rollback, and for a side that still serves or has a silent voter.
+
+Such a turn leaves no record of its own. Recording it was not built: an application whose first message never changes would have stayed private for good. So a chat whose record was lost is open after that day, unless a turn asks for privacy again.
+
+It costs peers' drafts of later turns for a day. A cell does not pay that, since its directory has the records. Nothing can be recorded while a member still runs release 0.2.
+
+## Test
+`a_chat_that_was_private_on_the_side_that_is_given_up_stays_private`, `continued_chats_stay_private_after_a_recovery`, `continued_chats_stay_private_after_a_rollback_is_accepted` and `later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer`.
