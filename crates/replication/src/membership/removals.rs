@@ -41,8 +41,11 @@ pub(super) fn removed_at(members: &Members, id: AnchorId) -> Option<u64> {
     members.nodes().filter_map(|(_, member)| member.removals.get(&id).copied()).max()
 }
 
+/// Release 0.2 recorded a removal without its address, so such an id is barred at every address.
 pub(super) fn is_barred(members: &Members, id: AnchorId, address: &Address) -> bool {
-    members.nodes().any(|(_, member)| bars(member).contains(&(id, address.clone())))
+    let all = members.nodes().flat_map(|(_, member)| bars(member));
+    let addresses = Vec::from_iter(all.filter(|bar| bar.0 == id).map(|(_, address)| address));
+    addresses.contains(address) || (addresses.is_empty() && removed_at(members, id).is_some())
 }
 
 fn bars(keeper: &Member) -> BTreeSet<(AnchorId, Address)> {
@@ -72,4 +75,23 @@ pub(super) fn unlist(
     }
     barred.retain(|(id, _)| removals.contains_key(id));
     keeper.extensions.0.insert(BARS, protocol::encode(&barred));
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::Membership;
+
+    use super::*;
+
+    #[test]
+    fn an_id_that_the_previous_release_removed_is_barred_although_its_address_is_unknown() {
+        let [leader, earlier, later, new] = [0, 1, 2, 3].map(AnchorId);
+        let keeper = Member { removals: [(earlier, 5)].into(), ..Member::default() };
+        let leaver = Member { address: "here".into(), ..Member::default() };
+        let mut nodes = BTreeMap::from([(leader, keeper), (later, leaver)]);
+        unlist(&mut nodes, later, leader, 9);
+        let members = Members::new(None, Membership::new(vec![[leader].into()], nodes).unwrap());
+        let barred = |id| ["here", "there"].map(|address| is_barred(&members, id, &address.into()));
+        assert_eq!([earlier, later, new].map(barred), [[true; 2], [true, false], [false; 2]]);
+    }
 }
