@@ -1,11 +1,12 @@
 //! What a cell's ledger keeps about its directory: a copy of the layout, its leases, and which claims are fenced.
 
+mod claim_copies;
 mod leases;
 
 use std::sync::Arc;
 
 use protocol::CellId;
-use protocol::cells::enrolment::CopyStatus;
+use protocol::cells::enrolment::{CopyStatus, NamedModel};
 use protocol::cells::{Cell, Claim, Layout, Routing, Stage};
 use protocol::history::WriteId;
 use protocol::integrity::{Checked, checksum};
@@ -13,6 +14,7 @@ use protocol::serving::Refusal;
 use protocol::versioned::Since;
 use serde::{Deserialize, Serialize};
 
+use self::claim_copies::ClaimCopies;
 pub(super) use self::leases::HeldLeases;
 use super::checksums::{CheckedMap, Checksummed};
 
@@ -34,6 +36,9 @@ pub(crate) struct Enrolment {
     pub(super) obeys_former_layout: Since<21, bool>,
     /// The latest write that this generation of the directory has told of.
     last_write: Since<21, WriteId>,
+    /// The model that a directory last let the cell serve. One of an earlier release says nothing of that.
+    pub(crate) permitted_model: Since<21, Option<NamedModel>>,
+    pub(crate) claim_copies: Since<21, ClaimCopies>,
 }
 
 impl Enrolment {
@@ -60,7 +65,13 @@ impl Enrolment {
         let layouts = former.former_layout.iter().chain(latest);
         let former_layout =
             layouts.max_by_key(|it| (it.verified().next_cell, it.revision)).cloned();
-        let new = Self { former_layout, ..Self::renewed(None, cell, ancestors, layout)? };
+        let Self { permitted_model, claim_copies, .. } = former.clone();
+        let new = Self {
+            former_layout,
+            permitted_model,
+            claim_copies,
+            ..Self::renewed(None, cell, ancestors, layout)?
+        };
         ancestors.contains(&former.generation).then_some(new)
     }
 
@@ -99,6 +110,18 @@ impl Enrolment {
         let former = self.former_layout.as_ref().filter(|_| *self.obeys_former_layout);
         self.is_listed_as(former.unwrap_or(&self.layout), |it| {
             matches!(it.stage, Stage::Draining | Stage::Leaving) || is_for_default && !it.is_default
+        })
+    }
+
+    /// Whether another cell may serve a different model under the name of `model`, for all that this one knows.
+    pub(crate) fn needs_permission_for(&self, model: &NamedModel) -> bool {
+        let changed = self.permitted_model.as_ref().filter(|&permitted| permitted != model);
+        changed.is_some_and(|permitted| {
+            let mut others = self.layout.cells.iter().filter(|&(&id, _)| id != self.cell);
+            *self.obeys_former_layout
+                || others.any(|(_, it)| {
+                    permitted.fingerprint != model.fingerprint || it.description.model == model.name
+                })
         })
     }
 
@@ -154,8 +177,10 @@ impl Checksummed for Enrolment {
             leases,
             obeys_former_layout,
             last_write,
+            claim_copies,
+            permitted_model,
         } = self;
-        let heard = (export_revision, obeys_former_layout, last_write);
-        checksum(&(cell, generation, floor, leases.revision, heard))
+        let heard = (export_revision, obeys_former_layout, last_write, permitted_model);
+        checksum(&(cell, generation, floor, leases.revision, claim_copies.next_number, heard))
     }
 }
