@@ -46,7 +46,12 @@ async fn an_anchor_with_no_file_descriptors_left_outlasts_its_snapshots() {
     let anchor = cluster.manifest().nodes.remove(0);
     run("prlimit", &["--nofile=3:", "--pid", &anchor.pid.to_string()]);
     let began = Instant::now();
-    while cluster.is_running(&anchor.name) && began.elapsed() < TIMEOUT {
+    // The second warning shows that a snapshot has waited for 10 s.
+    let has_waited = || {
+        let log = std::fs::read_to_string(&anchor.log).unwrap();
+        log.matches("waiting for a file descriptor").count() > 1
+    };
+    while cluster.is_running(&anchor.name) && began.elapsed() < TIMEOUT && !has_waited() {
         ask(&cluster, 0, 20).await;
     }
     let log = std::fs::read_to_string(&anchor.log).unwrap();

@@ -83,7 +83,15 @@ async fn nor_does_it_from_a_pilot_that_was_rolled_back() {
 async fn a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_back() {
     let mut servers = cluster("--stand-in").await;
     let key = servers[0].run("secrets add DIR api-key old").await;
-    let (images, path, _) = write_after_images(&mut servers).await;
+    let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    while_anchors_are_off(&mut servers, |n, it| copy(&["var"], it.root.path(), images[n].path()))
+        .await;
+    let path = store(&servers[0], &key).await;
+    // Whatever the gateway records from now on includes that response.
+    let file = servers[0].root.path().join("etc/draftmesh/secrets/gateway-history.json");
+    let recorded = std::fs::read(&file).ok();
+    store(&servers[0], &key).await;
+    until(async || std::fs::read(&file).ok() != recorded).await;
     for (server, image) in servers.iter_mut().zip(&images) {
         server.stop().await;
         copy(&["var"], image.path(), server.root.path());
