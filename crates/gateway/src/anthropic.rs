@@ -57,7 +57,8 @@ pub(crate) async fn create_message(
     cut_off::note_wait_for(&reply);
 
     let headers = stream_headers(&reply.opened, reply.cell);
-    let reply = MessageReply::new(reply, stream.id, max_tokens, display);
+    let id = reply.stream;
+    let reply = MessageReply::new(reply, id, max_tokens, display);
     let body = match streamed {
         true => sse::respond(MessageEvents::after(reading.seen.0, reply).await?),
         false => reply.whole().await?,
