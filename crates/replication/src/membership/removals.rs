@@ -7,7 +7,7 @@
 //!   older than the removal of its id is refused.
 //! - An erased machine has only its settings, which would join it again at its next boot. So the id and the
 //!   address under which it was listed are *barred*. A founder needs that too, since it may have been a pilot
-//! or have been invited again.
+//!   or have been invited again.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -104,7 +104,12 @@ async fn list_differences(
 ) -> Result<Withdrawals> {
     let mut found = Withdrawals::default();
     for side in &choice.given_up {
-        println!("{}", describe(side));
+        if side.ledger == choice.kept {
+            let holders = names(&side.anchors);
+            println!("It was rolled back, and the later copy on {holders} would be deleted.");
+        } else {
+            println!("{}", describe(side));
+        }
         let other = order.read_copies(&side.addresses).await?;
         print_losses(&other, kept);
         let only_there = only_in(&other, kept);
