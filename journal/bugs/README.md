@@ -79,15 +79,15 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [68](bug-68-liars-stop-own-drafts.md): liars that reconnected switched off an anchor's own drafts.
 - [69](bug-69-echoed-forced-tokens.md): a peer that echoed forced tokens made a reply with a schema 4 times slower.
 - [70](bug-70-private-chats-and-selective-peers.md): one private chat switched off the defence against selective peers.
-- [71](bug-71-short-replies.md) (open): short replies took more than 1.2 times as long with bad peers.
+- [71](bug-71-short-replies.md): short replies took more than 1.2 times as long with bad peers.
 - [72](bug-72-pongs-of-zeros.md): pongs of zeros escaped the limit on messages that were not asked for.
 - [73](bug-73-slow-anchors-admit-too-much.md): under overload, slow anchors admitted too much.
 - [74](bug-74-slow-disks-stretch-retention.md): on slow disks, text was kept four times as long as `--retention`.
-- [75](bug-75-long-pause-after-forced-recovery.md) (open): a forced recovery paused replies for over 8.5 s.
+- [75](bug-75-long-pause-after-forced-recovery.md): a forced recovery paused replies for over 8.5 s.
 - [76](bug-76-long-failover-on-gigabit-ethernet.md): on Gigabit Ethernet, one anchor's loss paused replies for about 2 s.
 - [77](bug-77-lost-link-pauses-replies.md): the loss of one gateway's link to one anchor paused replies.
-- [78](bug-78-two-voters-then-a-crash.md) (open): after one anchor's long absence, another's crash stopped the service.
-- [79](bug-79-restart-after-a-death.md) (open): two of three serve nothing if one restarts just after another's death.
+- [78](bug-78-two-voters-then-a-crash.md): after one anchor's long absence, another's crash stopped the service.
+- [79](bug-79-restart-after-a-death.md): two of three serve nothing if one restarts just after another's death.
 - [80](bug-80-decision-applied-to-another-request.md): the leader's decision on one request could be applied to another.
 - [81](bug-81-pause-before-the-answer.md): a reply was lost if its gateway was paused while the stream was being opened.
 - [82](bug-82-repeat-after-a-revival.md): a repeat got 422 once the response that it continued had been revived.
@@ -96,8 +96,8 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [86](bug-86-thief-answers-for-a-recipient.md): a thief on the path of `rotate --revoke-old` could answer for a recipient.
 - [87](bug-87-gateway-replaces-the-anchors-files.md): a gateway could replace the anchor's files, and so become an anchor.
 - [88](bug-88-one-anchor-keeps-a-model-that-two-cannot-start.md): one anchor held the cluster to a model that the other two could not start.
-- [89](bug-89-crash-beside-a-hung-voter.md) (open): two of three serve nothing if one restarts while the third is hung.
-- [90](bug-90-trusted-disk-lost-beside-a-dead-voter.md) (open): with `--trust-disk`, an anchor that loses its disk waits for a third that is long dead.
+- [89](bug-89-crash-beside-a-hung-voter.md): two of three serve nothing if one restarts while the third is hung.
+- [90](bug-90-trusted-disk-lost-beside-a-dead-voter.md): with `--trust-disk`, an anchor that loses its disk waits for a third that is long dead.
 - [91](bug-91-returning-voters-split-the-ledger.md): voters that returned together served beside the learner that had been recovered.
 - [93](bug-93-wrong-clock-in-a-recovery.md) (closed since): a wrong clock made anchors give up what they had committed after a recovery's order.
 - [94](bug-94-recovery-overlooks-a-log-set-aside.md): a recovery overlooked a survivor's log that had been set aside.
@@ -122,8 +122,8 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
 - [143](bug-143-copy-brought-back-stays.md): a copy of a ledger that the operator brought back was never deleted.
 - [144](bug-144-restored-pilot-serves-within-reach.md): a restored pilot served from its old image although the others could reach it.
-- [145](bug-145-two-lost-disks-need-an-operator.md) (open): if most voters lose their disks at once, service waits for an operator.
-- [146](bug-146-death-while-a-vote-is-returned.md) (open): service stops if an anchor dies while one that has just restarted is getting its vote back.
+- [145](bug-145-two-lost-disks-need-an-operator.md): if most voters lose their disks at once, service waits for an operator.
+- [146](bug-146-death-while-a-vote-is-returned.md): service stops if an anchor dies while one that has just restarted is getting its vote back.
 - [147](bug-147-interrupted-founding-needs-an-operator.md): a founding that was interrupted just after its first command waited for an operator.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
 - [149](bug-149-live-gateway-taken-for-dead.md): a gateway that was only cut off was taken for dead, and its client lost its reply.
@@ -142,27 +142,27 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [165](bug-165-full-records-lose-tombstones.md): when the tombstones were full, an erased request could start again.
 - [166](bug-166-stopped-anchor-keeps-text.md) (outside the promises): a stopped anchor keeps text past the retention.
 - [167](bug-167-gateway-misses-every-replacement.md) (outside the promises): a gateway that is away while all its anchors are replaced never finds the cluster.
-- [168](bug-168-returning-anchor-gets-no-share.md) (open): with very few peers, an anchor that returns gets no new streams.
+- [168](bug-168-returning-anchor-gets-no-share.md): with very few peers, an anchor that returns gets no new streams.
 - [169](bug-169-accepted-replies-give-way.md): an accepted stream was ended when no anchor was large enough for it.
 - [170](bug-170-lulls-between-bursts-end-a-stream.md): lulls between crashes with another cause still ended innocent streams.
 - [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [172](bug-172-partial-copy-hides-a-lost-disk.md): a voter that had copied only part of the log hid the loss of its disk, and commits were silently lost.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
-- [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay prompts over 128 KiB and other slow ones, and that dozens of accounts can still delay any.
+- [176](bug-176-first-slow-prompts-delay-others.md): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay prompts over 128 KiB and other slow ones, and that dozens of accounts can still delay any.
 - [177](bug-177-gateways-follow-a-restored-pilot.md): the intact servers' gateways followed a restored pilot, and then shut out their own anchors.
 - [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
 - [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
 - [181](bug-181-sound-replica-is-overwritten.md): a sound voter that fell behind a corrupt leader was overwritten.
 - [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
-- [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
+- [183](bug-183-numbers-that-doubles-round.md): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
 - [185](bug-185-new-costly-replies-delay-a-rebuild.md): a key's new costly replies delayed its replies that rebuild. Long calls now run in slices.
 - [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (outside the promises): crashes with another cause can mimic a deadly stream, or hide one.
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
 - [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.
-- [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream waits without limit for room in caches that have shrunk.
+- [193](bug-193-stranded-stream-waits-without-limit.md): a stream waits without limit for room in caches that have shrunk.
 - [194](bug-194-slow-disks-stretch-the-grace.md): on slow disks, a stream that no one read ran on long after its grace.
 - [195](bug-195-hung-gateway-is-killed.md): a client that waited on a hung gateway lost its reply when that gateway was killed.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
@@ -196,7 +196,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
 - [242](bug-242-requests-copy-the-page.md): each request took its own copy of the chat page's settings.
 - [244](bug-244-anchor-takes-up-drafting-too-late.md): after very good peers, an anchor took up its own drafting too late.
-- [245](bug-245-own-drafts-that-turn-costly.md) (open): an anchor's own drafts keep too small a reserve against wrong costs.
+- [245](bug-245-own-drafts-that-turn-costly.md): an anchor's own drafts keep too small a reserve against wrong costs.
 - [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
 - [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
 - [249](bug-249-empty-messages-fill-the-tokenizers-queue.md): requests to `/tokenize` with thousands of empty messages filled an anchor's memory.
@@ -257,8 +257,8 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (closed since): a dead gateway's reader that is attached late keeps a response that has been sent.
 - [414](bug-414-failover-takes-many-slow-commits.md) (open): a failover takes over 5 s where commits take about a second.
 - [421](bug-421-restarts-put-off-compaction.md): an anchor that kept restarting never compacted its log, and kept erased text.
-- [435](bug-435-three-crashes-without-shared-memory.md) (open): without shared memory, three crashes in turn pause replies for over 5 s.
-- [436](bug-436-full-ledger-passes-the-memory-limit.md) (open): a full ledger takes an anchor past 1.5 GiB.
+- [435](bug-435-three-crashes-without-shared-memory.md): without shared memory, three crashes in turn pause replies for over 5 s.
+- [436](bug-436-full-ledger-passes-the-memory-limit.md): a full ledger takes an anchor past 1.5 GiB.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
 - [443](bug-443-old-copy-hides-a-second-lost-disk.md) (outside the promises): an old copy of one disk hides the loss of a second.
 - [449](bug-449-pipe-in-the-place-of-a-marker.md): a pipe or a link in the place of a gateway's file was opened by its anchor.
@@ -350,45 +350,45 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [609](bug-609-recovery-with-no-head-start.md) (open): a recovery that is forced at once pauses replies for too long.
 - [610](bug-610-overbooked-host.md) (open): replies pause on an overbooked host.
 - [611](bug-611-unstreamed-reply-in-an-overload.md) (open): an unstreamed reply takes over 90 s in an overload.
-- [612](bug-612-full-ledger-and-full-grammars.md) (open): a full ledger and full grammars pass 1.5 GiB.
+- [612](bug-612-full-ledger-and-full-grammars.md): a full ledger and full grammars pass 1.5 GiB.
 - [613](bug-613-short-reply-and-costly-drafts.md) (open): drafts that turn costly slow a reply that ends early.
-- [614](bug-614-cost-that-looks-like-noise.md) (open): the cost of drafts goes unseen in a larger batch.
-- [615](bug-615-very-short-replies-and-selective-peers.md) (open): selective peers slow very short replies.
+- [614](bug-614-cost-that-looks-like-noise.md): the cost of drafts goes unseen in a larger batch.
+- [615](bug-615-very-short-replies-and-selective-peers.md): selective peers slow very short replies.
 - [616](bug-616-thousands-of-hostile-peers.md) (open): thousands of hostile connections slow anchors.
-- [617](bug-617-slow-newcomers-open-chats.md) (open): hostile newcomers read four times their share of the chats.
+- [617](bug-617-slow-newcomers-open-chats.md): hostile newcomers read four times their share of the chats.
 - [618](bug-618-hostile-peers-on-few-cores.md) (open): hostile peers slow short replies where cores are short.
 - [620](bug-620-returning-anchor-gets-no-streams.md): with few peers, an anchor that returned got no new streams.
-- [621](bug-621-one-key-fills-the-cache.md) (open): one key's long replies have others refused.
+- [621](bug-621-one-key-fills-the-cache.md): one key's long replies have others refused.
 - [622](bug-622-slow-prompts-delay-others.md) (open): slow prompts delay those of other accounts.
-- [623](bug-623-schemas-that-turn-costly-together.md) (open): schemas that turn costly together pause their key's other replies.
-- [624](bug-624-system-prompt-charged-to-an-address.md) (open): an address is charged for the operator's system prompt.
+- [623](bug-623-schemas-that-turn-costly-together.md): schemas that turn costly together pause their key's other replies.
+- [624](bug-624-system-prompt-charged-to-an-address.md): an address is charged for the operator's system prompt.
 - [628](bug-628-same-name-is-one-row.md) (open): terminals with one join token and host name are listed as one.
-- [629](bug-629-forgotten-cells-totals-vanish.md) (open): a forgotten cell's totals and terminals vanished.
+- [629](bug-629-forgotten-cells-totals-vanish.md): a forgotten cell's totals and terminals vanished.
 - [630](bug-630-counts-out-by-a-pass.md) (open): terminals' counts of tokens can be out by one pass.
 - [631](bug-631-no-drafts-for-long-texts.md): a terminal sends no drafts for a text that is too long for its memory.
-- [632](bug-632-newcomers-wait-for-a-trial.md) (open): newcomers wait for a trial after others have left.
-- [633](bug-633-honest-peers-quarantined.md) (open): honest peers are quarantined.
+- [632](bug-632-newcomers-wait-for-a-trial.md): newcomers wait for a trial after others have left.
+- [633](bug-633-honest-peers-quarantined.md): honest peers are quarantined.
 - [637](bug-637-prediction-overstates-peers.md) (open): `predict` overstates what peers gain under load.
 - [639](bug-639-forgotten-cells-key-gets-a-second-reply.md) (open): a forgotten cell's key got a second reply.
-- [640](bug-640-slow-cell-keeps-a-keys-places.md) (open): a key within its limit is refused beside a slow cell (open).
+- [640](bug-640-slow-cell-keeps-a-keys-places.md) (open): a key within its limit is refused beside a slow cell.
 - [642](bug-642-replaced-directory-denies-a-new-key.md): a gateway took the word of a directory that had been replaced.
 - [643](bug-643-erased-key-of-a-future-cell.md): an erased key of a cell yet to come started a stream.
 - [644](bug-644-two-clusters-added-as-one.md): `cells add` of two clusters added one.
-- [645](bug-645-lost-cell-keeps-a-keys-places.md) (open): a lost cell keeps a key's places (open).
-- [646](bug-646-request-on-its-way-to-a-lost-cell.md) (open): a request on its way to a cell that is lost gets 503.
+- [645](bug-645-lost-cell-keeps-a-keys-places.md) (open): a lost cell keeps a key's places.
+- [646](bug-646-request-on-its-way-to-a-lost-cell.md): a request on its way to a cell that is lost gets 503.
 - [647](bug-647-fourth-cell-is-not-tried.md): a request got 429 although a fourth cell had room.
-- [648](bug-648-private-chat-needs-the-directory.md) (open): a chat page with no peers cannot begin a chat without the directory (open).
+- [648](bug-648-private-chat-needs-the-directory.md): a chat page with no peers cannot begin a chat without the directory.
 - [649](bug-649-served-model-denied-under-a-cells-key.md): a served model got 404 under another cell's key.
-- [652](bug-652-doctor-and-status-miss-cells.md) (open): `doctor` and `status` left parts of a service out.
+- [652](bug-652-doctor-and-status-miss-cells.md): `doctor` and `status` left parts of a service out.
 - [653](bug-653-targets-assume-the-packages-ports.md): `cells targets` assumed the package's ports.
 - [654](bug-654-embedding-files-in-turn.md): gateways that never ran together gave different vectors under one name.
 - [655](bug-655-one-gateway-stops-all.md): a gateway with other files stopped embeddings on all.
 - [656](bug-656-doctor-and-embeddings.md): `doctor` did not check embeddings.
-- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused (open).
+- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused.
 - [659](bug-659-lenient-tool-refused.md): a tool that is not strict could be refused.
-- [660](bug-660-comma-with-no-key.md) (open): a comma was allowed that no key could follow.
-- [662](bug-662-hang-up-overtakes-its-request.md) (open): a cancellation that overtakes its own request cancels nothing.
-- [663](bug-663-jinja2-differences.md) (open): some templates rendered otherwise than in Jinja2.
+- [660](bug-660-comma-with-no-key.md): a comma was allowed that no key could follow.
+- [662](bug-662-hang-up-overtakes-its-request.md): a cancellation that overtakes its own request cancels nothing.
+- [663](bug-663-jinja2-differences.md): some templates rendered otherwise than in Jinja2.
 - [664](bug-664-ignored-names-and-fields.md): a message's `name` and five other fields were ignored.
 - [665](bug-665-dropped-bytes.md): a byte with no token was dropped from the prompt.
 - [666](bug-666-refused-chat-joined.md): a chat that its template refused was joined into one turn.
@@ -400,23 +400,23 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [673](bug-673-two-anchors-with-one-number.md): `anchors choose` saw only one of two anchors with the same number.
 - [674](bug-674-left-out-quorum-resumes.md): a quorum that a recovery left out resumed serving.
 - [675](bug-675-left-out-anchor-with-a-later-term.md) (open): an anchor that a recovery left out needs an operator if its entries are of a later term.
-- [676](bug-676-only-64-ancestors.md) (open): a disk from before a pilot's last 64 starts needs an operator.
+- [676](bug-676-only-64-ancestors.md): a disk from before a pilot's last 64 starts needs an operator.
 - [677](bug-677-gateway-accepts-a-lost-key.md): a running gateway accepted a key that a rollback had lost.
 - [678](bug-678-join-lacks-named-files.md): `join` lacks the files that the settings name.
 - [679](bug-679-damaged-files-keep-text.md) (open): `damaged-*` files kept text past the retention.
 - [680](bug-680-outvoted-before-the-first-snapshot.md): a faulty release was outvoted over and over in a new ledger's first minutes.
-- [681](bug-681-short-drain-leaves-no-event.md) (open): a short drain leaves no event.
+- [681](bug-681-short-drain-leaves-no-event.md): a short drain leaves no event.
 - [682](bug-682-click-misses-while-scrolling.md): a click on the chat page missed while a reply scrolled it.
-- [683](bug-683-question-blamed-for-the-system-prompt.md) (open): the chat page blames the question for an overlong system prompt.
+- [683](bug-683-question-blamed-for-the-system-prompt.md): the chat page blames the question for an overlong system prompt.
 - [684](bug-684-unclear-error-for-a-limit.md): a limit above 2^32 - 1 got an unclear message.
-- [685](bug-685-no-descriptors-at-a-snapshot.md) (open): an anchor with no file descriptors left exits.
+- [685](bug-685-no-descriptors-at-a-snapshot.md): an anchor with no file descriptors left exits.
 - [686](bug-686-no-room-for-the-probe.md): `draftmesh model` showed a panic.
 - [687](bug-687-waiting-anchors-listed-as-down.md): `anchors list` showed anchors as down that were refusing an old ledger.
 - [688](bug-688-commit-of-another-repository.md): `--version` named another repository's commit.
 - [689](bug-689-anchor-restarted-as-a-witness.md): an anchor that was restarted as a witness stayed recorded as a dead anchor.
 - [690](bug-690-list-outwaits-its-limit.md): `anchors list` stayed silent for longer than its `--wait`.
 - [691](bug-691-key-named-like-a-total.md): a key could be named like a row of totals.
-- [692](bug-692-checker-misnames-a-cell.md) (open): the simulation's seed 11000038 fails (open).
+- [692](bug-692-checker-misnames-a-cell.md) (open): the simulation's seed 11000038 fails.
 - [693](bug-693-tests-depend-on-the-free-disk.md): three tests needed 10 GiB of free disk.
 - [700](bug-700-one-site-commits-alone.md): one of three sites could commit alone.
 - [701](bug-701-witness-with-no-fourth-vote.md): a witness on exactly three sites gave no fourth vote.
@@ -425,9 +425,9 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [704](bug-704-restore-prefers-older-certificates.md): `restore` prefers an older folder's certificates.
 - [705](bug-705-restore-revives-a-key-it-should-revoke.md): `restore --revoke NAME` leaves that key working.
 - [706](bug-706-restore-overwrites-a-witness.md): `restore` overwrites what survives on a witness.
-- [707](bug-707-new-cluster-founds-a-second-service.md) (open): a new cluster founded a second service with the same keys.
+- [707](bug-707-new-cluster-founds-a-second-service.md): a new cluster founded a second service with the same keys.
 - [708](bug-708-recovered-directory-changes-keys-early.md): a recovered directory changed keys before it had read every cell.
-- [709](bug-709-upgrade-drops-a-gateways-revocation.md) (open): an upgrade drops a revocation that only a gateway's machine holds (open).
+- [709](bug-709-upgrade-drops-a-gateways-revocation.md): an upgrade drops a revocation that only a gateway's machine holds.
 - [710](bug-710-terminal-forgets-a-revocation.md): a terminal forgets at each restart that a certificate was revoked.
 - [711](bug-711-stale-anchor-serves-a-revoked-token.md): a stale anchor sends weights to a revoked join token.
 - [712](bug-712-container-backup-empties-the-last.md): a failed backup in a container empties the last good one.
@@ -436,7 +436,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [715](bug-715-restore-beside-live-anchors.md) (open): `restore` founds a second cluster beside serving anchors.
 - [716](bug-716-restore-takes-refusal-for-death.md): `restore` takes anchors that refuse its certificate for dead.
 - [717](bug-717-repeated-restore-makes-one-server.md): a repeated `restore` reports three servers and has made one.
-- [718](bug-718-rotation-drops-a-name.md) (open): `secrets rotate` drops a name that was added before.
+- [718](bug-718-rotation-drops-a-name.md): `secrets rotate` drops a name that was added before.
 - [719](bug-719-terminals-counts-lost.md): a removal or an orderly stop loses terminals' counts.
 - [720](bug-720-stale-revoke-dialog.md): a stale Revoke dialog revoked another operator's new key.
 - [721](bug-721-joined-turns-change-a-chats-id.md): a private chat on `/v1/messages` reached peers if the user wrote twice in a row.
@@ -450,7 +450,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [729](bug-729-transports-join-two-responses.md): both transports joined the start of one response to the rest of another.
 - [730](bug-730-stale-claim-picks-another-model.md): a refused request's claim sent `default` to another model.
 - [731](bug-731-retry-starts-in-a-drained-cell.md): a retry started in a drained cell.
-- [732](bug-732-one-key-starts-two-streams.md) (open): one `Idempotency-Key` starts both a chat and a response (open).
+- [732](bug-732-one-key-starts-two-streams.md): one `Idempotency-Key` starts both a chat and a response.
 - [733](bug-733-cut-off-site-denies-a-new-key.md): a site that was cut off denied a new key and a served model.
 - [734](bug-734-cut-off-site-ignores-the-page.md): a site that was cut off ignored a confirmed change of the page.
 - [735](bug-735-cut-off-site-ignores-the-default.md): a site that was cut off ignored `cells default`.
@@ -459,10 +459,10 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [738](bug-738-damaged-cache.md): a damaged download was converted, or served for embeddings.
 - [739](bug-739-adapter-ignored.md): a LoRA adapter was ignored.
 - [740](bug-740-unnamed-end-tokens.md) (open): replies ended at tokens that the checkpoint does not name.
-- [741](bug-741-named-tokens.md) (open): a template got the wrong special tokens.
+- [741](bug-741-named-tokens.md): a template got the wrong special tokens.
 - [742](bug-742-embedding-settings.md): an embedding model's own settings were ignored.
 - [743](bug-743-other-owner.md): another owner's embedding model of the same name was answered.
-- [744](bug-744-unlisted-merges.md) (open): the tokenizer made merges that are not listed.
+- [744](bug-744-unlisted-merges.md): the tokenizer made merges that are not listed.
 - [745](bug-745-deep-schema-not-enforced.md): a deeply nested schema was accepted and not enforced.
 - [746](bug-746-inner-fields-of-messages.md): inner fields of Anthropic's API were dropped.
 - [747](bug-747-long-number-in-a-call.md): a long number in an earlier call was rounded.
@@ -473,16 +473,16 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [752](bug-752-stop-strings-matched-two-ways.md): stop strings were matched in two ways.
 - [753](bug-753-created-keeps-the-clock-of-the-start.md): `created` kept the clock of the anchor's start.
 - [754](bug-754-recovery-on-a-witness-alone.md): `anchors recover` on a witness alone said that the cluster was serving.
-- [755](bug-755-dashboards-wrong-figures.md) (open): the dashboard showed wrong figures with no warning.
+- [755](bug-755-dashboards-wrong-figures.md): the dashboard showed wrong figures with no warning.
 - [756](bug-756-abandoned-embeddings.md): abandoned embeddings were not in the daily totals.
 - [757](bug-757-forgotten-terminal-returns.md): a forgotten terminal comes back as blocked.
-- [758](bug-758-drained-anchors-called-no-quorum.md) (open): a ledger that has a quorum is said to have none (open).
+- [758](bug-758-drained-anchors-called-no-quorum.md): a ledger that has a quorum is said to have none.
 - [759](bug-759-handover-to-an-anchor-that-cannot-win.md): a witness handed every election to an anchor that could not win.
 - [760](bug-760-distant-witness-keeps-leading.md): a distant witness kept the leadership, and nothing was served.
 - [761](bug-761-anchor-that-cannot-dial-out.md): an anchor that could not dial out stopped the other three.
 - [762](bug-762-witness-restart-beside-a-hung-anchor.md): a witness's orderly restart beside a hung anchor stopped the service.
 - [763](bug-763-refused-removal-drains.md): a refused removal left the anchor drained.
-- [764](bug-764-shared-prompts-after-a-failover.md) (open): shared prompts do not fit after a failover.
+- [764](bug-764-shared-prompts-after-a-failover.md): shared prompts do not fit after a failover.
 - [765](bug-765-unread-lists-of-terminals.md): unread lists of terminals took a gateway to 1.9 GiB.
 - [766](bug-766-few-open-files.md): idle connections locked out a gateway that may open only 4,096 files.
 - [767](bug-767-choices-that-never-fit.md): requests that could never fit got 429 for ever.
@@ -500,8 +500,8 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [779](bug-779-backup-fails-on-utf-16.md): `backup` fails on settings in UTF-16.
 - [780](bug-780-cached-embedding-model.md): a cached embedding model was refused offline.
 - [781](bug-781-idempotency-key-lifts-a-quota.md): an `Idempotency-Key` lifted the quota for tokenizing.
-- [782](bug-782-mass-revocation-pauses-replies.md) (open): a mass revocation pauses replies.
-- [783](bug-783-lone-anchor-of-a-site.md) (open): the loss of an anchor that is alone on its site pauses replies for longer (open).
+- [782](bug-782-mass-revocation-pauses-replies.md): a mass revocation pauses replies.
+- [783](bug-783-lone-anchor-of-a-site.md): the loss of an anchor that is alone on its site pauses replies for longer.
 - [784](bug-784-tests-changed-with-no-second-reader.md) (open): seven changes to tests had no second reader.
 - [785](bug-785-tests-that-were-looser-and-accepted.md) (open): six changes to tests were "looser, and accepted".
 - [900](bug-900-chat-that-the-assistant-opens.md): a private chat that the assistant opened reached peers at its first question.
@@ -515,37 +515,77 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [908](bug-908-deletion-that-never-happened.md): a transport confirmed a deletion that never happened.
 - [909](bug-909-message-resumed-from-its-last-id.md): the transports failed to resume a message from its last id.
 - [910](bug-910-inner-fields-of-responses.md): inner fields of the Responses API were dropped.
-- [911](bug-911-model-that-hangs-again.md) (open): a model that hangs again keeps its streams.
-- [912](bug-912-hung-grammar-worker.md) (open): a hung grammar worker pauses replies.
-- [913](bug-913-hung-template-worker.md) (open): a hung template worker has requests refused.
-- [914](bug-914-trusted-disks-that-stall.md) (open): trusted disks that stall pause replies for too long.
+- [911](bug-911-model-that-hangs-again.md): a model that hangs again keeps its streams.
+- [912](bug-912-hung-grammar-worker.md): a hung grammar worker pauses replies.
+- [913](bug-913-hung-template-worker.md): a hung template worker has requests refused.
+- [914](bug-914-trusted-disks-that-stall.md): trusted disks that stall pause replies for too long.
 - [915](bug-915-more-choices-than-at-once.md): more choices than a key's `--at-once` got 429 for ever.
 - [916](bug-916-leader-on-a-congested-link.md) (open): a leader behind a congested link kept leading (partly open).
 - [917](bug-917-distant-leader-cannot-be-removed.md): a distant leader could not be removed.
 - [918](bug-918-slow-witness-and-one-crash.md) (open): a slow witness and one crash had most requests refused.
-- [919](bug-919-metadata-in-another-order.md) (open): a repeat of a response gets 422 if its `metadata` is in another order.
+- [919](bug-919-metadata-in-another-order.md): a repeat of a response gets 422 if its `metadata` is in another order.
 - [920](bug-920-recovered-directory-drops-a-live-cell.md): a recovered directory dropped a live cell.
 - [921](bug-921-forgotten-cell-returns-with-erased-replies.md): an erased reply returned with its forgotten cell.
 - [922](bug-922-new-directory-shows-one-default-cell.md): a new directory sent `default` to another model.
 - [923](bug-923-two-models-under-one-name.md): two models answered under one name.
 - [924](bug-924-restore-drops-a-survivors-privacy.md): a restore drops a surviving server's privacy.
-- [925](bug-925-cell-invited-from-the-directory-is-open.md) (open): a cell invited from the directory lacks the service's privacy (open).
-- [926](bug-926-backup-to-a-link.md) (open): a backup to a symbolic link leaves the safe copy old (open).
+- [925](bug-925-cell-invited-from-the-directory-is-open.md): a cell invited from the directory lacks the service's privacy.
+- [926](bug-926-backup-to-a-link.md): a backup to a symbolic link leaves the safe copy old.
 - [927](bug-927-stale-restore-overwrites-a-live-server.md): an interrupted restore later overwrites a live server.
 - [928](bug-928-restore-with-a-chat-template-hangs.md): a restore with a chat template hangs.
-- [929](bug-929-cells-invite-ignores-its-model.md) (open): `cells invite` ignores `--model` for a removed cell's machines (open).
-- [930](bug-930-failed-change-says-nothing-was-changed.md) (open): a failed change of model says that nothing was changed (open).
-- [931](bug-931-status-asks-only-the-inviter.md) (open): `status` on a machine of the directory asks only its inviter (open).
+- [929](bug-929-cells-invite-ignores-its-model.md): `cells invite` ignores `--model` for a removed cell's machines.
+- [930](bug-930-failed-change-says-nothing-was-changed.md): a failed change of model says that nothing was changed.
+- [931](bug-931-status-asks-only-the-inviter.md): `status` on a machine of the directory asks only its inviter.
 - [932](bug-932-terminals-tokens-double.md): terminals' tokens doubled when a cell was added again.
-- [933](bug-933-only-connected-voter-is-behind.md) (open): no leader is elected if only one voter reaches a quorum, and its log is behind (open).
+- [933](bug-933-only-connected-voter-is-behind.md): no leader is elected if only one voter reaches a quorum, and its log is behind.
 - [934](bug-934-backup-revives-a-deleted-environment.md): a backup kept a deleted `environment` file, which opened private chats after a restore.
-- [935](bug-935-backup-omits-the-privacy-in-force.md) (open): a backup omits the privacy that another server imposes (open).
-- [936](bug-936-restarted-cell-has-other-weights.md) (open): a restarted cell serves other weights under another cell's name (open).
-- [937](bug-937-two-cells-added-together-share-a-name.md) (open): two cells that are added together give one name to two models (open).
-- [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md) (open): a rolled-back directory that is chosen disagrees with its cells (open).
+- [935](bug-935-backup-omits-the-privacy-in-force.md): a backup omits the privacy that another server imposes.
+- [936](bug-936-restarted-cell-has-other-weights.md): a restarted cell serves other weights under another cell's name.
+- [937](bug-937-two-cells-added-together-share-a-name.md): two cells that are added together give one name to two models.
+- [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md): a rolled-back directory that is chosen disagrees with its cells.
 - [939](bug-939-accepted-rollback-and-erasures.md): accepting a rollback did not say that erased replies had come back.
 - [940](bug-940-choice-is-forgotten.md) (open): a ledger that was given up displaced the chosen one.
 - [941](bug-941-emptied-rival.md): emptying the rival's disk did not end a split.
-- [942](bug-942-greeting-gets-400.md) (open): a chat that opened with the assistant's greeting got 400.
+- [942](bug-942-greeting-gets-400.md): a chat that opened with the assistant's greeting got 400.
 - [943](bug-943-cache-without-blobs-calls-the-hub.md): a cache without blobs called the hub at every start.
 - [944](bug-944-unread-file-stops-embeddings.md): a file that nothing reads stopped embeddings.
+- [945](bug-945-greeted-chat-opens-after-an-outage.md): a private chat that began with a greeting became open after an outage of the directory.
+- [946](bug-946-rollback-to-before-the-upgrade.md): a rollback to before the upgrade went unnoticed.
+- [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocked every restart while a site was down.
+- [948](bug-948-later-disks-are-overwritten.md): later disks that were put back one at a time were overwritten.
+- [949](bug-949-removed-founder-joins-again.md): a removed and erased founder joined again.
+- [950](bug-950-doctor-misses-a-full-secrets-disk.md): `doctor` passed although the secrets folder's disk was full.
+- [951](bug-951-advice-to-move-a-restore-fails.md): the advice to move a restore led to another refusal.
+- [952](bug-952-model-change-cannot-finish.md): `model --cell` changed one cell of an order that could never finish.
+- [953](bug-953-backup-in-a-removed-cell.md): a backup in a removed cell left out later cells.
+- [954](bug-954-restore-refuses-beside-a-starting-anchor.md): `restore` took an earlier attempt's anchor for the old cluster.
+- [955](bug-955-first-question-opens-after-a-double-loss.md): a private chat's first question ran as open after its cell and the directory were lost.
+- [960](bug-960-gateway-between-two-replaced-ledgers.md): a gateway crashed between two ledgers that had replaced each other.
+- [975](bug-975-restore-shares-withheld-weights.md): a restore shared weights that the surviving servers withheld.
+- [976](bug-976-restore-ignores-a-witnesses-privacy.md): a restore ignored the privacy that survived on a witness.
+- [977](bug-977-restore-overwrites-the-operator-key.md): a restore overwrote the only operator key that worked.
+- [978](bug-978-cells-init-fails-beside-a-witness.md): a cluster with a witness could not become a cell.
+- [979](bug-979-dashboard-discards-typed-settings.md): the dashboard discarded typed settings after a conflict.
+- [980](bug-980-new-peers-read-a-chat-after-private.md): new peers were sent a chat after Private was pressed.
+- [981](bug-981-python-transport-cannot-send-a-slow-upload.md): the Python transports could not send a body whose upload took over 10 s.
+- [982](bug-982-dead-http-2-connection-is-kept.md): the JavaScript transport sent every attempt down a dead HTTP/2 connection.
+- [983](bug-983-cut-thought-is-no-turn.md): a response that was cut while it reasoned was no turn of its conversation.
+- [984](bug-984-stopping-gateway-cuts-embeddings.md): a stopping gateway cut a batch of embeddings that was advancing.
+- [985](bug-985-client-stays-with-a-cut-off-gateway.md): a client never left a gateway that was cut off from every anchor.
+- [986](bug-986-page-resumes-without-its-tag.md): the chat page could join two replies.
+- [987](bug-987-page-forgets-a-refused-key.md): End chat left a stream whose key had been answered with an offer.
+- [988](bug-988-dashboard-gives-up-a-slow-save.md): the dashboard gave up a save whose upload took over 15 s.
+- [989](bug-989-erased-repeat-blames-its-parent.md): a repeat of an erased response got 400 if its parent was gone too.
+- [990](bug-990-recovery-on-a-witness-revives-a-key.md): a recovery on a witness brought back a revoked key.
+- [991](bug-991-choose-opens-a-private-chat.md): `anchors choose` and `recover` opened private chats to peers.
+- [992](bug-992-slow-snapshot-never-catches-up.md): an anchor behind a slow link was sent one snapshot after another.
+- [993](bug-993-rollback-overwrites-a-learner.md): a rollback of the voters overwrote a learner's later copy.
+- [994](bug-994-gateway-misses-the-choice.md): a gateway that missed a choice stayed down.
+- [995](bug-995-restore-misses-another-cells-witness.md): `restore` founded a cluster beside another cell's witness.
+- [996](bug-996-recovery-of-a-cell-misses-its-witness.md): `anchors recover --cell` missed that cell's witness.
+- [997](bug-997-restore-forgets-embedding-models.md): one embedding model's name gave other vectors after a restore.
+- [998](bug-998-terminals-miss-a-new-cell.md): joined terminals did not hear of a new cell.
+- [1000](bug-1000-one-folder-ahead-of-a-serving-ledger.md): no command brought back the keys that one anchor's folder had.
+- [1001](bug-1001-drain-of-a-directory-node.md): `anchors drain N --directory` said that the node was not in the cluster.
+- [1002](bug-1002-removed-under-the-release-rejoins.md): a server that release 0.2 had removed joined again after the upgrade.
+- [1003](bug-1003-forget-beside-an-old-directory.md): `cells forget` beside a directory of release 0.2 lost totals in silence.

@@ -6,7 +6,7 @@ It is left from [bug 390](bug-390-slow-commits-stretch-a-lease.md). No token is 
 In simulated time, one of three whole anchors was cut off while every sync took 500 ms, so that a commit took 1 s. Its replies paused for 7.0 s, against the 5 s of promise A8. With syncs of 700 ms they paused for 9.8 s.
 
 Commits of about 650 ms are enough if the silent anchor has the longest lease, of 2 s, because it still stores entries or the network has stalled lately. That lease gave pauses of up to 5.7 s on real processes.
-An independent tester later saw it with commits of about 550 ms, at a load of 145 to 185. Two of nine cuts of the leader paused replies for 5.8 and 6.3 s, and another run had a pause of 7.1 s.
+An independent check later saw it with commits of about 550 ms, at a load of 145 to 185. Two of nine cuts of the leader paused replies for 5.8 and 6.3 s, and another run had a pause of 7.1 s.
 Those were the syncs of bug 390's own case, 150 to 450 ms. With no delay, the pauses were 0.6 s at most.
 
 ## Cause

@@ -6,6 +6,8 @@
 
 **Fix.** The keys are in persistent maps, whose copies share their entries, with indexes by name and of the operator keys. The indexes are not stored, so no format changes.
 
+Each new list is still sent whole to every gateway. Changes that come together are announced together, and now many more do.
+
 **Cost.** A third map of the keys in each node's memory.
 
 **Test.** `a_revocation_takes_about_as_long_among_thousands_of_keys_as_among_a_few`.
