@@ -15,3 +15,4 @@ The header is rewritten up to ten times a second, so a write in a disk's last 10
 
 ## Test
 `later_disks_that_are_put_back_one_at_a_time_are_kept_and_serve_once_all_are_back`.
+Two tests show what is left, and are expected to fail: `a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stopped` and `a_later_disk_is_kept_although_its_release_recorded_no_history`.

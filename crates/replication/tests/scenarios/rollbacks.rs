@@ -20,16 +20,26 @@ fn begin_timeline(cluster: &mut Cluster, id: u64, accepts_loss: bool) {
 /// Stops every anchor, and puts images back on the three voters. Returns each anchor's later disk.
 fn rolled_back(size: usize, seed: u64) -> (Cluster, Vec<DiskCopy>) {
     let mut cluster = Cluster::serving(size, seed);
+    begin_timeline(&mut cluster, 1, false);
+    let later = roll_back_after(&mut cluster, write_and_go_on);
+    (cluster, later)
+}
+
+fn write_and_go_on(cluster: &mut Cluster) {
+    keep(cluster, 1, LATER);
+    cluster.run(ms(300));
+}
+
+/// Rolls the three voters back to images from before `work`. Returns each anchor's disk from after it.
+fn roll_back_after(cluster: &mut Cluster, work: fn(&mut Cluster)) -> Vec<DiskCopy> {
     cluster.allow_splits();
     let copy_all = |it: &Cluster| Vec::from_iter(it.anchors().map(|any| it.disk(any).copy()));
-    begin_timeline(&mut cluster, 1, false);
-    let images = copy_all(&cluster);
-    keep(&mut cluster, 1, LATER);
-    cluster.run(ms(300));
+    let images = copy_all(cluster);
+    work(cluster);
     cluster.anchors().for_each(|anchor| cluster.kill(anchor));
-    let later = copy_all(&cluster);
+    let later = copy_all(cluster);
     (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
-    (cluster, later)
+    later
 }
 
 fn go_on(cluster: &mut Cluster) {
@@ -81,4 +91,36 @@ fn a_learner_keeps_what_the_voters_have_lost_until_an_operator_accepts_the_loss(
         assert_eq!(cluster.state(3).kept, ["since the rollback"]);
         assert!(cluster.take_restarts().iter().all(|it| matches!(it, (3, Error::GivenUp))));
     }
+}
+
+/// Puts one voter's `later` disk back, and checks that it still has its write some seconds afterwards.
+fn put_back_and_check(cluster: &mut Cluster, later: &[DiskCopy]) {
+    cluster.restart_after(0, |disk| disk.roll_back(&later[0]));
+    assert_eq!(cluster.stored(0).kept, [LATER]);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.stored(0).kept, [LATER], "the later disk was overwritten");
+}
+
+#[test]
+#[should_panic(expected = "the later disk was overwritten")]
+fn a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stopped() {
+    let mut cluster = Cluster::serving(3, 0);
+    begin_timeline(&mut cluster, 1, false);
+    // The timeline has just been stored in each header, so this write's count is put off.
+    let later = roll_back_after(&mut cluster, |cluster| {
+        keep(cluster, 1, LATER);
+        cluster.commits_through(&[0, 1, 2]);
+    });
+    go_on(&mut cluster);
+    put_back_and_check(&mut cluster, &later);
+}
+
+/// No timeline begins before the rollback, so the headers hold no history, like those of release 0.2.
+#[test]
+#[should_panic(expected = "the later disk was overwritten")]
+fn a_later_disk_is_kept_although_its_release_recorded_no_history() {
+    let mut cluster = Cluster::serving(3, 0);
+    let later = roll_back_after(&mut cluster, write_and_go_on);
+    go_on(&mut cluster);
+    put_back_and_check(&mut cluster, &later);
 }
