@@ -16,3 +16,4 @@ It costs peers' drafts of later turns for a day. A cell does not pay that, since
 
 ## Test
 `a_chat_that_was_private_on_the_side_that_is_given_up_stays_private`, `continued_chats_stay_private_after_a_recovery`, `continued_chats_stay_private_after_a_rollback_is_accepted` and `later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer`.
+`continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous_release` shows what is left under version 20 of the ledger, and is expected to fail.

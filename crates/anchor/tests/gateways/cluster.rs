@@ -208,7 +208,7 @@ pub(crate) fn key(name: &str, kind: Kind) -> Grant {
     Grant::new(name, kind, KeyLimits::default(), name)
 }
 
-fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
+pub(crate) fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
     let cost = Cost::reference();
     let anchors = (0..3).map(|id| (AnchorId(id), address(id))).collect();
     let usual = ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64);

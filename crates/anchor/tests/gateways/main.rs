@@ -7,6 +7,7 @@ mod evictions;
 mod founders;
 mod long_replies;
 mod mirroring;
+mod mixed_releases;
 mod other_model;
 mod pauses;
 mod pilots;

@@ -1,0 +1,177 @@
+//! A recovery while a member that is away has yet to be upgraded, and so holds the ledger's version back.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cost::{Charged, Cost, Pacing};
+use draftmesh_anchor::{Anchor, Error, Models};
+use link::{Identity, Links, Simulated};
+use model::{Message, Role, SimulatedClock};
+use prometheus_client::registry::Registry;
+use protocol::Privacy;
+use protocol::serving::OpenStream;
+use replication::operator::{plan_recovery, recover};
+use replication::{Machine, MemoryDisk, Replica};
+use stand_in::{Target, Weights};
+use tokio::time::sleep;
+
+use crate::cluster::{Gateway, address, host, opening, settings};
+
+const POLL: Duration = Duration::from_millis(100);
+
+/// Stands in for a release whose newest version of the ledger is `NEWEST`. It only founds the ledger.
+struct Release<const NEWEST: u32>;
+
+impl<const NEWEST: u32> Machine for Release<NEWEST> {
+    const VERSION: u32 = NEWEST;
+
+    type Command = ();
+    type Outcome = ();
+    type Snapshot = ();
+
+    fn apply(&mut self, (): ()) {}
+
+    fn snapshot(&self) {}
+
+    fn restore(&mut self, (): ()) {}
+
+    fn twin(&self) -> impl Machine<Command = (), Snapshot = ()> {
+        Self
+    }
+}
+
+fn links() -> Links {
+    Links::new(Arc::new(Simulated), Identity::unchecked())
+}
+
+async fn run_stand_in(
+    release: impl Machine,
+    id: u32,
+    seed: u64,
+    disk: MemoryDisk,
+) -> Result<(), replication::Error> {
+    let ledger = settings(id, seed, SimulatedClock::default()).ledger;
+    let model = model::fingerprint(&mut Target::new(Weights::built_in()));
+    let settings = replication::Settings {
+        found: ledger.found,
+        trust_disk: true,
+        seed,
+        ..replication::Settings::new(ledger.id, ledger.anchors, model)
+    };
+    let mut incoming = links().listen(&address(id)).await.unwrap();
+    let replica = Replica::start(settings, release, links(), Arc::new(disk)).await?;
+    loop {
+        tokio::select! {
+            error = replica.failed() => return Err(error),
+            (_, link) = incoming.next() => replica.accept(link),
+        }
+    }
+}
+
+async fn run_anchor(id: u32, seed: u64, disk: MemoryDisk) -> Result<(), Error> {
+    let clock = SimulatedClock::default();
+    let mut settings = settings(id, seed, clock.clone());
+    // Two anchors that start together would otherwise wait for the third.
+    settings.ledger.trust_disk = true;
+    let models = Models::new(Box::new(Target::new(Weights::built_in())), seed)
+        .wrapped(|model| Charged::new(model, Cost::reference(), Pacing::Simulated(clock)));
+    let (network, registry) = (Arc::new(Simulated), &mut Registry::default());
+    let anchor = Anchor::start(settings, models, network, Arc::new(disk), registry).await?;
+    anchor.run(std::future::pending::<()>()).await
+}
+
+/// Loses the record of a private chat in a recovery, and returns the privacy of that chat's next turn.
+fn privacy_after_a_recovery<const NEWEST: u32>() -> Privacy {
+    let mut sim = turmoil::Builder::new()
+        .rng_seed(1)
+        .simulation_duration(Duration::from_secs(90))
+        .max_message_latency(Duration::from_millis(2))
+        .tcp_capacity(1 << 16)
+        .build();
+    let disks: [MemoryDisk; 3] = Default::default();
+    let is_upgraded = Rc::new(Cell::new(false));
+    for (id, disk) in (0..).zip(disks.clone()) {
+        let (is_upgraded, seeds) = (is_upgraded.clone(), Rc::new(Cell::new(u64::from(id))));
+        sim.host(host(id), move || {
+            let is_anchor = is_upgraded.get();
+            let (disk, seeds) = (disk.clone(), seeds.clone());
+            async move {
+                loop {
+                    let (seed, disk) = (seeds.replace(seeds.get() + 3), disk.clone());
+                    let ended = match is_anchor {
+                        true => run_anchor(id, seed, disk).await,
+                        false => run_stand_in(Release::<NEWEST>, id, seed, disk)
+                            .await
+                            .map_err(Error::Ledger),
+                    };
+                    match ended {
+                        Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
+                        ended => ended?,
+                    }
+                }
+            }
+        });
+    }
+    run_for(&mut sim, Duration::from_secs(3));
+    is_upgraded.set(true);
+    sim.crash(host(2));
+    (0..2).for_each(|id| sim.bounce(host(id)));
+    assert_eq!(privacy_of(&mut sim, next_turn(0)), Privacy::Open);
+    run_for(&mut sim, Duration::from_secs(3));
+    let image = disks[0].copy();
+    privacy_of(&mut sim, OpenStream { privacy: Privacy::Private, ..opening(1) });
+    assert_eq!(privacy_of(&mut sim, next_turn(2)), Privacy::Private);
+
+    (0..2).for_each(|id| sim.crash(host(id)));
+    disks[0].roll_back(&image);
+    sim.bounce(host(0));
+    sim.client("operator", async {
+        let members = Vec::from_iter((0..3).map(address));
+        let plan = loop {
+            match plan_recovery(&links(), &members).await {
+                Ok(plan) => break plan,
+                Err(_) => sleep(POLL).await,
+            }
+        };
+        recover(&links(), &members, &plan, Duration::from_secs(30)).await.unwrap();
+        Ok(())
+    });
+    sim.run().unwrap();
+    privacy_of(&mut sim, next_turn(3))
+}
+
+fn run_for(sim: &mut turmoil::Sim, time: Duration) {
+    let end = sim.elapsed() + time;
+    while sim.elapsed() < end {
+        sim.step().unwrap();
+    }
+}
+
+/// The second turn of the chat that [`opening`] begins. It asks for no privacy.
+fn next_turn(stream: u128) -> OpenStream {
+    let mut turn = opening(stream);
+    let later = [Message::new(Role::Assistant, "Online."), Message::new(Role::User, "Where?")];
+    turn.chat.messages.extend(later);
+    turn
+}
+
+fn privacy_of(sim: &mut turmoil::Sim, turn: OpenStream) -> Privacy {
+    let privacy = Rc::new(Cell::new(None));
+    let slot = privacy.clone();
+    sim.client(format!("gateway-{}", turn.stream.0), async move {
+        slot.set(Some(Gateway::served_by(0).await.open(turn).await.unwrap().privacy));
+        Ok(())
+    });
+    sim.run().unwrap();
+    privacy.get().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the private chat went on as open")]
+fn continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous_release() {
+    assert_eq!(privacy_after_a_recovery::<{ ledger::VERSION }>(), Privacy::Private);
+    let privacy = privacy_after_a_recovery::<20>();
+    assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
+}
