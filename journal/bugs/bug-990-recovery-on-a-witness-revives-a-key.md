@@ -16,3 +16,4 @@ It costs one more look-up in an empty map for each request. A carried revocation
 
 ## Test
 `a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds` and `a_revocation_that_a_recovery_lacks_holds_until_an_operator_declines_it`.
+`a_revocation_that_only_a_gateway_carries_after_a_recovery_outlasts_its_restart` shows what is left, and is expected to fail.

@@ -1,11 +1,12 @@
 //! What outlasts `anchors recover` and `anchors choose` although the log that is kept lacks it.
 
+use nix::sys::signal::Signal;
 use protocol::Privacy;
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::restored_pilots::{WHOLE, grow, serving};
-use crate::rig::{Server, cluster, copy, pilot, until};
+use crate::rig::{Server, cluster, copy, pilot, signal, until};
 use crate::upgrades::privacy_of;
 
 async fn begin_a_private_chat(server: &Server, key: &str, question: &str) {
@@ -121,6 +122,38 @@ async fn a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds(
     until_listed(witness, "anchors recover", "Revoked elsewhere").await;
     witness.run("anchors recover --yes").await;
     assert!(!witness.run("secrets list DIR").await.contains("leaked"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the revoked key works again")]
+async fn a_revocation_that_only_a_gateway_carries_after_a_recovery_outlasts_its_restart() {
+    let mut servers = cluster("--stand-in").await;
+    let leaked = servers[0].run("secrets add DIR api-key leaked").await;
+    until(async || servers[0].secrets().export().unwrap().keys.knows(&leaked)).await;
+    let images = take_images(&mut servers).await;
+    let [survivor, carrier, third] = &mut servers;
+    survivor.run("secrets revoke DIR leaked").await;
+    until(async || serving(carrier).await == Some(3)).await;
+    until(async || carrier.answers(&leaked).await == 401).await;
+
+    // This gateway is paused, so the command does not hear of its revocation.
+    signal(carrier.gateway.as_ref().unwrap(), Signal::SIGSTOP);
+    carrier.anchor.take().unwrap().kill().await.unwrap();
+    third.stop().await;
+    survivor.stop().await;
+    copy(WHOLE, images[0].path(), survivor.root.path());
+    survivor.start();
+    until(async || survivor.try_run("anchors recover --yes").await.status.success()).await;
+    signal(carrier.gateway.as_ref().unwrap(), Signal::SIGCONT);
+    until(async || serving(carrier).await == Some(1)).await;
+    assert_eq!(carrier.answers(&leaked).await, 401);
+
+    carrier.gateway.take().unwrap().kill().await.unwrap();
+    carrier.gateway = carrier.command("gateway").spawn().ok();
+    until(async || serving(carrier).await == Some(1)).await;
+    let status = carrier.answers(&leaked).await;
+    assert_ne!(status, 200, "the revoked key works again");
+    assert_eq!(status, 401);
 }
 
 #[tokio::test]
