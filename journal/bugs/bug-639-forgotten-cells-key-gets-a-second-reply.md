@@ -24,3 +24,4 @@ A key is still lost if all three of its copies are, or if the first two are lost
 
 ## Test
 `a_forgotten_cells_keys_and_private_chats_outlast_the_directory`, `a_cell_is_not_forgotten_while_no_other_can_take_over_its_records` and `a_key_gets_no_second_reply_after_its_cell_and_the_directory_are_lost_together`.
+`a_key_gets_no_second_reply_after_a_double_loss_although_no_second_cell_took_its_copy` shows what is left, and is expected to fail. No test loses all three copies, which takes a third cell.

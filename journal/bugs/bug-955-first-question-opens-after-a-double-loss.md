@@ -14,3 +14,4 @@ Each private turn adds a record to up to two more cells.
 
 ## Test
 `a_private_chats_first_question_stays_private_after_its_cell_and_the_directory_are_lost`.
+`a_first_question_stays_private_after_a_double_loss_although_no_second_cell_took_its_record` shows what is left, and is expected to fail.

@@ -201,3 +201,37 @@ fn a_private_chats_first_question_stays_private_after_its_cell_and_the_directory
         assert_eq!(Request::chat(0).keyed("again").insist(0).await.privacy(), "private");
     });
 }
+
+/// Loses the directory and the cell that answered [`private_turn`] while the only other cell was down.
+fn after_losing_a_turn_that_no_second_cell_heard_of() -> Service {
+    let mut service = with_gateways(Service::apart());
+    service.run(change(0, CellChange::Drain));
+    service.cut_power(nodes(0));
+    assert_eq!(service.run(async { private_turn().insist(1).await.cell() }), 1);
+    service.cut_power(nodes(1).start..nodes(DIRECTORY).end);
+    service.restart(nodes(0));
+    service.replace_directory(0);
+    service.run(async {
+        insist(SUCCESSOR, FORGET).await;
+        insist(SUCCESSOR, CellsRequest::Change(CellId(0), CellChange::Resume)).await;
+    });
+    service
+}
+
+#[test]
+#[should_panic(expected = "the key got a second reply")]
+fn a_key_gets_no_second_reply_after_a_double_loss_although_no_second_cell_took_its_copy() {
+    let mut service = after_losing_a_turn_that_no_second_cell_heard_of();
+    let status = service.run(async { private_turn().insist(0).await.status });
+    assert_ne!(status, 200, "the key got a second reply");
+    assert_eq!(status, 410);
+}
+
+#[test]
+#[should_panic(expected = "the private question ran as open")]
+fn a_first_question_stays_private_after_a_double_loss_although_no_second_cell_took_its_record() {
+    let mut service = after_losing_a_turn_that_no_second_cell_heard_of();
+    let repeat = Request::chat(0).keyed("again");
+    let privacy = service.run(async move { repeat.insist(0).await.privacy().to_owned() });
+    assert_eq!(privacy, "private", "the private question ran as open");
+}
