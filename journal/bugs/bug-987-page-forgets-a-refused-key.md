@@ -13,3 +13,4 @@ One more request and tombstone for each offer. If that copy's cell is unreachabl
 
 ## Test
 "a key that was answered with an offer is erased, since a proxy may have sent it twice", in `browser/chat.test.js`.
+Beside it, "expected to fail: a chat is not called erased while a duplicate's cell cannot be reached" shows what is left.

@@ -225,8 +225,8 @@ test("a key that the gateway offers is taken, and the unused one needs no erasin
   assert.match(stored, /"keys":\["offered-[^"]+"\]/);
 });
 
-test("a key that was answered with an offer is erased, since a proxy may have sent it twice", async (t) => {
-  const patron = await arrive(t, 10);
+/** Asks through a proxy that sends the request twice, and passes on an offer. Returns the copy that ran. */
+async function askTwiceAndGetAnOffer(patron) {
   let copy;
   const repeatAndOffer = async (route, request) => {
     copy = { body: request.postDataJSON(), headers: request.headers() };
@@ -237,9 +237,36 @@ test("a key that was answered with an offer is erased, since a proxy may have se
   await patron.ask("Hello");
   await patron.hasEnded();
   await until("the copy has a token", async () => (await patron.replay(copy)) === 200);
+  return copy;
+}
+
+test("a key that was answered with an offer is erased, since a proxy may have sent it twice", async (t) => {
+  const patron = await arrive(t, 10);
+  const copy = await askTwiceAndGetAnOffer(patron);
   await patron.press("End chat");
   await patron.sees("Your chat has been erased.");
   assert.equal(await patron.replay(copy), 410);
+});
+
+test("expected to fail: a chat is not called erased while a duplicate's cell cannot be reached", async (t) => {
+  const patron = await arrive(t, 10);
+  const copy = await askTwiceAndGetAnOffer(patron);
+  let refusals = 0;
+  await patron.page.route(COMPLETIONS, (route, request) => {
+    const key = request.headers()["idempotency-key"];
+    if (key !== copy.headers["idempotency-key"]) return route.fallback();
+    refusals++;
+    return route.fulfill({ status: 503, json: {} });
+  });
+  await patron.press("End chat");
+  const unerased = () => JSON.parse(sessionStorage["draftmesh.unerased"]).length;
+  await until("only the copy is left", async () => (await patron.page.evaluate(unerased)) === 1);
+  const soFar = refusals;
+  await until("the page has tried again", () => refusals > soFar + 1);
+  assert.equal(await patron.replay(copy), 200);
+  const notices = await patron.page.getByText("Your chat has been erased.").count();
+  const check = () => assert.equal(notices, 0, "a chat that can be read was called erased");
+  assert.throws(check, /a chat that can be read was called erased/);
 });
 
 test("a reply that ends with an error says so, and is not asked for again", async (t) => {
