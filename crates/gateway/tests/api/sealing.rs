@@ -57,6 +57,20 @@ async fn it_cannot_be_fetched_cancelled_or_continued_by_its_id_while_it_runs_or_
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a response that was never stored was deleted")]
+async fn it_cannot_be_deleted_by_its_id_even_once_only_its_tombstone_is_left() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let response = ledger.call(&mut rig, CREATE, &[KEY], &request("Hello", false)).await;
+    let by_id = format!("DELETE /v1/responses/{}", response.json().await["id"].as_str().unwrap());
+    assert_eq!(ledger.call(&mut rig, &by_id, &[], &Value::Null).await.status, 404);
+    let erased = ledger.call(&mut rig, "DELETE /v1/responses", &[KEY], &Value::Null).await;
+    assert_eq!(erased.status, 204);
+    let status = ledger.call(&mut rig, &by_id, &[], &Value::Null).await.status;
+    assert_ne!(status, 200, "a response that was never stored was deleted");
+    assert_eq!(status, 404);
+}
+
 /// A proxy may have taken the whole response, and then failed to pass it on.
 #[tokio::test(start_paused = true)]
 async fn a_repeat_reads_it_on_any_gateway_whether_or_not_it_has_been_sent_before() {
