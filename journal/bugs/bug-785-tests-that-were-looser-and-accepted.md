@@ -6,7 +6,7 @@ An independent check has judged each entry of that list against today's promises
 | change | verdict |
 |---|---|
 | An anchor may restart within its process after a crash in a founding. | It hides no fault that a client or an operator sees. |
-| A restored pilot that has run alone needs `anchors choose`. | It hides a step for the operator that was once needless. Nothing is lost. `an_image_from_before_many_starts_of_the_pilot_rejoins_by_itself` keeps a like demand on record, and is expected to fail. |
+| A restored pilot that has run alone needs `anchors choose`. | It hides a step for the operator that was once needless. Nothing is lost. `a_restored_first_anchor_that_has_run_alone_for_no_client_rejoins_by_itself` shows that, and is expected to fail. |
 | What only the side that is given up has revoked works again. | It hid [bug 703](bug-703-choice-revives-revocations.md), which is now fixed. |
 | Erased text may stay on a running anchor's disk in an outage, and the random faults excuse what a later order gave up. | It hides text that outlasts the 15 minutes, which only the promise's stopped clock allows. `erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator` shows that, and is expected to fail. An order gives its side up on purpose, so that excuse is right. |
 | A 429 is excused for 10 s after a lost gateway, and not for 1 s. | Looser for absent gateways, and stricter elsewhere. It would hide room that is wrongly held for up to 10 s. The former limit cannot hold, since an unread stream now runs to its end. |

@@ -132,6 +132,20 @@ fn a_restored_first_anchor_that_has_run_alone_stops_and_rejoins_on_one_order() {
 }
 
 #[test]
+#[should_panic(expected = "it needs an operator")]
+fn a_restored_first_anchor_that_has_run_alone_for_no_client_rejoins_by_itself() {
+    let (mut cluster, image) = grown(3, 4);
+    cluster.isolate(0);
+    restore(&mut cluster, &image);
+    cluster.until(|cluster| cluster.status(0).serving);
+    cluster.heal();
+    cluster.until(|it| awaits_a_choice(it) || it.state(0).kept.contains(&"since it grew".into()));
+    cluster.take_restarts();
+    assert!(!awaits_a_choice(&cluster), "it needs an operator");
+    all_follow_the_grown_cluster(&mut cluster);
+}
+
+#[test]
 fn a_restored_first_anchor_that_the_others_can_reach_never_serves_from_its_image() {
     for (is_empty, away) in [(false, 0), (true, 0), (false, 13_000)] {
         let (mut cluster, image) = grown(3, 5);
