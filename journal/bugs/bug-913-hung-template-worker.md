@@ -12,3 +12,4 @@ Those of [bug 912](bug-912-hung-grammar-worker.md). The worker is given up after
 `a_hung_worker_at_its_usual_priority_is_given_up_in_a_fraction_of_the_longest_silence` waited 10.1 s without the fix.
 It replaces a test of the gateway, whose scripted anchor waited 10 s for a worker, as no real one now does.
 On real anchors, the case that showed the bug now has none of its 60 requests refused.
+`a_request_is_served_although_its_anchors_template_workers_hang` stops real anchors' template workers, and requires a 200.

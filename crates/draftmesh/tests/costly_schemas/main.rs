@@ -6,6 +6,8 @@ mod failover;
 mod history;
 #[cfg(target_os = "linux")]
 mod pauses;
+#[cfg(target_os = "linux")]
+mod workers;
 
 use model::{Chat, Finish, LogitProcessors, Message, Request, Role, Sampler, Token, Unservable};
 use serde_json::{Map, Value, json};

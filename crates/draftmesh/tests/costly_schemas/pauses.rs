@@ -1,6 +1,5 @@
 //! How long a reply with a cheap schema pauses while grammar workers are hung or busy.
 
-use std::fs;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -8,13 +7,13 @@ use lab::client::{Client, Exchange};
 use lab::cluster::{Cluster, Node, Role, Settings};
 use lab::workload::Workload;
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use serde_json::{Value, json};
 use stand_in::Weights;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::forces_megabytes_after;
+use super::workers::workers_of;
 
 async fn send(cluster: &Cluster, schema: Value) -> Exchange {
     let manifest = cluster.manifest();
@@ -48,26 +47,12 @@ async fn pause_beside(anchors: usize, fault: impl AsyncFnOnce(&Cluster, Node)) -
     exchange.longest_gap()
 }
 
-fn children(process: Pid) -> Vec<Pid> {
-    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
-    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
-    let ids: String = lists.collect();
-    ids.split_whitespace().map(|id| Pid::from_raw(id.parse().unwrap())).collect()
-}
-
-/// They are forked from a child of the anchor.
-fn grammar_workers(anchor: &Node) -> Vec<Pid> {
-    let workers = children(Pid::from_raw(anchor.pid as i32)).into_iter().flat_map(children);
-    let command = |id: &Pid| fs::read_to_string(format!("/proc/{id}/cmdline")).unwrap_or_default();
-    workers.filter(|id| command(id).contains("grammar")).collect()
-}
-
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it times real processes, so it needs an idle machine"]
 async fn a_reply_pauses_for_under_5_s_if_its_anchors_grammar_workers_hang() {
     let mut workers = Vec::new();
     let pause = pause_beside(3, async |_, owner| {
-        workers = grammar_workers(&owner);
+        workers = workers_of(owner.pid, "grammar");
         workers.iter().for_each(|&worker| _ = kill(worker, Signal::SIGSTOP));
     })
     .await;

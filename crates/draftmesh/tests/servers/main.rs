@@ -37,6 +37,8 @@ mod stolen;
 mod upgrades;
 mod usage;
 mod witness;
+#[path = "../costly_schemas/workers.rs"]
+mod workers;
 
 use std::fs;
 use std::sync::Arc;

@@ -1,13 +1,15 @@
-//! Commands that meet anchors which have stalled for a moment.
+//! Commands and requests that meet anchors, or their workers, which have stalled for a moment.
 
 use std::process::Stdio;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
-use crate::rig::{Server, TIMEOUT, cluster, signal, until};
+use crate::rig::{Server, TIMEOUT, cluster, signal, small_model, until};
 use crate::stolen::{REVOKE, recover_alone};
+use crate::workers::workers_of;
 
 fn signal_anchors(servers: &[Server], sent: Signal) {
     for anchor in servers.iter().flat_map(|server| &server.anchor) {
@@ -72,4 +74,28 @@ async fn a_thief_gets_no_certificates_because_the_anchors_that_know_of_the_remov
     let outcome = run_in_a_stall(&copy, honest, &revoke).await;
     assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got one: {outcome:?}");
     assert!(outcome.unwrap_err().contains("nothing was changed"));
+}
+
+/// Every anchor's workers are stopped, so the request meets one whichever anchor is asked first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_is_served_although_its_anchors_template_workers_hang() {
+    let servers = cluster(&format!("--model {} --share-model none", small_model())).await;
+    let key = servers[0].run("secrets add DIR api-key catalogue").await;
+    until(async || servers[0].answers(&key).await == 200).await;
+    let chat = |question: &str| {
+        let messages = [json!({"role": "user", "content": question})];
+        json!({"model": "default", "max_tokens": 1, "messages": messages}).to_string()
+    };
+    servers[0].set_up("POST /v1/chat/completions", &key, &chat("Hours?")).await;
+
+    let workers = servers.each_ref().map(|server| {
+        let anchor = server.anchor.as_ref().unwrap().id().unwrap();
+        workers_of(anchor, "chat template")
+    });
+    assert!(workers.iter().all(|it| !it.is_empty()), "an anchor has no worker: {workers:?}");
+    let workers = workers.concat();
+    workers.iter().for_each(|&worker| kill(worker, Signal::SIGSTOP).unwrap());
+    let (status, reply) = servers[0].http("POST /v1/chat/completions", &key, &chat("Fines?")).await;
+    workers.iter().for_each(|&worker| _ = kill(worker, Signal::SIGCONT));
+    assert_eq!(status, 200, "{reply}");
 }
