@@ -8,8 +8,10 @@
 
 **Fix.** The first choice also opens with an empty chunk if the request has the header that the SDK's helpers send. The first attempt sent it to everyone, but the manual promises one event for each token, and our own checkers rely on that.
 
-A stream from a plain `create` can reach that helper too, through `toReadableStream` and `fromReadableStream`. So every request from Node's SDK now gets the empty chunk. It has an empty list of log probabilities, as OpenAI's has, so that a loop over each chunk's list still works.
+**Cost.** None. The helper still counts twice if a relay drops that header, or if it is fed through `fromReadableStream`.
 
-**Cost.** A Node program that asks for `logprobs` sees one more chunk. A relay that hides which SDK is asking gets none, and the helper's own fault then shows.
+**Test.** `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_only_tokens`
 
-**Tests.** `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_only_tokens` and `nodes_sdk_gets_no_log_probability_in_a_first_chunk_that_it_may_pass_to_a_helper`. The second replaces a test that was expected to fail, and that asked the opposite of the first for one and the same request.
+**Still open.** Without that header, the first chunk has a log probability, which the helper counts twice. `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_although_its_header_is_dropped` shows it, and is expected to fail. It checks the chunk, and does not run the helper. The test above requires the opposite of such a request, so a fix must change the promise of one event for each token.
+
+Sending the empty chunk to every request from Node's SDK was tried, and undone. An independent check found that LangChain.js takes a reply's role from its first chunk, and so lost tool calls whenever `logprobs` was set.

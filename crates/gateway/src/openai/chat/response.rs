@@ -21,8 +21,6 @@ use crate::upstream::{Finished, Reply, Step, StreamError};
 const CHUNK: &str = "chat.completion.chunk";
 /// The header by which an SDK says that one of its helpers, such as `stream()`, will read the answer.
 const SDK_HELPER: &str = "x-stainless-helper-method";
-/// The header that names an SDK's language. Node's can pass any stream to a helper after asking for it.
-const SDK_LANGUAGE: &str = "x-stainless-lang";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Endpoint {
@@ -37,7 +35,7 @@ pub(super) struct CompletionEncoder {
     bare: bool,
     opened: Opened,
     options: OutputParams,
-    /// Whether an SDK's stream helper may read the answer.
+    /// Whether the request has [`SDK_HELPER`].
     is_for_sdk_helper: bool,
 }
 
@@ -147,8 +145,7 @@ impl CompletionEncoder {
     ) -> Self {
         let bare = endpoint == Endpoint::Completions;
         let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
-        let is_for_sdk_helper = headers.contains_key(SDK_HELPER)
-            || headers.get(SDK_LANGUAGE).is_some_and(|it| it == "js");
+        let is_for_sdk_helper = headers.contains_key(SDK_HELPER);
         Self { id, bare, opened: opened.clone(), options, is_for_sdk_helper }
     }
 
@@ -196,11 +193,8 @@ impl CompletionEncoder {
             // The stream helpers of OpenAI's SDKs count the log probabilities of a choice's first chunk
             // twice: Node's for every choice, and Python's for all but the first. So they get an empty
             // chunk first. It holds nothing, so it does no harm if a client that resumes gets it again.
-            let (delta, logprobs) = (Some(Delta::default()), ChoiceLogprobs::chat(&[]));
-            data(
-                events,
-                &self.envelope(CHUNK, &[Choice { index, delta, logprobs, ..Choice::default() }]),
-            );
+            let delta = Some(Delta::default());
+            data(events, &self.envelope(CHUNK, &[Choice { index, delta, ..Choice::default() }]));
         }
         let delta = (!self.bare).then(|| Delta {
             role: (step.position == Position(1)).then_some("assistant"),
