@@ -170,9 +170,10 @@ impl Folder {
         {
             self.pin_recipients(generation.oldest_valid, recipients.clone())?;
         }
+        // A client on this server needs the authority's new names as soon as the gateway shows them.
+        self.write(AUTHORITY, authority)?;
         self.write(certificate_file(Role::Gateway), gateway)?;
-        self.write(certificate_file(Role::Anchor), anchor)?;
-        self.write(AUTHORITY, authority)
+        self.write(certificate_file(Role::Anchor), anchor)
     }
 
     /// A node's identity, which picks up new certificates from this folder for as long as the

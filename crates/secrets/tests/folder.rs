@@ -131,6 +131,19 @@ fn a_folder_takes_only_later_certificates_that_undo_no_revocation() {
 }
 
 #[test]
+fn a_gateway_gets_no_certificate_for_a_new_name_before_the_authoritys_file_covers_that() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::at(root.path());
+    let mut authority = folder.create(&[]).unwrap();
+    authority.add_hosts(&["192.0.2.1".into()]).unwrap();
+    // This keeps the authority's file from being replaced.
+    fs::create_dir(root.path().join("authority.new")).unwrap();
+    let certificates = authority.issue(Generation { number: 5, oldest_valid: 0 }).unwrap();
+    assert!(matches!(folder.install(&certificates), Err(Error::Write(..))));
+    assert!(!folder.hosts().unwrap().contains("192.0.2.1"));
+}
+
+#[test]
 fn only_a_later_revocation_clears_the_record_of_a_removal() {
     let root = tempfile::tempdir().unwrap();
     let folder = Folder::at(root.path());
