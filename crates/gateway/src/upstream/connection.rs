@@ -52,6 +52,8 @@ pub(super) struct AnchorConnection {
     pub(super) history: Option<History>,
     /// Its anchor says that it serves, but from a ledger that lacks writes which this gateway has seen.
     pub(super) has_lost_writes: bool,
+    /// No write had been counted when its anchor told of that history, so it may only be slow to count them.
+    pub(super) predates_writes: bool,
     /// The revocations that its anchor was last told that it lacks.
     pub(super) reported_revocations: Vec<Grant>,
 }

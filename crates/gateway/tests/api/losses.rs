@@ -100,6 +100,16 @@ async fn a_rollback_to_before_the_upgrade_is_noticed() {
     assert_eq!(serve_from(&rig, &image).await, 200);
 }
 
+#[tokio::test(start_paused = true)]
+async fn anchors_that_finish_an_upgrade_a_moment_after_the_first_are_not_taken_for_old_copies() {
+    let rig = Rig::start().await;
+    assert_eq!(serve_from(&rig, &History::default()).await, 200);
+    rig.say(0, ToGateway::History(continued(&History::default(), 1, 5)));
+    settle().await;
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 3);
+    assert_eq!(serve_from(&rig, &History::default()).await, 503);
+}
+
 /// Has anchor 0 serve a ledger that has replaced the first.
 fn recover(rig: &Rig) {
     let ledger = LedgerId { generation: 1, ..LedgerId::default() };

@@ -58,7 +58,9 @@ impl Seen {
         let comparison = match history.compare_with(&self.history) {
             _ if is_ordered => Comparison::Accepted,
             // Writes are counted only once every anchor has been upgraded, and that cannot be undone.
-            Comparison::Behind if *history == *BEFORE_THE_UPGRADE => Comparison::Lost,
+            Comparison::Behind if *history == *BEFORE_THE_UPGRADE && !it.predates_writes => {
+                Comparison::Lost
+            }
             comparison => comparison,
         };
         Some((comparison, status, history))
@@ -116,6 +118,16 @@ impl AnchorRouter {
         let is_accepted =
             connection.history.as_ref().is_some_and(|it| history.is_accepted_since(it));
         connection.history = Some(history);
+        let recalled = self.shared.histories.borrow();
+        let has_none = |(_, seen): &(_, History)| seen.writes == 0;
+        connection.predates_writes = match self.seen.ledger {
+            Some(_) => self.seen.history.writes == 0,
+            None => recalled
+                .iter()
+                .filter(|it| self.cluster.is_none_or(|own| it.0.cluster == own))
+                .all(has_none),
+        };
+        drop(recalled);
         // The servers may be back in a ledger that this gateway has left for good. An old acceptance says
         // nothing about that, so only one that is made while this link is up counts.
         let is_chosen = |it: &mut Status| is_unserved && is_accepted && serves(it, self.cluster);
