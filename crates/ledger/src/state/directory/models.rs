@@ -55,6 +55,14 @@ impl Directory {
             return Err(CellsError::Importing);
         }
         self.edit_models(|it| it.permitted.remove(&id));
+        // A drained cell may have been asked first, as in an upgrade. It must not displace one that serves.
+        while stage == Stage::Serving
+            && let Err(CellsError::NameTaken(rival)) = self.check_name(&model)
+            && self.layout.stage(rival) == Some(Stage::Draining)
+            && permission == Permission::Lacking
+        {
+            self.edit_models(|it| it.permitted.remove(&rival));
+        }
         let is_being_replaced = permission == Permission::Replaced && stage != Stage::Joining;
         if !is_being_replaced && let Err(error) = self.check_name(&model) {
             if stage == Stage::Serving {

@@ -54,3 +54,13 @@ fn the_cells_that_serve_a_name_have_one_model_in_whatever_order_they_change() {
         }
     }
 }
+
+#[test]
+fn a_drained_cell_does_not_take_a_name_from_one_that_serves() {
+    let mut directory = Cluster::directory();
+    directory.direct(DirectoryCommand::Change(SECOND_CELL, CellChange::Drain)).unwrap();
+    directory.hear_of_model(SECOND_CELL, 2).unwrap();
+    directory.hear_of_model(FIRST, 1).unwrap();
+    assert_eq!(directory.hear_of_model(SECOND_CELL, 2), Err(CellsError::NameTaken(FIRST)));
+    assert!(directory.layout().serving().map(|(id, _)| id).eq([FIRST]));
+}
