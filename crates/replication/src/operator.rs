@@ -213,6 +213,7 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, Vec<&Answer>), Refusal> {
     let reports = Vec::from_iter(answers.iter().map(|answer| &answer.report));
     let reports = plan::survivors(&reports).map_err(|obstacle| match obstacle {
         NoSource::NoLedger => Refusal::NoLedger,
+        NoSource::RolledBack(anchors) => Refusal::RolledBack(anchors),
         NoSource::Split(one, other) => Refusal::Split(one, other),
     })?;
     let (newest, survivors) = (reports[0].held(), Vec::from_iter(reports.iter().map(|it| it.id)));

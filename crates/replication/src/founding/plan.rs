@@ -8,6 +8,7 @@ use protocol::{Address, AnchorId, ClusterId};
 
 use crate::ancestry::{Ancestor, Ancestry, Replacement};
 use crate::membership::policy::{Member, has_witness};
+use crate::membership::rollbacks::has_lost;
 use crate::membership::spread::{Candidate, Spread};
 use crate::raft::{Ballot, Command, LogId};
 use crate::rpc::messages::{Founding, Report};
@@ -57,6 +58,8 @@ pub(crate) enum NoSource {
     NoLedger,
     /// The second replicas hold a ledger that does not give way to that of the first.
     Split(Vec<AnchorId>, Vec<AnchorId>),
+    /// These replicas have gone on without writes that another has, so no two logs can be compared.
+    RolledBack(Vec<AnchorId>),
 }
 
 /// Those of the replicas that a recovery would resume on, with the most advanced log first.
@@ -74,6 +77,11 @@ pub(crate) fn survivors<'a>(reports: &[&'a Report]) -> Result<Vec<&'a Report>, N
     if !rivals.is_empty() {
         let ids = |side: Vec<&&Report>| side.iter().map(|report| report.id).collect();
         return Err(NoSource::Split(ids(rest), ids(rivals)));
+    }
+    let has_lost_writes = |one: &&&Report| ranked.iter().any(|other| has_lost(one, other));
+    let rolled_back = Vec::from_iter(ranked.iter().filter(has_lost_writes).map(|it| it.id));
+    if !rolled_back.is_empty() {
+        return Err(NoSource::RolledBack(rolled_back));
     }
     let mut ids = BTreeSet::new();
     ranked.retain(|report| {

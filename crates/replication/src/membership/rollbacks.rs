@@ -37,6 +37,11 @@ pub(crate) fn compare(other: &Report, own: &Report) -> Comparison {
     }
 }
 
+/// Whether `one` has gone on without writes that `other` has of the same ledger.
+pub(crate) fn has_lost(one: &Report, other: &Report) -> bool {
+    one.summary.ledger() == other.summary.ledger() && compare(one, other) == Comparison::Lost
+}
+
 /// What the answers to one round of a survey say of a replica's writes.
 #[derive(Default)]
 pub(super) enum Writes {

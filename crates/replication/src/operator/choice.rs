@@ -7,15 +7,14 @@ use futures::future::join_all;
 use link::Links;
 use openraft::LogIdOptionExt;
 use protocol::cluster::LedgerId;
-use protocol::history::Comparison;
 use protocol::{Address, AnchorId};
 use tokio::time::{Instant, sleep};
 
 use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone};
 use crate::ancestry::LogSummary;
 use crate::founding::precedence::Rivalry;
-use crate::membership::rollbacks::compare;
-use crate::rpc::messages::{Order, Report};
+use crate::membership::rollbacks::has_lost;
+use crate::rpc::messages::Order;
 
 /// What keeping one anchor's ledger would do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,9 +74,6 @@ pub async fn plan_choice(
     }
     let (address, log) = (answer.address.clone(), answer.report.summary.clone());
     let keepers = answer.report.clone();
-    let has_lost = |one: &Report, other: &Report| {
-        one.summary.ledger() == other.summary.ledger() && compare(one, other) == Comparison::Lost
-    };
     let rolled_back = answers.iter().map(|it| &it.report).filter(|it| has_lost(it, &keepers));
     let rolled_back = Vec::from_iter(rolled_back.map(|it| it.id));
     if !keepers.serving && !rolled_back.is_empty() {

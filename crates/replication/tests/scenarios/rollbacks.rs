@@ -1,13 +1,13 @@
 //! A disk that returns after the voters have gone on from images older than it.
 
-use draftmesh_replication::operator::plan_choice;
+use draftmesh_replication::operator::{Refusal, plan_choice};
 use draftmesh_replication::{DiskCopy, Error};
 use protocol::cluster::Awaited;
 
-use crate::branches::keep;
+use crate::branches::{force_recovery, keep};
 use crate::cluster::{Action, Cluster, ms};
 use crate::notes::Command;
-use crate::recovery::id;
+use crate::recovery::{id, plan};
 
 const LATER: &str = "only on the later disks";
 
@@ -69,6 +69,23 @@ fn later_disks_that_are_put_back_one_at_a_time_are_kept_and_serve_once_all_are_b
         cluster.commits_through(&[0, 1, 2]);
         assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == [LATER]));
     }
+}
+
+#[test]
+fn a_recovery_does_not_rank_later_disks_against_one_that_was_rolled_back() {
+    let (mut cluster, later) = rolled_back(3, 4);
+    cluster.commits_through(&[0, 1, 2]);
+    begin_timeline(&mut cluster, 2, false);
+    cluster.run(ms(300));
+    for anchor in [0, 1] {
+        cluster.restart_after(anchor, |disk| disk.roll_back(&later[anchor]));
+        keeps_its_disk(&mut cluster, anchor);
+    }
+    assert_eq!(plan(&mut cluster), Err(Refusal::RolledBack(vec![id(2)])));
+    cluster.kill(2);
+    force_recovery(&mut cluster);
+    cluster.commits_through(&[0, 1]);
+    assert_eq!(cluster.state(0).kept, [LATER]);
 }
 
 #[test]
