@@ -1,5 +1,8 @@
 //! A stream runs to its end whatever becomes of the gateway that opened it.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use protocol::serving::{End, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{CallerId, StreamId};
 use tokio::time::sleep;
@@ -9,19 +12,22 @@ use crate::cluster::{Cluster, Gateway, RETENTION, act, host, opening, truth};
 /// A cluster whose stream 1 was begun by a gateway that has been lost since.
 fn without_its_gateway(lose: fn(&mut Cluster, &str)) -> Cluster {
     let mut cluster = Cluster::start();
-    cluster.sim.host("lost", || async {
-        let mut gateway = Gateway::served_by(0).await;
-        gateway.open(opening(1)).await.unwrap();
-        gateway.follow(1).await;
-        gateway.until(|gateway| gateway.replies[&1].tokens.len() > 9).await;
-        std::future::pending().await
+    let has_read = Rc::new(Cell::new(false));
+    let reader = has_read.clone();
+    cluster.sim.host("lost", move || {
+        let has_read = reader.clone();
+        async move {
+            let mut gateway = Gateway::served_by(0).await;
+            gateway.open(opening(1)).await.unwrap();
+            gateway.follow(1).await;
+            gateway.until(|gateway| gateway.replies[&1].tokens.len() > 9).await;
+            has_read.set(true);
+            std::future::pending().await
+        }
     });
-    cluster.with_gateway(
-        1,
-        async |gateway| {
-            while !find(gateway).await.is_ok_and(|it| it.committed.0 > 9) {}
-        },
-    );
+    cluster.with_gateway(1, async move |gateway| {
+        while !find(gateway).await.is_ok_and(|it| it.committed.0 > 9 && has_read.get()) {}
+    });
     lose(&mut cluster, "lost");
     cluster
 }
