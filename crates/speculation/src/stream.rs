@@ -317,6 +317,10 @@ impl Timing {
     /// taken `baseline`.
     pub(crate) fn record(&mut self, tokens: usize, time: Seconds, baseline: Seconds, now: Instant) {
         let is_first = self.first_token_at.is_none();
+        // It may have been taken anew during a pass in which it rested.
+        if is_first && tokens == 0 {
+            return;
+        }
         self.first_token_at.get_or_insert(now);
         let tokens = tokens - usize::from(is_first);
         self.tokens += tokens;
