@@ -14,3 +14,4 @@ An independent check of the pages found these, in Chromium.
 "the totals say when they were read, and an impossible date shows none" in `browser/usage.test.js`, and "a gateway that has not run for a day says since when it has counted" in `browser/forms.test.js`.
 For the terminals' tokens, `an_idle_anchor_that_crashes_has_saved_the_tokens_that_its_terminals_supplied` and `no_count_of_tokens_is_shown_while_a_ledger_is_unread`.
 For the restart, `a_paused_terminal_is_not_listed_as_missing_after_its_anchor_restarts`.
+Its first version also listed forgotten terminals again for a moment, which an older test caught. A gateway now shows an awaited terminal only if a ledger lists it.

@@ -1,7 +1,7 @@
 //! Makes one row for each terminal out of what every ledger and every anchor has, and searches those rows.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::keys::{Grant, Grants};
 use protocol::terminals::{self, Absence, ListRow, Presence, Retirement, TerminalId, max_names};
@@ -17,6 +17,9 @@ use crate::upstream::Unread;
 #[derive(Default)]
 pub(super) struct Merger {
     news: BTreeMap<TerminalId, News>,
+    /// The terminals that a ledger lists, or an anchor has heard from. An anchor that has just started may
+    /// also await some that have been forgotten, since its copy of the list can be old.
+    known: BTreeSet<TerminalId>,
     /// How many rows each cell's ledger has for each join token.
     saved_names: BTreeMap<JoinTokenId, BTreeMap<Option<CellId>, u32>>,
     /// The cells whose ledgers have been read. One that is leaving may have handed its rows over already.
@@ -55,6 +58,7 @@ impl Merger {
                 *self.saved_names.entry(row.id.token).or_default().entry(cell).or_default() += 1;
             }
             let (id, news) = (row.id, News { row, cell, anchor, other_ids: Vec::new() });
+            self.known.extend((!news.is_only_awaited()).then_some(id));
             news.merge_into(self.news.entry(id), now_ms);
         }
     }
@@ -77,6 +81,7 @@ impl Merger {
     pub(super) fn finish(mut self, grants: &Grants) -> WholeList {
         let grants = BTreeMap::from_iter(grants.iter().map(|grant| (grant.token_id(), grant)));
         self.warn_of_full_branches(&grants);
+        self.news.retain(|id, _| self.known.contains(id));
         let names = BTreeMap::from_iter(grants.iter().map(|(id, it)| (id, printable(&it.name))));
         // A branch stays the same when its join token is replaced by one of the same name.
         let (mut by_branch, now_ms) = (BTreeMap::new(), 1_000 * unix_seconds());
@@ -159,9 +164,11 @@ impl News {
     /// An anchor knows more than a ledger, and one that has heard from a terminal more than one that
     /// only awaits it.
     fn knowledge(&self) -> (bool, bool) {
-        let is_awaited =
-            (self.row.presence, self.row.terminal.absence) == (Presence::Waiting, Absence::Unknown);
-        (self.anchor.is_some(), !is_awaited)
+        (self.anchor.is_some(), !self.is_only_awaited())
+    }
+
+    fn is_only_awaited(&self) -> bool {
+        (self.row.presence, self.row.terminal.absence) == (Presence::Waiting, Absence::Unknown)
     }
 
     fn into_row(self, branch: &str, is_revoked: bool) -> (Terminal, Vec<Retirement>) {
