@@ -114,6 +114,13 @@ impl History {
             || self.write_numbered(write.number).is_some_and(|own| own != write)
     }
 
+    /// Whether `other` ends before the first timeline that this history still remembers.
+    pub fn has_forgotten(&self, other: &Self) -> bool {
+        let first = self.timelines.first();
+        first.is_some_and(|it| other.writes <= it.start && !other.timelines.contains(it))
+            && self.timelines.len() == MAX_TIMELINES
+    }
+
     fn write_numbered(&self, number: u64) -> Option<WriteId> {
         let timeline = self.timelines.iter().rfind(|it| it.start < number)?.id;
         Some(WriteId { number, timeline })

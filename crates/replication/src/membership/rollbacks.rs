@@ -31,6 +31,7 @@ pub(crate) fn compare(other: &Report, own: &Report) -> Comparison {
     match its.compare_with(&own) {
         // A history that has forgotten those timelines cannot tell, and a very old disk must still rejoin.
         _ if !its.lacks(own.last_write()) => Comparison::Complete,
+        _ if own.has_forgotten(&its) => Comparison::Behind,
         // Writes are counted only once every member has been upgraded, so this is a copy from before that.
         Comparison::Behind if other.serving && its == History::default() => Comparison::Lost,
         comparison => comparison,
@@ -67,6 +68,7 @@ impl Writes {
             Vec::from_iter(answers.iter().filter(is_fellow).map(|it| (*it, compare(it, own))));
         let those = |wanted| fellows.iter().filter(move |it| it.1 == wanted).map(|it| it.0);
         let losers = BTreeSet::from_iter(those(Comparison::Lost).map(|it| it.id));
+        let chosen = BTreeSet::from_iter(those(Comparison::Accepted).map(|it| it.id));
         // A minority that waits with writes of its own can overwrite nothing, and must not stop the rest.
         let could_overwrite = those(Comparison::Lost).any(|it| !it.awaits_choice)
             || losers.len() > fellows.len() - losers.len();
@@ -74,6 +76,8 @@ impl Writes {
             () if those(Comparison::Complete).any(|it| it.serving) => Self::Shared,
             () if those(Comparison::Accepted).any(|it| it.serving) => Self::GivenUp,
             () if could_overwrite => Self::LostBy(losers),
+            // Its log could win an election against those that the operator has chosen.
+            () if !chosen.is_empty() => Self::LostBy(chosen),
             () if those(Comparison::Complete).next().is_some() => Self::Shared,
             () => Self::Unshared,
         }

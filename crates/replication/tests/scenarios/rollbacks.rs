@@ -89,6 +89,36 @@ fn a_recovery_does_not_rank_later_disks_against_one_that_was_rolled_back() {
 }
 
 #[test]
+fn a_disk_from_before_every_remembered_timeline_does_not_stop_the_others() {
+    let mut cluster = Cluster::serving(3, 5);
+    begin_timeline(&mut cluster, 1, false);
+    keep(&mut cluster, 1, "early");
+    cluster.run(ms(300));
+    let image = cluster.disk(0).copy();
+    (2..1_030).for_each(|id| begin_timeline(&mut cluster, id, false));
+    write_and_go_on(&mut cluster);
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.restart_after(0, |disk| disk.roll_back(&image));
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.commits_through(&[0, 1, 2]);
+    assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == ["early", LATER]));
+}
+
+#[test]
+fn a_later_disk_that_was_given_up_does_not_stop_the_chosen_ones_when_all_restart() {
+    let (mut cluster, later) = rolled_back(3, 6);
+    go_on(&mut cluster);
+    begin_timeline(&mut cluster, 3, true);
+    cluster.run(ms(300));
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.restart_after(0, |disk| disk.roll_back(&later[0]));
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.commits_through(&[0, 1, 2]);
+    assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == ["since the rollback"]));
+    assert!(cluster.take_restarts().iter().all(|it| matches!(it, (0, Error::GivenUp))));
+}
+
+#[test]
 fn a_learner_keeps_what_the_voters_have_lost_until_an_operator_accepts_the_loss() {
     for starts_first in [false, true] {
         let (mut cluster, _) = rolled_back(4, 3);
