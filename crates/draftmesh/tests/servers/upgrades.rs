@@ -53,6 +53,11 @@ impl Site {
         }
         let lock = File::create(env::temp_dir().join(format!("draftmesh-{fixture}.lock"))).unwrap();
         let _addresses = spawn_blocking(move || lock.lock().map(|()| lock)).await.unwrap().unwrap();
+        // The last test's processes have been killed, but may not have closed their ports yet.
+        for server in &servers {
+            let is_free = |port| std::net::TcpListener::bind((&*server.name, port)).is_ok();
+            until(async || [7400, 7401, 7402, 7403, 8443].into_iter().all(is_free)).await;
+        }
         Self { servers, record, _addresses }
     }
 
