@@ -10,7 +10,7 @@ A reasoning item added no message, even if nothing else of its reply followed.
 Adding an empty message to the output instead would have renumbered the events of stored responses.
 
 ## Cost
-Such a turn has another text than in the last release. A request's digest still leaves reasoning out, so repeats and seals work across an upgrade.
+Such a turn has another text than in the last release. [Bug 1004](bug-1004-added-reasoning-is-taken-for-a-repeat.md) has its digest.
 
 ## Test
 `a_reply_is_one_turn_of_the_assistant_wherever_it_was_cut_and_however_it_is_sent_back`.

@@ -131,3 +131,14 @@ async fn a_repeat_may_list_its_metadata_in_another_order() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reasoning_that_adds_a_turn_makes_another_request() {
+    let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+    let (user, reasoning) =
+        (json!({"role": "user", "content": "Hi"}), json!({"type": "reasoning", "summary": []}));
+    for (input, status) in [(json!([user, user]), 200), (json!([user, reasoning, user]), 422)] {
+        let body = json!({"model": "default", "input": input});
+        assert_eq!(ledger.call(&mut rig, RESPONSES, &[KEY], &body).await.status, status);
+    }
+}

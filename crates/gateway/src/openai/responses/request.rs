@@ -210,6 +210,19 @@ impl Turns {
     }
 }
 
+/// The inputs that a request's digest covers. Every release must compute the same digest for one prompt, so
+/// reasoning is left out unless it makes a turn of its own.
+fn digested(inputs: &[Input]) -> Vec<&Input> {
+    let counts = |&(index, input): &(usize, &Input)| match (input, inputs.get(index + 1)) {
+        (Input::Reasoning, Some(Input::Message(next))) => {
+            matches!(next.role, Role::User | Role::System)
+        }
+        (Input::Reasoning, next) => next.is_none(),
+        _ => true,
+    };
+    inputs.iter().enumerate().filter(counts).map(|(_, input)| input).collect()
+}
+
 pub(super) fn call_message(call: ToolCall) -> Message {
     Message { tool_calls: vec![call], ..Message::new(Role::Assistant, "") }
 }
@@ -271,8 +284,7 @@ impl ResponseParams {
         let included = self.include.iter().any(|it| it == "message.output_text.logprobs");
         chat.logprobs = (included || top > 0).then_some(top);
         let (stop, privacy) = (chat.stop.clone(), request.privacy);
-        // Every release must compute the same digest, and the first left reasoning out.
-        let inputs = &Vec::from_iter(inputs.iter().filter(|it| !matches!(it, Input::Reasoning)));
+        let inputs = &digested(inputs);
         let hash = |echo| blake3::hash(&protocol::encode(&(&*chat, echo, privacy, inputs))).into();
         let digest = hash(&echo);
         let unsorted_digest = (unsorted_echo != echo).then(|| hash(&unsorted_echo));
