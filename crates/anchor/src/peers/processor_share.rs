@@ -162,6 +162,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "honest peers were dropped")]
+    fn an_anchor_on_two_busy_cores_keeps_its_usual_200_working_peers() {
+        assert!(besiege(2, 200.0, 1e-3, true).1 > 190.0, "honest peers were dropped");
+    }
+
+    #[test]
     fn no_peer_is_dropped_while_processors_are_idle_or_peers_are_within_their_share() {
         assert_eq!(besiege(2, 3_000.0, 3e-4, false).1, 3_000.0);
         assert_eq!(besiege(8, 3_000.0, 5e-5, true).1.round(), 3_000.0);
