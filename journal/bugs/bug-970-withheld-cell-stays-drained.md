@@ -1,0 +1,10 @@
+# Bug 970: a cell that was drained for its model's name stays drained under a new directory
+
+## How it showed
+An independent check of the cells found it. A cell was drained because it had other weights under another cell's model name. The directory was replaced, and the clash was then ended. The cell did not serve again by itself, as it does under the first directory.
+
+## Cause
+Only the directory's `Models::withheld` says why the cell was drained, and a new generation starts without that. It inherits the stage from the cells, and takes it for an operator's order.
+
+## Fix
+No fix has been tried yet.
