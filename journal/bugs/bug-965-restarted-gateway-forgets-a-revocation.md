@@ -8,3 +8,6 @@ A gateway tells the anchors of the revocations in its keyring. `server/src/gatew
 
 ## Fix
 No fix has been tried yet.
+
+## Test
+`a_choice_repeats_a_revocation_that_only_a_restarted_gateways_folder_holds` shows it, and is expected to fail.

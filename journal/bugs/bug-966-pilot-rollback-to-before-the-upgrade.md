@@ -8,3 +8,6 @@ An independent check of rollbacks found it. A pilot went back to an image from b
 
 ## Fix
 No fix has been tried yet.
+
+## Test
+`a_gateway_that_has_restarted_notices_a_pilots_rollback_to_before_the_upgrade` shows it, and is expected to fail.

@@ -8,3 +8,6 @@ An independent check of the cells found it. While one anchor of a cell was down,
 
 ## Fix
 No fix has been tried yet.
+
+## Test
+`a_cells_level_outlasts_its_recovery_from_a_disk_that_never_knew_of_it` shows it, and is expected to fail.

@@ -8,3 +8,6 @@ Only the directory's `Models::withheld` says why the cell was drained, and a new
 
 ## Fix
 No fix has been tried yet.
+
+## Test
+`a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_directory_was_replaced` shows it, and is expected to fail.

@@ -8,3 +8,6 @@ The header gives the level that is recorded for the stream. The anchors' own lev
 
 ## Fix
 No fix has been tried yet.
+
+## Test
+`a_reply_says_that_it_is_private_if_every_anchor_is` shows it, and is expected to fail.

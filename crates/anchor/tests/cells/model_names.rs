@@ -1,8 +1,11 @@
 //! A cell that is restarted with other weights, under the name that it had.
 
+use std::time::Duration;
+
 use protocol::CellId;
 use protocol::cells::Stage;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
+use tokio::time::sleep;
 
 use crate::client::*;
 use crate::service::*;
@@ -55,4 +58,25 @@ fn a_cell_with_other_weights_serves_neither_without_the_directory_nor_under_its_
         assert_eq!(Request::chat(0).keyed("a").insist(0).await.cell(), 0);
         assert_only_the_first_cell_serves().await;
     });
+}
+
+#[test]
+#[should_panic(expected = "the cell stayed drained")]
+fn a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_directory_was_replaced() {
+    let mut service = changing_weights();
+    restart(&mut service, 1);
+    service.run(async {
+        until(|it| it.layout.stage(CellId(1)) == Some(Stage::Draining)).await;
+        // The cells' copies of the layout must say so too.
+        sleep(Duration::from_secs(2)).await;
+    });
+    service.replace_directory(0);
+    service.run(async { assert_eq!(Request::chat(0).keyed("a").insist(0).await.cell(), 0) });
+    restart(&mut service, 0);
+    let layout = service.run(async {
+        sleep(Duration::from_secs(20)).await;
+        insist(SUCCESSOR, CellsRequest::List).await.layout
+    });
+    assert_eq!(layout.stage(CellId(0)), Some(Stage::Serving));
+    assert_eq!(layout.stage(CellId(1)), Some(Stage::Serving), "the cell stayed drained");
 }

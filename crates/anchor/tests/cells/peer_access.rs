@@ -13,7 +13,7 @@ use speculation::Slots;
 use stand_in::{StandInDraft, Weights};
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Request, start_gateways, until_linked};
+use crate::client::{Request, start_gateways, until_linked, with_gateways};
 use crate::peers::dialer;
 use crate::service::*;
 
@@ -173,4 +173,41 @@ fn a_cell_that_is_added_after_the_only_one_was_lost_inherits_its_level() {
         });
         assert_eq!(level, Some(Privacy::Trusted));
     }
+}
+
+#[test]
+#[should_panic(expected = "the recovery opened the service")]
+fn a_cells_level_outlasts_its_recovery_from_a_disk_that_never_knew_of_it() {
+    let mut service = with_gateways(with_chosen_level());
+    service.sim.host("readers", || async {
+        join_all((0..3).map(read_chats)).await;
+        Ok(())
+    });
+    service.run(until_peers_read());
+    let old = service.disks[nodes(1).start as usize].copy();
+    service.cut_power(4..5);
+    STRICT.set(Some((AnchorId(4), Privacy::Private)));
+    service.restart(4..5);
+    assert_eq!(service.run(eventually(async || level_known_in(0).await)), Privacy::Private);
+    service.run(until_linked(0, 6));
+    assert_eq!(service.run(hold_chats()), 0, "it was never private");
+
+    service.recover(1, &old);
+    for _ in 0..5 {
+        service.run(async { sleep(Duration::from_secs(3)).await });
+        assert_eq!(service.run(hold_chats()), 0, "the recovery opened the service");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the header names another level")]
+fn a_reply_says_that_it_is_private_if_every_anchor_is() {
+    let service = Service::apart_with(|_, settings| {
+        settings.policy.privacy = Privacy::Private;
+        settings.ledger.peer_access =
+            AccessChoice { privacy: Some(Privacy::Private), weights: None }.into();
+    });
+    let level =
+        with_gateways(service).run(async { Request::chat(0).insist(0).await.privacy().to_owned() });
+    assert_eq!(level, "private", "the header names another level");
 }

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::restored_pilots::{WHOLE, grow, serving};
-use crate::rig::{Server, cluster, copy, pilot, until};
+use crate::rig::{Server, cluster, copy, pilot, sum, until};
 
 /// Stores a response, and returns its path.
 async fn store(server: &Server, key: &str) -> String {
@@ -225,4 +225,51 @@ async fn the_list_of_anchors_gives_up_after_its_wait_if_its_certificate_is_refus
         started.elapsed() < Duration::from_secs(5)
     })
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the revoked key is in force again")]
+async fn a_choice_repeats_a_revocation_that_only_a_restarted_gateways_folder_holds() {
+    let mut servers = cluster("--stand-in").await;
+    let leaked = servers[0].run("secrets add DIR api-key leaked").await;
+    for server in &mut servers {
+        server.gateway.take().unwrap().kill().await.unwrap();
+    }
+    let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    while_anchors_are_off(&mut servers, |n, it| copy(WHOLE, it.root.path(), images[n].path()))
+        .await;
+    until(async || sum(&servers, "draftmesh_serving").await == 3.0).await;
+
+    // The only gateway has a folder of its own, which is not rolled back.
+    let machine = servers[0].copy_of_secrets();
+    let start = format!("gateway --secrets {}", machine.path("/etc/draftmesh/secrets").display());
+    let (mut gateway, folder) = (servers[0].command(&start).spawn().unwrap(), machine.secrets());
+    let recorded_writes = || {
+        let file =
+            std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
+        serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
+    };
+    until(async || serving(&servers[0]).await == Some(3)).await;
+    let mut before = None;
+    until(async || {
+        before = recorded_writes();
+        before > Some(0)
+    })
+    .await;
+    servers[0].run("secrets revoke DIR leaked").await;
+    let revocations = || folder.export_with_all_revocations().unwrap().revocations().keys;
+    until(async || recorded_writes() > before && !Vec::from(revocations()).is_empty()).await;
+
+    gateway.kill().await.unwrap();
+    while_anchors_are_off(&mut servers, |n, it| copy(WHOLE, images[n].path(), it.root.path()))
+        .await;
+    let server = &servers[0];
+    let _gateway = server.command(&start).spawn().unwrap();
+    let health = async || server.http("GET /health", "", "").await.1.to_string();
+    until(async || health().await.contains("anchors choose")).await;
+    until(async || server.try_run("anchors choose 0 --yes").await.status.success()).await;
+    until(async || serving(server).await == Some(3)).await;
+    let keys = server.run("secrets list DIR").await;
+    assert!(!keys.contains("leaked"), "the revoked key is in force again");
+    assert_eq!(fetch(server, "/v1/models", &leaked).await, 401);
 }

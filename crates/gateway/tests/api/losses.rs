@@ -133,3 +133,18 @@ async fn a_rollback_to_a_ledger_that_was_replaced_needs_a_new_acceptance() {
     rig.say(1, ToGateway::History(rolled_back));
     assert_eq!(health(&rig).await, 200);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the gateway serves the old copy")]
+async fn a_gateway_that_has_restarted_notices_a_pilots_rollback_to_before_the_upgrade() {
+    let image = History::default();
+    let health_after_seeing = async |ledger| {
+        let histories = tokio::sync::watch::Sender::new(vec![(ledger, continued(&image, 1, 5))]);
+        let rig = Rig::with(|settings| settings.histories = histories).await;
+        serve_from(&rig, &continued(&image, 2, 0)).await
+    };
+    assert_eq!(health_after_seeing(LedgerId::default()).await, 503);
+    // A pilot's ledger has a new id after every start.
+    let former_id = LedgerId { generation: 1, ..LedgerId::default() };
+    assert_eq!(health_after_seeing(former_id).await, 503, "the gateway serves the old copy");
+}
