@@ -8,3 +8,7 @@ Only a replica that is starting heeds `Writes`, the comparison of its history wi
 
 ## Fix
 No fix has been tried yet.
+
+## Test
+`a_learner_keeps_what_the_voters_have_lost_although_it_never_stopped` shows it, and is expected to fail.
+With 3 of 8 seeds the same steps instead fail an assertion in openraft (`log_state_reader.rs:37`), and so do all 8 if the servers do not restart after their images are taken. The test's seed shows the overwriting.

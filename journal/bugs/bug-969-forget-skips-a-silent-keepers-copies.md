@@ -8,3 +8,6 @@ An independent check of the cells found it. A cell and the directory were lost. 
 
 ## Fix
 No fix has been tried yet.
+
+## Test
+`a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten` shows it, and is expected to fail.

@@ -235,3 +235,33 @@ fn a_first_question_stays_private_after_a_double_loss_although_no_second_cell_to
     let privacy = service.run(async move { repeat.insist(0).await.privacy().to_owned() });
     assert_eq!(privacy, "private", "the private question ran as open");
 }
+
+#[test]
+#[should_panic(expected = "the key got a second reply")]
+fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten()
+{
+    let mut service = with_gateways(Service::apart());
+    // A claim's copy goes to the next cell, so this one keeps those of the second.
+    service.add_third_cell();
+    service.run(async {
+        for cell in [0, 2] {
+            change(cell, CellChange::Drain).await;
+        }
+        assert_eq!(private_turn().insist(0).await.cell(), 1);
+        for cell in [0, 2] {
+            change(cell, CellChange::Resume).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+    });
+    service.cut_power(nodes(1));
+    service.cut_power(nodes(THIRD_CELL));
+    service.replace_directory(0);
+    service.run(insist(SUCCESSOR, FORGET));
+    service.restart(nodes(THIRD_CELL));
+    let status = service.run(async {
+        assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.status, 200);
+        private_turn().insist(0).await.status
+    });
+    assert_ne!(status, 200, "the key got a second reply");
+    assert_eq!(status, 410);
+}

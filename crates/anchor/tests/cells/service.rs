@@ -32,6 +32,8 @@ use tokio::time::sleep;
 pub(crate) const DIRECTORY: u16 = 2;
 /// This group is started only to replace that directory.
 pub(crate) const SUCCESSOR: u16 = 3;
+/// This group is started only where two cells are too few.
+pub(crate) const THIRD_CELL: u16 = 4;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
 const SEEDS_PER_START: u64 = 10_000;
 const POLL: Duration = Duration::from_millis(100);
@@ -73,7 +75,7 @@ impl Setup {
 pub(crate) struct Service {
     pub setup: Setup,
     pub sim: turmoil::Sim<'static>,
-    pub disks: [MemoryDisk; 9],
+    pub disks: [MemoryDisk; 15],
     clients: usize,
 }
 
@@ -95,12 +97,9 @@ impl Service {
             .max_message_latency(Duration::from_millis(2))
             .tcp_capacity(1 << 16)
             .build();
-        let disks: [MemoryDisk; 9] = Default::default();
-        for (id, disk) in (0..).zip(disks.clone()) {
-            let starts = RefCell::new(0..);
-            sim.host(host(id), move || {
-                node(id, starts.borrow_mut().next().unwrap(), disk.clone(), setup, None)
-            });
+        let disks: [MemoryDisk; 15] = Default::default();
+        for (id, disk) in (0..nodes(DIRECTORY).end).zip(disks.clone()) {
+            add_node(&mut sim, id, disk, setup);
         }
         Self { sim, setup, disks, clients: 0 }
     }
@@ -156,6 +155,15 @@ impl Service {
         }
     }
 
+    /// Founds a third cell, and returns once it serves.
+    pub(crate) fn add_third_cell(&mut self) {
+        for id in nodes(THIRD_CELL) {
+            add_node(&mut self.sim, id, self.disks[id as usize].clone(), self.setup);
+        }
+        self.run(insist(DIRECTORY, CellsRequest::Add(addresses(THIRD_CELL))));
+        self.run(until(|service| service.layout.serving().count() == 3));
+    }
+
     /// Loses the directory, and has a new one begin to take the service over through `cell`.
     pub(crate) fn replace_directory(&mut self, cell: u16) {
         self.cut_power(nodes(DIRECTORY));
@@ -166,6 +174,13 @@ impl Service {
     pub(crate) fn restart(&mut self, ids: Range<u32>) {
         ids.for_each(|id| self.sim.bounce(host(id)));
     }
+}
+
+fn add_node(sim: &mut turmoil::Sim<'static>, id: u32, disk: MemoryDisk, setup: Setup) {
+    let starts = RefCell::new(0..);
+    sim.host(host(id), move || {
+        node(id, starts.borrow_mut().next().unwrap(), disk.clone(), setup, None)
+    });
 }
 
 /// Runs one node, and starts it again whenever its ledger asks for that.
@@ -180,7 +195,11 @@ async fn node(
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
         let ledger = ledger::Settings {
-            role: if group >= DIRECTORY { Role::Directory } else { Role::Anchor },
+            role: if matches!(group, DIRECTORY | SUCCESSOR) {
+                Role::Directory
+            } else {
+                Role::Anchor
+            },
             site: if setup.has_sites { site(id) } else { Site::default() },
             retention: RETENTION,
             today: || Today { day: Day(20_270_315), ..Today::default() },

@@ -141,3 +141,24 @@ fn a_later_disk_is_kept_although_its_release_recorded_no_history() {
     go_on(&mut cluster);
     put_back_and_check(&mut cluster, &later);
 }
+
+#[test]
+#[should_panic(expected = "the running learner was overwritten")]
+fn a_learner_keeps_what_the_voters_have_lost_although_it_never_stopped() {
+    let mut cluster = Cluster::serving(4, 3);
+    begin_timeline(&mut cluster, 1, false);
+    cluster.allow_splits();
+    let images = [0, 1, 2].map(|voter| cluster.disk(voter).copy());
+    // The servers start again after their images are taken, so the write is made in a later term.
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.anchors().for_each(|anchor| cluster.start(anchor));
+    cluster.commits_through(&[0, 1, 2, 3]);
+    write_and_go_on(&mut cluster);
+    (0..3).for_each(|voter| cluster.kill(voter));
+    assert_eq!(cluster.stored(3).kept, [LATER]);
+    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
+    go_on(&mut cluster);
+    cluster.run(ms(20_000));
+    let kept = cluster.stored(3).kept;
+    assert!(kept.iter().any(|it| it == LATER), "the running learner was overwritten: {kept:?}");
+}
