@@ -84,7 +84,7 @@ pub(crate) async fn create(
     };
     let (reply, head) = match started {
         Ok(reply) => {
-            let (name, opened) = (name.started_as(&reply, caller.id), reply.opened.clone());
+            let (name, opened) = (name.started_in(reply.cell), reply.opened.clone());
             (reply, ResponseHead { name, label, opened })
         }
         // If the request is a repeat, a response that it refers to may have been deleted since the

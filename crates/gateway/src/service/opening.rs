@@ -1,8 +1,8 @@
 //! Starting or finding a completion, in whichever cell has it or has room for it.
 //!
 //! A request leaves a cell only once that cell can no longer start its stream. A cell that does not answer
-//! may have started it, so a client with an idempotency key is then told to try again. Any other request is
-//! started once more under another id, as its client would have done.
+//! may have started it, so a client with an idempotency key is then told to try again. A request that has a spare id is
+//! started once more under that, as its client would have done.
 
 use std::sync::Arc;
 use std::time::Duration;

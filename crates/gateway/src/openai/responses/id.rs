@@ -5,7 +5,6 @@ use std::fmt;
 use protocol::{CallerId, CellId, StreamId};
 
 use crate::service::{Location, Service, StreamName, response_number};
-use crate::upstream::Reply;
 
 /// An id has this many hexadecimal digits. If it names its cell, four more follow.
 const DIGITS: usize = 32;
@@ -35,27 +34,23 @@ impl ResponseId {
     }
 
     /// The id to give the caller. If nothing else will lead to the response's cell, the id names it.
-    pub(super) fn started_as(self, reply: &Reply, caller: CallerId) -> Self {
-        let used = if reply.stream == self.stream(caller).id { self } else { self.spare() };
-        match (self.location, reply.cell) {
-            (Location::Any, Some(cell)) => Self { location: Location::Cell(cell), ..used },
+    pub(super) fn started_in(self, cell: Option<CellId>) -> Self {
+        match (self.location, cell) {
+            (Location::Any, Some(cell)) => Self { location: Location::Cell(cell), ..self },
             _ => self,
         }
-    }
-
-    /// The id of the response that takes this one's place, if its first cell is lost.
-    fn spare(self) -> Self {
-        Self { number: !self.number, ..self }
     }
 
     pub(super) fn parse(id: &str) -> Option<Self> {
         Self::from_digits(id.strip_prefix("resp_")?)
     }
 
+    /// It has no spare id, since deleting a response that was started again would miss its first attempt.
     pub(super) fn stream(self, caller: CallerId) -> StreamName {
-        let of = |id: Self| StreamName::of_response(caller, id.number, id.location);
-        let spare = (self.location == Location::Any).then(|| of(self.spare()).id);
-        StreamName { twin: self.twin, spare, ..of(self) }
+        StreamName {
+            twin: self.twin,
+            ..StreamName::of_response(caller, self.number, self.location)
+        }
     }
 
     /// The id of one of the response's output items. It contains the response's id, so that a later
