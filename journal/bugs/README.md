@@ -375,7 +375,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [643](bug-643-erased-key-of-a-future-cell.md): an erased key of a cell yet to come started a stream.
 - [644](bug-644-two-clusters-added-as-one.md): `cells add` of two clusters added one.
 - [645](bug-645-lost-cell-keeps-a-keys-places.md) (open): a lost cell keeps a key's places.
-- [646](bug-646-request-on-its-way-to-a-lost-cell.md): a request on its way to a cell that is lost gets 503.
+- [646](bug-646-request-on-its-way-to-a-lost-cell.md) (open): a request on its way to a cell that is lost gets 503.
 - [647](bug-647-fourth-cell-is-not-tried.md): a request got 429 although a fourth cell had room.
 - [648](bug-648-private-chat-needs-the-directory.md): a chat page with no peers cannot begin a chat without the directory.
 - [649](bug-649-served-model-denied-under-a-cells-key.md): a served model got 404 under another cell's key.
@@ -552,15 +552,29 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [945](bug-945-greeted-chat-opens-after-an-outage.md): a private chat that began with a greeting became open after an outage of the directory.
 - [946](bug-946-rollback-to-before-the-upgrade.md): a rollback to before the upgrade went unnoticed.
 - [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocked every restart while a site was down.
-- [948](bug-948-later-disks-are-overwritten.md): later disks that were put back one at a time were overwritten.
+- [948](bug-948-later-disks-are-overwritten.md) (open): later disks that were put back one at a time were overwritten.
 - [949](bug-949-removed-founder-joins-again.md): a removed and erased founder joined again.
 - [950](bug-950-doctor-misses-a-full-secrets-disk.md): `doctor` passed although the secrets folder's disk was full.
 - [951](bug-951-advice-to-move-a-restore-fails.md): the advice to move a restore led to another refusal.
 - [952](bug-952-model-change-cannot-finish.md): `model --cell` changed one cell of an order that could never finish.
 - [953](bug-953-backup-in-a-removed-cell.md): a backup in a removed cell left out later cells.
 - [954](bug-954-restore-refuses-beside-a-starting-anchor.md): `restore` took an earlier attempt's anchor for the old cluster.
-- [955](bug-955-first-question-opens-after-a-double-loss.md): a private chat's first question ran as open after its cell and the directory were lost.
+- [955](bug-955-first-question-opens-after-a-double-loss.md) (open): a private chat's first question ran as open after its cell and the directory were lost.
 - [960](bug-960-gateway-between-two-replaced-ledgers.md): a gateway crashed between two ledgers that had replaced each other.
+- [961](bug-961-certificate-precedes-its-authority.md): a client on a server could not connect just as a name was added.
+- [962](bug-962-upgrade-raises-a-false-alarm.md): every upgrade made gateways take healthy anchors for old copies.
+- [963](bug-963-upgrade-drains-the-only-serving-cell.md): an upgrade could drain the only cell that served.
+- [964](bug-964-recovery-overwrites-later-disks.md): a recovery after a rollback overwrote the later disks.
+- [965](bug-965-restarted-gateway-forgets-a-revocation.md) (open): a gateway that restarts after a rollback forgets a revocation.
+- [966](bug-966-pilot-rollback-to-before-the-upgrade.md) (open): a restarted gateway misses a pilot's rollback to before the upgrade.
+- [967](bug-967-running-learner-is-overwritten.md) (open): a learner that keeps running through a rollback is overwritten.
+- [968](bug-968-recovered-cell-opens-the-service.md) (open): one cell's recovery opens a private service to peers.
+- [969](bug-969-forget-skips-a-silent-keepers-copies.md) (open): `cells forget` never reads the spare copies of a cell that is down.
+- [970](bug-970-withheld-cell-stays-drained.md) (open): a cell that was drained for its model's name stays drained under a new directory.
+- [971](bug-971-privacy-header-ignores-the-services-level.md) (open): `x-draftmesh-privacy` says `open` although every anchor is private.
+- [972](bug-972-very-old-disk-stops-the-cluster.md): a very old disk stopped the whole cluster.
+- [973](bug-973-given-up-disk-takes-part.md): a later disk that had been given up could be elected, or stop the chosen ones.
+- [974](bug-974-retaken-stream-counts-minus-one-token.md): a stream that was taken anew while it rested was counted minus one token.
 - [975](bug-975-restore-shares-withheld-weights.md): a restore shared weights that the surviving servers withheld.
 - [976](bug-976-restore-ignores-a-witnesses-privacy.md): a restore ignored the privacy that survived on a witness.
 - [977](bug-977-restore-overwrites-the-operator-key.md): a restore overwrote the only operator key that worked.
@@ -573,11 +587,11 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [984](bug-984-stopping-gateway-cuts-embeddings.md): a stopping gateway cut a batch of embeddings that was advancing.
 - [985](bug-985-client-stays-with-a-cut-off-gateway.md): a client never left a gateway that was cut off from every anchor.
 - [986](bug-986-page-resumes-without-its-tag.md): the chat page could join two replies.
-- [987](bug-987-page-forgets-a-refused-key.md): End chat left a stream whose key had been answered with an offer.
+- [987](bug-987-page-forgets-a-refused-key.md) (open): End chat left a stream whose key had been answered with an offer.
 - [988](bug-988-dashboard-gives-up-a-slow-save.md): the dashboard gave up a save whose upload took over 15 s.
 - [989](bug-989-erased-repeat-blames-its-parent.md): a repeat of an erased response got 400 if its parent was gone too.
-- [990](bug-990-recovery-on-a-witness-revives-a-key.md): a recovery on a witness brought back a revoked key.
-- [991](bug-991-choose-opens-a-private-chat.md): `anchors choose` and `recover` opened private chats to peers.
+- [990](bug-990-recovery-on-a-witness-revives-a-key.md) (open): a recovery on a witness brought back a revoked key.
+- [991](bug-991-choose-opens-a-private-chat.md) (open): `anchors choose` and `recover` opened private chats to peers.
 - [992](bug-992-slow-snapshot-never-catches-up.md): an anchor behind a slow link was sent one snapshot after another.
 - [993](bug-993-rollback-overwrites-a-learner.md): a rollback of the voters overwrote a learner's later copy.
 - [994](bug-994-gateway-misses-the-choice.md): a gateway that missed a choice stayed down.
@@ -585,7 +599,10 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [996](bug-996-recovery-of-a-cell-misses-its-witness.md): `anchors recover --cell` missed that cell's witness.
 - [997](bug-997-restore-forgets-embedding-models.md): one embedding model's name gave other vectors after a restore.
 - [998](bug-998-terminals-miss-a-new-cell.md): joined terminals did not hear of a new cell.
+- [999](bug-999-unstored-response-can-be-deleted-by-id.md) (open): deleting a response that was not stored can give 200.
 - [1000](bug-1000-one-folder-ahead-of-a-serving-ledger.md): no command brought back the keys that one anchor's folder had.
 - [1001](bug-1001-drain-of-a-directory-node.md): `anchors drain N --directory` said that the node was not in the cluster.
 - [1002](bug-1002-removed-under-the-release-rejoins.md): a server that release 0.2 had removed joined again after the upgrade.
 - [1003](bug-1003-forget-beside-an-old-directory.md): `cells forget` beside a directory of release 0.2 lost totals in silence.
+- [1004](bug-1004-added-reasoning-is-taken-for-a-repeat.md): a request with added reasoning was taken for a repeat.
+- [1005](bug-1005-honest-peers-are-dropped-on-two-cores.md) (open): anchors on two busy cores drop most honest peers.

@@ -18,3 +18,5 @@ In a service of cells, a keyed request makes one more read of the directory befo
 
 ## Test
 `a_key_has_one_reply_on_all_apis_of_a_cluster_on_its_own` and `a_key_has_one_reply_on_all_apis_and_in_all_cells`.
+
+With the directory and another cell paused, an erasure now takes 4.4 s, where it took 0.3 s.
