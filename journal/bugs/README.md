@@ -606,3 +606,4 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1003](bug-1003-forget-beside-an-old-directory.md): `cells forget` beside a directory of release 0.2 lost totals in silence.
 - [1004](bug-1004-added-reasoning-is-taken-for-a-repeat.md): a request with added reasoning was taken for a repeat.
 - [1005](bug-1005-honest-peers-are-dropped-on-two-cores.md) (open): anchors on two busy cores drop most honest peers.
+- [1006](bug-1006-stalled-newcomers-stay-unused.md) (open): new peers that stall in their first chats stay unused for dozens more.
