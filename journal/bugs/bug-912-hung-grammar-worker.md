@@ -18,3 +18,5 @@ With some dozens of busy processes for each core, a starved worker can be taken 
 ## Test
 `once_two_workers_have_hung_no_call_waits_for_those_that_were_started_with_them` fails without the fix. `a_reply_pauses_for_under_5_s_if_its_anchors_grammar_workers_hang` times real processes, so it runs only with `--run-ignored`.
 On real anchors, the case that showed the bug now pauses replies for 1.7 s.
+
+A call that has sent a heartbeat may be silent for 3 s. With 1 s, `a_long_call_is_not_taken_for_a_hang` once failed at a load of about 100.

@@ -59,8 +59,9 @@ impl<'a> Silence<'a> {
         let Limits { silence, timeout, .. } = self.limits;
         match (self.is_lowered(), timeout) {
             _ if self.priority == Priority::Starting => silence,
-            (false, _) => silence / 10,
-            (true, None) => silence / 10 * 3,
+            (false, _) if self.heartbeats.get() == 0 => silence / 10,
+            // Heartbeats follow processor time, which the kernel counts unevenly on a busy machine.
+            (false, _) | (true, None) => silence / 10 * 3,
             // It runs only on idle processors.
             (true, Some(_)) => silence,
         }
