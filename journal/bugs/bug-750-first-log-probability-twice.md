@@ -6,12 +6,15 @@
 
 **Cause.** That helper counts those of every choice's first chunk twice. OpenAI's first chunk is empty, and ours was so only for later choices.
 
-**Fix.** The first choice also opens with an empty chunk if the request has the header that the SDK's helpers send. The first attempt sent it to everyone, but the manual promises one event for each token, and our own checkers rely on that.
+**Fix.** Every choice opens with a chunk that has no token, if the request is from Node's SDK or from an SDK's helper. For Node's SDK it has the role, empty content and an empty list of log probabilities.
+That covers `fromReadableStream`, which is fed by a plain request. The first token's event still has the role, as the manual says.
 
-**Cost.** None. The helper still counts twice if a relay drops that header, or if it is fed through `fromReadableStream`.
+**What failed.** The first attempt sent an empty chunk to everyone, but the manual promises one event for each token, and our own checkers rely on that.
+The second sent it to Node's SDK without a role. LangChain.js takes a reply's role from its first chunk, and so lost tool calls whenever `logprobs` was set.
 
-**Test.** `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_only_tokens`
+**Cost.** A program that reads chunks with Node's SDK, and asks for `logprobs`, gets one more than from 0.2.0. It has no `id` and no entry in `logprobs.content`.
 
-**Still open.** Without that header, the first chunk has a log probability, which the helper counts twice. `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_although_its_header_is_dropped` shows it, and is expected to fail. It checks the chunk, and does not run the helper. The test above requires the opposite of such a request, so a fix must change the promise of one event for each token.
+**Test.** `the_node_sdk_gets_from_each_api_what_generate_gives` runs the helper in both ways. `nodes_sdk_gets_the_role_before_any_log_probability_and_pythons_gets_it_only_once` checks the chunks.
 
-Sending the empty chunk to every request from Node's SDK was tried, and undone. An independent check found that LangChain.js takes a reply's role from its first chunk, and so lost tool calls whenever `logprobs` was set.
+**Still open.** The helper counts twice if its stream was fetched without the SDK's headers. `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_although_its_header_is_dropped` is expected to fail.
+No one stream suits every unknown client. Node's helper needs a chunk before the first token's, and LangChain.js needs the role in it. The manual promises the role with the first token, and Python's helper joins two roles into one word.

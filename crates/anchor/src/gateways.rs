@@ -192,6 +192,7 @@ impl Connection {
             | FromGateway::ChangePage { request_id, .. }
             | FromGateway::CatchUp { request_id }
             | FromGateway::Search { request_id, .. }
+            | FromGateway::SearchStored { request_id, .. }
             | FromGateway::Terminals { request_id, .. }
             | FromGateway::Usage { request_id, .. }
             | FromGateway::RecordEmbeddingModel { request_id, .. }
@@ -275,6 +276,12 @@ impl Connection {
                     ToGateway::Searched { request_id, outcome }
                 });
             }
+            FromGateway::SearchStored { request_id, stream } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    ToGateway::Searched { request_id, outcome: ledger.search_stored(stream).await }
+                });
+            }
             FromGateway::Usage { request_id, request } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
@@ -339,7 +346,12 @@ impl Connection {
         self.send(ToGateway::Deliveries(deliveries.collect())).await
     }
 
-    async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
+    async fn send(&mut self, mut message: ToGateway) -> Result<(), CloseReason> {
+        if self.link_version < protocol::StreamPrivacy::LINK_VERSION {
+            for opened in message.streams_mut() {
+                opened.privacy = opened.privacy.of_chat().into();
+            }
+        }
         // Every gateway of a service has a link to this anchor.
         if matches!(message, ToGateway::Layout(_)) {
             self.sender.pad_seldom();

@@ -5,6 +5,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import OpenAI from "openai";
+import { ChatCompletionStream } from "openai/lib/ChatCompletionStream";
 
 const cluster = JSON.parse(readFileSync(process.argv[2]));
 const bodies = JSON.parse(process.argv[3]);
@@ -18,8 +19,19 @@ async function joined(stream, textOf) {
   return text;
 }
 
+async function checkLogprobs(body) {
+  const { completions } = client.chat;
+  const summary = ({ choices }) => choices.map((it) => [it.message.role, it.logprobs.content]);
+  const whole = summary(await completions.create(body));
+  assert.deepEqual(summary(await completions.stream(body).finalChatCompletion()), whole);
+  const chunks = await completions.create({ ...body, stream: true });
+  const relayed = ChatCompletionStream.fromReadableStream(chunks.toReadableStream());
+  assert.deepEqual(summary(await relayed.finalChatCompletion()), whole);
+}
+
 async function chat(body) {
   const { completions } = client.chat;
+  await checkLogprobs({ ...body, logprobs: true, n: 2 });
   return [
     (await completions.create(body)).choices[0].message.content,
     await joined(

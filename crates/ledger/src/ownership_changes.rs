@@ -121,7 +121,7 @@ impl OwnershipChanges {
                         epoch,
                         account: request.account,
                         cache_scope: request.cache_scope,
-                        privacy: request.privacy,
+                        privacy: stream.privacy(),
                         ticket_key: request.ticket_key,
                         request: request.generation.clone(),
                         reply: stream.reply.clone(),

@@ -24,6 +24,61 @@ pub enum Privacy {
     Private,
 }
 
+/// The level at which a stream was admitted. The first three variants are encoded as those of [`Privacy`], which
+/// is all that ledger version 20 and link version 14 have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StreamPrivacy {
+    /// Its chat is [`Privacy::Open`].
+    #[default]
+    Open,
+    /// Its chat is [`Privacy::Trusted`].
+    Trusted,
+    /// Its chat is [`Privacy::Private`].
+    Private,
+    /// The anchors' settings were stricter than its chat.
+    Raised {
+        /// The chat's level.
+        chat: Privacy,
+        /// The anchors' level.
+        service: Privacy,
+    },
+}
+
+impl StreamPrivacy {
+    /// The first link version that has [`Self::Raised`].
+    pub const LINK_VERSION: u8 = 15;
+
+    /// For a stream of a `chat`, in a `service` that gives every stream at least that level.
+    pub fn new(chat: Privacy, service: Privacy) -> Self {
+        if service > chat { Self::Raised { chat, service } } else { chat.into() }
+    }
+
+    /// The strictest level of its request, its key and its chat's earlier turns. Later turns inherit this.
+    pub fn of_chat(self) -> Privacy {
+        match self {
+            Self::Open => Privacy::Open,
+            Self::Trusted => Privacy::Trusted,
+            Self::Private => Privacy::Private,
+            Self::Raised { chat, .. } => chat,
+        }
+    }
+
+    /// The level at which it runs.
+    pub fn applied(self) -> Privacy {
+        if let Self::Raised { service, .. } = self { service } else { self.of_chat() }
+    }
+}
+
+impl From<Privacy> for StreamPrivacy {
+    fn from(chat: Privacy) -> Self {
+        match chat {
+            Privacy::Open => Self::Open,
+            Privacy::Trusted => Self::Trusted,
+            Privacy::Private => Self::Private,
+        }
+    }
+}
+
 /// What peers may have. Each anchor's settings give one, and the strictest binds the whole service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerAccess {

@@ -31,7 +31,7 @@ use crate::report::{GatewayReport, Report, Supplement};
 use crate::terminals::{ListRequest, ListRow, ListSource};
 use crate::{
     AccountId, Address, AnchorId, CallerId, ChatTurn, Epoch, Position, Privacy, Site, StreamId,
-    usage,
+    StreamPrivacy, usage,
 };
 
 /// A message from a gateway to an anchor.
@@ -193,9 +193,30 @@ pub enum FromGateway {
         /// The id that the key has on the other APIs. Nothing is started if that is on record.
         twin: StreamId,
     },
+    /// An exact `Search`, which overlooks a stream that is or was sealed. From link version 15.
+    SearchStored {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// The stream to look for.
+        stream: StreamId,
+    },
 }
 
 impl FromGateway {
+    /// An exact `Search` for a stream alone.
+    pub fn search(request_id: u64, stream: StreamId) -> Self {
+        Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }
+    }
+
+    /// The nearest message that link version 14 has. Such an anchor's ledger checks no twins, and its tombstones
+    /// do not say what was sealed.
+    pub fn for_version_14(self) -> Self {
+        match self {
+            Self::SearchStored { request_id, stream } => Self::search(request_id, stream),
+            other => other.without_twin().0,
+        }
+    }
+
     /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.
     pub fn without_twin(self) -> (Self, Option<StreamId>) {
         match self {
@@ -443,6 +464,17 @@ pub enum ToGateway {
     Witnesses(Vec<Address>),
 }
 
+impl ToGateway {
+    /// The streams that it describes.
+    pub fn streams_mut(&mut self) -> &mut [Opened] {
+        match self {
+            Self::Opened { outcome: Ok(choices), .. } => choices,
+            Self::Answer { outcome: Ok(opened), .. } => std::slice::from_mut(opened),
+            _ => &mut [],
+        }
+    }
+}
+
 /// How an anchor is doing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -488,8 +520,8 @@ pub struct Opened {
     /// The stream has ended, so no more tokens will be committed.
     pub ended: bool,
     /// The level that the ledger applied. It is stricter than the request's if an earlier turn of
-    /// the chat was.
-    pub privacy: Privacy,
+    /// the chat was, or if the anchors' settings were.
+    pub privacy: StreamPrivacy,
     /// How to find reasoning and tool calls in its text.
     pub format: ReplyFormat,
     /// As in the [`OpenStream`]. It is empty if the stream is sealed, and the asker lacks its key.

@@ -116,7 +116,7 @@ fn reply(ended: records::Ended, state: &State) -> Reply {
         created: old.created,
         committed: Position::after(&text.tokens),
         ended: matches!(progress, Progress::Ended(_)),
-        privacy: privacy(old.privacy),
+        privacy: privacy(old.privacy).into(),
         format: format(old.format),
         label: old.label.into(),
         sealed: false,

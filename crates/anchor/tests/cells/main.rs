@@ -40,7 +40,10 @@ fn a_running_cluster_becomes_the_first_cell_with_its_streams_private_chats_and_k
         assert_eq!(open(0, opening(2, None)).await, Err(Refusal::Fenced));
 
         let routing = route(2, 1, None).await;
-        assert_eq!(open(1, opening(2, Some(routing))).await.unwrap().privacy, Privacy::Private);
+        assert_eq!(
+            open(1, opening(2, Some(routing))).await.unwrap().privacy.applied(),
+            Privacy::Private
+        );
         assert_eq!(revoke(0).await, Err(KeyRefusal::AskDirectory));
         assert_eq!(revoke(DIRECTORY).await, Ok(()));
         for cell in 0..2 {

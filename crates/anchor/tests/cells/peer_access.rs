@@ -200,7 +200,6 @@ fn a_cells_level_outlasts_its_recovery_from_a_disk_that_never_knew_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "the header names another level")]
 fn a_reply_says_that_it_is_private_if_every_anchor_is() {
     let service = Service::apart_with(|_, settings| {
         settings.policy.privacy = Privacy::Private;
@@ -210,4 +209,42 @@ fn a_reply_says_that_it_is_private_if_every_anchor_is() {
     let level =
         with_gateways(service).run(async { Request::chat(0).insist(0).await.privacy().to_owned() });
     assert_eq!(level, "private", "the header names another level");
+}
+
+/// Peers have read the one response and not the other, whatever the anchors' level becomes afterwards.
+#[test]
+fn a_stored_response_names_the_level_at_which_it_began() {
+    let service = Service::apart_with(|_, settings| {
+        let own = STRICT.get().filter(|&(id, _)| id == settings.ledger.id);
+        let privacy = own.map(|(_, level)| level);
+        settings.ledger.peer_access = AccessChoice { privacy, weights: None }.into();
+        settings.ledger.retention = Duration::from_secs(900);
+    });
+    let (mut service, mut responses) = (with_gateways(service), Vec::new());
+    let levels = [Privacy::Open, Privacy::Private, Privacy::Trusted, Privacy::Open];
+    for level in levels {
+        service.cut_power(2..3);
+        service.run(until_linked(0, 5));
+        STRICT.set(Some((AnchorId(2), level)));
+        service.restart(2..3);
+        service.run(until_linked(0, 6));
+        for cell in 0..2 {
+            // A later turn inherits only its chat's own level, so an operator can still open the service.
+            let parent = responses.last().map(|(id, _)| String::clone(id));
+            let turn = Request::response(0).with(json!({"previous_response_id": parent}));
+            let id = service.run(eventually(async move || {
+                let now = turmoil::sim_elapsed().unwrap().as_micros();
+                let answer =
+                    turn.clone().keyed(format!("draftmesh-cell-{cell}-{now}")).insist(0).await;
+                if answer.privacy() == level.to_string() { Some(answer.id().await) } else { None }
+            }));
+            responses.push((id, level));
+        }
+    }
+    service.run(async move {
+        for (id, level) in responses {
+            let answer = Request::new(&format!("GET /v1/responses/{id}")).insist(1).await;
+            assert_eq!(answer.privacy(), level.to_string());
+        }
+    });
 }

@@ -68,6 +68,22 @@ fn a_cluster_becomes_the_first_cell_with_no_request_refused_and_no_id_changed() 
 }
 
 #[test]
+fn an_erased_response_can_be_deleted_by_its_id_only_if_it_was_stored() {
+    serving().run(async {
+        for (store, status) in [(true, 200), (false, 404)] {
+            let request = Request::response(0).with(json!({"store": store})).keyed(store);
+            let id = request.send(0).await.id().await;
+            for gateway in 0..3 {
+                let by_key = Request::new("DELETE /v1/responses").keyed(store);
+                assert_eq!(by_key.send(gateway).await.status, 204);
+                let by_id = Request::new(&format!("DELETE /v1/responses/{id}"));
+                assert_eq!(by_id.send(gateway).await.status, status);
+            }
+        }
+    });
+}
+
+#[test]
 fn a_chats_turns_meet_in_one_cell_through_any_gateway_and_other_chats_spread_out() {
     serving().run(async {
         let mut used = BTreeSet::new();

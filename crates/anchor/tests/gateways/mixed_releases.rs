@@ -161,7 +161,7 @@ fn privacy_of(sim: &mut turmoil::Sim, turn: OpenStream) -> Privacy {
     let privacy = Rc::new(Cell::new(None));
     let slot = privacy.clone();
     sim.client(format!("gateway-{}", turn.stream.0), async move {
-        slot.set(Some(Gateway::served_by(0).await.open(turn).await.unwrap().privacy));
+        slot.set(Some(Gateway::served_by(0).await.open(turn).await.unwrap().privacy.applied()));
         Ok(())
     });
     sim.run().unwrap();

@@ -177,7 +177,7 @@ pub(crate) async fn privacy_of(server: &Server, turn: &Value) -> Privacy {
         loop {
             match answers.recv().await {
                 Ok(ToGateway::Opened { outcome: Ok(choices), .. }) => {
-                    privacy = Some(choices[0].privacy)
+                    privacy = Some(choices[0].privacy.applied())
                 }
                 Ok(ToGateway::Opened { .. } | ToGateway::Answer { .. }) | Err(_) => {}
                 Ok(_) => continue,

@@ -87,7 +87,8 @@ pub(crate) fn stream_headers(
         (REPLY_TAG, reply_tag::of(opened)),
         ("cache-control", "no-store".to_owned()),
     ];
-    let in_a_service =
-        |cell: CellId| [(CELL, cell.0.to_string()), (PRIVACY, opened.privacy.to_string())];
+    let in_a_service = |cell: CellId| {
+        [(CELL, cell.0.to_string()), (PRIVACY, opened.privacy.applied().to_string())]
+    };
     (always, cell.map(in_a_service))
 }

@@ -91,12 +91,25 @@ impl Service {
         stream: StreamName,
         caller: CallerId,
     ) -> Result<bool, Refusal> {
-        let question = |request_id| FromGateway::Search {
-            request_id,
-            stream: Some(stream.id),
-            turn: None,
-            is_exact: true,
-        };
+        self.is_found(stream, caller, |request_id| FromGateway::search(request_id, stream.id)).await
+    }
+
+    /// The same, but never for a response that was not to be stored.
+    pub(crate) async fn has_record_of_stored(
+        &self,
+        stream: StreamName,
+        caller: CallerId,
+    ) -> Result<bool, Refusal> {
+        let question = |request_id| FromGateway::SearchStored { request_id, stream: stream.id };
+        self.is_found(stream, caller, question).await
+    }
+
+    async fn is_found(
+        &self,
+        stream: StreamName,
+        caller: CallerId,
+        question: impl Fn(u64) -> FromGateway + Copy,
+    ) -> Result<bool, Refusal> {
         let search = |holder: Holder| async move { holder.upstream.ask::<Traces>(question).await };
         match self.ask_holder(stream, caller, search).await {
             Err(Refusal::Erased) => Ok(false),

@@ -182,7 +182,7 @@ async fn pump(
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let records_embedding_models = link.version() >= 15;
-    let checks_twins = link.version() >= 15;
+    let has_version_15 = link.version() >= 15;
     let tells_process = link.version() >= Supplement::FIRST_LINK_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
@@ -235,7 +235,7 @@ async fn pump(
                 upstream.router().handle(connection, answer);
                 continue;
             }
-            let message = if checks_twins { message } else { message.without_twin().0 };
+            let message = if has_version_15 { message } else { message.for_version_14() };
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process.filter(|_| tells_process)

@@ -60,7 +60,7 @@ fn reply_in(format: ReplyFormat, texts: &[&str]) -> Reply {
         created: 0,
         committed: Position::after(texts),
         ended: true,
-        privacy: Privacy::Private,
+        privacy: Privacy::Private.into(),
         format,
         label: Default::default(),
         sealed: false,

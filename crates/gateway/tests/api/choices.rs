@@ -124,6 +124,24 @@ async fn an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_
     }
 }
 
+/// LangChain.js takes the role from the first chunk, and the manual promises it with the first token.
+#[tokio::test(start_paused = true)]
+async fn nodes_sdk_gets_the_role_before_any_log_probability_and_pythons_gets_it_only_once() {
+    for (language, logprobs, expected) in [
+        ("js", true, json!([["assistant", ""], ["assistant", "a"], [null, "b"]])),
+        ("js", false, json!([["assistant", "a"], [null, "b"]])),
+        ("python", true, json!([["assistant", "a"], [null, "b"]])),
+    ] {
+        let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
+        let (headers, body) =
+            ([("x-stainless-lang", language)], request(json!({"logprobs": logprobs})));
+        let events = ledger.call(&mut rig, CHAT, &headers, &body).await.events().await;
+        let [chunks @ .., Event::Done, Event::Closed] = &events[..] else { panic!("{events:?}") };
+        let deltas = chunks.iter().map(|it| it.json()["choices"][0]["delta"].clone());
+        assert_eq!(Value::from_iter(deltas.map(|it| json!([it["role"], it["content"]]))), expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "Node's helper would count the first one twice")]
 async fn an_sdks_helper_gets_no_log_probability_in_a_first_chunk_although_its_header_is_dropped() {

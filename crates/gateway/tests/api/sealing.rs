@@ -58,7 +58,6 @@ async fn it_cannot_be_fetched_cancelled_or_continued_by_its_id_while_it_runs_or_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a response that was never stored was deleted")]
 async fn it_cannot_be_deleted_by_its_id_even_once_only_its_tombstone_is_left() {
     let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
     let response = ledger.call(&mut rig, CREATE, &[KEY], &request("Hello", false)).await;

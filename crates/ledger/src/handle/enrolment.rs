@@ -172,6 +172,16 @@ impl Ledger {
         })
     }
 
+    /// An exact search for a stream, which overlooks one that is or was sealed.
+    pub async fn search_stored(&self, stream: StreamId) -> Result<Traces, Refusal> {
+        self.catch_up().await?;
+        let state = self.local.state();
+        let streams = state.streams();
+        streams.check_whole()?;
+        let has_stream = streams.has_record_of(stream) && !streams.is_sealed(stream);
+        Ok(Traces { has_stream, has_privacy: false })
+    }
+
     /// Turns away a request that the layout does not let this cell start. A later layout might, so the
     /// gateway is told that its claim is fenced only once that has been committed.
     pub(super) async fn decline(&self, request: Lookup) -> Refusal {

@@ -117,7 +117,7 @@ fn holdings_of(preview: Preview<Applier>, first: StreamId) -> Result<Holdings, R
     preview.commands.into_iter().for_each(|command| _ = state.apply(command, &mut Vec::new()));
     let (streams, settings) = (state.streams(), state.settings());
     let fate = |(id, account)| {
-        (id, streams.tombstones().get(id).map_or(Fate::Kept, |()| Fate::Erased(account)))
+        (id, streams.tombstones().get(id).map_or(Fate::Kept, |_| Fate::Erased(account)))
     };
     let mut replies =
         BTreeMap::from_iter(streams.completions().filter(|it| it.0 >= first).map(fate));

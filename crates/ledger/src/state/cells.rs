@@ -100,7 +100,12 @@ impl Parts {
         match records {
             Records::Streams(streams) => {
                 for (stream, account) in streams {
-                    self.streams.erase(stream.handed_over(), account, self.clocks.expiry());
+                    self.streams.erase(
+                        stream.handed_over(),
+                        account,
+                        self.clocks.expiry(),
+                        self.version(),
+                    );
                 }
             }
             Records::PrivateChats(chats) => self.keep_private(chats),

@@ -267,7 +267,7 @@ impl Parts {
             StreamAction::Cancel => self.end(stream, End::Cancelled),
             StreamAction::Erase => {
                 stream.choices().for_each(|choice| self.end(choice, End::Cancelled));
-                self.streams.erase(stream, account, self.clocks.expiry());
+                self.streams.erase(stream, account, self.clocks.expiry(), self.version());
             }
         }
         self.streams.describe(stream, None)

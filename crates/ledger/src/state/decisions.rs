@@ -69,7 +69,9 @@ impl Parts {
                 self.settings.target_mut().is_postponed = is_postponed;
             }
             Decision::Expire { records, expired } => match records {
-                Records::EndedStreams => self.streams.expire_ended(expired, &self.clocks),
+                Records::EndedStreams => {
+                    self.streams.expire_ended(expired, &self.clocks, self.version())
+                }
                 Records::Tombstones => self.streams.expire_tombstones(expired),
                 Records::Refusals => self.streams.expire_refusals(expired),
                 Records::PrivateChats => self.settings.expire_private_chats(expired),
@@ -88,9 +90,17 @@ impl Parts {
         self.settings.check_key(request.account).ok()?;
         self.settings.apply_privacy(&mut request, self.clocks.expiry());
         let vocabulary = self.settings.target().served_vocabulary();
+        let privacy = self.access_table().and_then(|it| it.choice().privacy).unwrap_or_default();
         for (choice, to) in request.each_choice().zip(destinations) {
             let revision = self.anchors.assign(to.placement.owner, choice.stream);
-            self.streams.start(Running::new(choice, vocabulary, to, revision, &self.clocks));
+            self.streams.start(Running::new(
+                choice,
+                privacy,
+                vocabulary,
+                to,
+                revision,
+                &self.clocks,
+            ));
         }
         Some(())
     }

@@ -115,7 +115,7 @@ impl Parts {
             self.settings.remember_privacy(key, value, account, now - age);
         }
         for Record { key, account, age, .. } in tombstones {
-            self.streams.erase(key, account, now - age);
+            self.streams.erase(key, account, now - age, self.version());
         }
         let running = replies.iter().filter(|it| !matches!(it.value.progress, Progress::Ended(_)));
         let running = BTreeSet::from_iter(running.map(|it| it.key.completion()));
@@ -157,7 +157,7 @@ impl Parts {
                     chat,
                     former_chat: chat,
                     cache_scope,
-                    privacy: opened.privacy,
+                    privacy: opened.privacy.of_chat(),
                     resuming: false,
                     seal: None,
                     routing: None,
@@ -176,7 +176,8 @@ impl Parts {
                 let revision = self.anchors.assign(owner, stream);
                 let placement = Placement { owner, standby: None };
                 let to = Destination { placement, prefill_tokens: 0, cached_at: None, trial: None };
-                let mut running = Running::new(request, vocabulary, to, revision, &self.clocks);
+                let mut running =
+                    Running::new(request, Privacy::Open, vocabulary, to, revision, &self.clocks);
                 running.extend(Excerpt { tokens, logprobs, origins });
                 running.orphan(&self.clocks);
                 self.streams.start(running);

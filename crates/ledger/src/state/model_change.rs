@@ -101,7 +101,11 @@ impl Parts {
         }
         running.into_iter().for_each(|stream| self.end(stream, End::Cancelled));
         if unreadable > 0 {
-            self.streams.expire_ended(Expired::WrittenBy(Duration::MAX), &self.clocks);
+            self.streams.expire_ended(
+                Expired::WrittenBy(Duration::MAX),
+                &self.clocks,
+                self.version(),
+            );
         }
         Ok(())
     }

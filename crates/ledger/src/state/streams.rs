@@ -44,6 +44,12 @@ use crate::{Lookup, StreamRequest, TokenTable};
 /// older versions of the state may hold copies.
 pub(crate) const BYTES_PER_TOMBSTONE: u64 = 320;
 
+/// What is left of a completion that has been erased or has expired.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    was_sealed: Since<21, Checked<bool>>,
+}
+
 /// Each state of a [`Stream`] has the collection that suits it. [`Self::get`] looks in all of them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Streams {
@@ -60,7 +66,7 @@ pub(crate) struct Streams {
     /// When a stream last ended.
     last_end: Option<Duration>,
     /// What has been erased or has expired, by [`StreamId::completion`].
-    tombstones: Expiring<StreamId, ()>,
+    tombstones: Expiring<StreamId, Tombstone>,
     /// What each account would be charged if its running and ended streams all left tombstones.
     tombstones_to_come: Charges,
     vocabularies: Vocabularies,
@@ -75,7 +81,7 @@ impl Streams {
         let ended = || self.ended.entry(id).map(|it| Stream::Ended(id, it.account, &it.value));
         (self.running.get(&id).map(Stream::Running))
             .or_else(ended)
-            .or_else(|| self.tombstones.get(id.completion()).map(|()| Stream::Erased))
+            .or_else(|| self.tombstones.get(id.completion()).map(|_| Stream::Erased))
             .or_else(|| self.is_pending(id).then_some(Stream::Pending))
             .or_else(|| self.refusals.get(id).map(Stream::Refused))
     }
@@ -96,6 +102,12 @@ impl Streams {
             .chain(self.ended.iter().map(|(id, entry)| (id, entry.account)))
             .chain(self.tombstones.iter().map(|(id, entry)| (id, entry.account)))
             .map(|(id, account)| (id.completion(), account.blurred()))
+    }
+
+    /// Whether a stream is not to be stored, or has left a tombstone which says that it was not.
+    pub(crate) fn is_sealed(&self, id: StreamId) -> bool {
+        self.describe(id, None).is_ok_and(|opened| opened.sealed)
+            || self.tombstones.get(id.completion()).is_some_and(|it| *it.was_sealed.verified())
     }
 
     /// Takes out the ended streams and the tombstones, which are most of a ledger's memory. It can then
@@ -185,7 +197,7 @@ impl Streams {
         self.last_end
     }
 
-    pub(crate) fn tombstones(&self) -> &Expiring<StreamId, ()> {
+    pub(crate) fn tombstones(&self) -> &Expiring<StreamId, Tombstone> {
         &self.tombstones
     }
 
@@ -297,21 +309,23 @@ impl Streams {
 
     /// Replaces the ended choices of a completion with a tombstone. That is charged to their account, or
     /// if the completion is unknown, to `asker`.
-    pub(super) fn erase(&mut self, id: StreamId, asker: AccountId, now: Duration) {
+    pub(super) fn erase(&mut self, id: StreamId, asker: AccountId, now: Duration, version: u32) {
+        let mut tombstone = self.tombstones.get(id.completion()).cloned().unwrap_or_default();
         let mut account = self.tombstones.entry(id.completion()).map_or(asker, |it| it.account);
         for entry in id.choices().filter_map(|choice| self.ended.remove(choice)) {
             account = entry.account;
             self.tombstones_to_come.subtract(account.blurred(), BYTES_PER_TOMBSTONE);
             self.vocabularies.remove_stream(entry.value.vocabulary());
+            *tombstone.was_sealed = Checked::new(version >= 21 && entry.value.is_sealed());
         }
         // A tombstone outlives the text, so for privacy it is charged to a group of addresses.
-        let entry = Entry::small((), account.blurred(), now);
+        let entry = Entry::small(tombstone, account.blurred(), now);
         self.tombstones.insert(id.completion(), Entry { bytes: BYTES_PER_TOMBSTONE, ..entry });
     }
 
-    pub(super) fn expire_ended(&mut self, expired: Expired, clocks: &Clocks) {
+    pub(super) fn expire_ended(&mut self, expired: Expired, clocks: &Clocks, version: u32) {
         for id in self.ended.keys_of(expired, |id| self.bytes_of_completion(id)) {
-            self.erase(id, AccountId::default(), clocks.expiry());
+            self.erase(id, AccountId::default(), clocks.expiry(), version);
         }
     }
 

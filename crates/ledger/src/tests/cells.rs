@@ -57,7 +57,7 @@ impl Cluster {
     }
 
     fn open_routed(&mut self, stream: u128, routing: Option<Routing>) -> Result<Privacy, Refusal> {
-        self.open(&OpenStream { routing, ..opening(stream) }).map(|opened| opened.privacy)
+        self.open(&OpenStream { routing, ..opening(stream) }).map(|opened| opened.privacy.applied())
     }
 
     fn act_under(&mut self, stream: u128, action: StreamAction, number: u64) -> Option<Refusal> {
@@ -248,6 +248,7 @@ fn a_turn_whose_level_is_unknown_is_private_and_a_repeat_of_it_is_still_a_repeat
             cell.open(&OpenStream { routing: with(Some(level)), ..next_turn(1, id) })
                 .unwrap()
                 .privacy
+                .applied()
         });
     assert_eq!(levels, [Privacy::Open, Privacy::Trusted, Privacy::Trusted]);
 }

@@ -45,11 +45,14 @@ fn a_later_turn_is_private_whatever_its_instructions_and_its_gateway_is_told_so(
     let mut cluster = Cluster::new();
     cluster.open(&private(under("Be brief.", opening(0)))).unwrap();
     for later in [under("Be kind.", next_turn(0, 1)), next_turn(0, 2)] {
-        assert_eq!(cluster.open(&later).unwrap().privacy, Privacy::Private);
+        assert_eq!(cluster.open(&later).unwrap().privacy.applied(), Privacy::Private);
     }
     cluster.finish(1);
-    assert_eq!(cluster.act(1, StreamAction::Find).unwrap().privacy, Privacy::Private);
-    assert_eq!(cluster.open(&under("Be brief.", opening(3))).unwrap().privacy, Privacy::Open);
+    assert_eq!(cluster.act(1, StreamAction::Find).unwrap().privacy.applied(), Privacy::Private);
+    assert_eq!(
+        cluster.open(&under("Be brief.", opening(3))).unwrap().privacy.applied(),
+        Privacy::Open
+    );
 }
 
 #[test]
@@ -65,7 +68,7 @@ fn a_flood_of_private_chats_is_refused_and_makes_no_chat_open() {
         let admitted = cluster.flood(greedy, 100..1300);
 
         let later = cluster.open(&by(victim, next_turn(0, 1))).unwrap();
-        assert_eq!(later.privacy, Privacy::Private);
+        assert_eq!(later.privacy.applied(), Privacy::Private);
         assert!((RECORDS * 3 / 4..RECORDS).contains(&admitted), "{admitted}");
         let refused = cluster.open(&by(greedy, private(opening(2))));
         assert!(matches!(refused, Err(Refusal::Full { .. })));

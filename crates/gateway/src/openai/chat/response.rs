@@ -21,6 +21,8 @@ use crate::upstream::{Finished, Reply, Step, StreamError};
 const CHUNK: &str = "chat.completion.chunk";
 /// The header by which an SDK says that one of its helpers, such as `stream()`, will read the answer.
 const SDK_HELPER: &str = "x-stainless-helper-method";
+/// The header in which OpenAI's SDKs name their language.
+const SDK_LANGUAGE: &str = "x-stainless-lang";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Endpoint {
@@ -37,6 +39,8 @@ pub(super) struct CompletionEncoder {
     options: OutputParams,
     /// Whether the request has [`SDK_HELPER`].
     is_for_sdk_helper: bool,
+    /// Whether the request is from Node's SDK, which can pass any stream on to a helper in another program.
+    is_for_node_sdk: bool,
 }
 
 /// A completion that is being streamed.
@@ -146,7 +150,8 @@ impl CompletionEncoder {
         let bare = endpoint == Endpoint::Completions;
         let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
         let is_for_sdk_helper = headers.contains_key(SDK_HELPER);
-        Self { id, bare, opened: opened.clone(), options, is_for_sdk_helper }
+        let is_for_node_sdk = headers.get(SDK_LANGUAGE).is_some_and(|it| it == "js");
+        Self { id, bare, opened: opened.clone(), options, is_for_sdk_helper, is_for_node_sdk }
     }
 
     /// The body of a completion that is not streamed.
@@ -188,13 +193,8 @@ impl CompletionEncoder {
     /// miss them or get them twice.
     fn token_event(&self, events: &mut Vec<u8>, id: Position, token: &ChoiceStep) {
         let ChoiceStep { index, ref step, finished } = *token;
-        let is_first_logprob = step.position == Position(1) && step.logprob.is_some();
-        if is_first_logprob && !self.bare && (index > 0 || self.is_for_sdk_helper) {
-            // The stream helpers of OpenAI's SDKs count the log probabilities of a choice's first chunk
-            // twice: Node's for every choice, and Python's for all but the first. So they get an empty
-            // chunk first. It holds nothing, so it does no harm if a client that resumes gets it again.
-            let delta = Some(Delta::default());
-            data(events, &self.envelope(CHUNK, &[Choice { index, delta, ..Choice::default() }]));
+        if step.position == Position(1) && step.logprob.is_some() && !self.bare {
+            self.opening_chunk(events, index);
         }
         let delta = (!self.bare).then(|| Delta {
             role: (step.position == Position(1)).then_some("assistant"),
@@ -217,6 +217,24 @@ impl CompletionEncoder {
                 metrics,
                 ..self.envelope(CHUNK, &choices)
             }),
+        );
+    }
+
+    /// The stream helpers of OpenAI's SDKs count the log probabilities of a choice's first chunk twice: Node's
+    /// for every choice, and Python's for all but the first. So they get a chunk with no token first.
+    ///
+    /// It must do no harm if a client that resumes gets it again. Python's helper joins all the roles that it
+    /// is sent, so only Node's SDK gets one here. LangChain.js, which uses that SDK, needs it.
+    fn opening_chunk(&self, events: &mut Vec<u8>, index: u8) {
+        if index == 0 && !self.is_for_sdk_helper && !self.is_for_node_sdk {
+            return;
+        }
+        let role = self.is_for_node_sdk.then_some("assistant");
+        let delta = Some(Delta { role, ..Delta::default() });
+        let logprobs = ChoiceLogprobs::chat(&[]).filter(|_| self.is_for_node_sdk);
+        data(
+            events,
+            &self.envelope(CHUNK, &[Choice { index, delta, logprobs, ..Choice::default() }]),
         );
     }
 

@@ -123,7 +123,10 @@ async fn read(stored: StoredResponse, field: String) -> Result<(ResponseId, Quot
         .map_err(|error| if_gone(error.into()))?;
     let (head, items) = events.into_output();
     let output = items.into_iter().map(|item| item.into_message()).collect();
-    Ok((stored.name, Quoted { settings: head.label, privacy: head.opened.privacy, output }))
+    Ok((
+        stored.name,
+        Quoted { settings: head.label, privacy: head.opened.privacy.of_chat(), output },
+    ))
 }
 
 fn not_found(field: &str) -> ApiError {

@@ -146,7 +146,7 @@ impl StoredResponse {
     pub(super) async fn delete(&self) -> Result<(), ApiError> {
         let is_known = match self.fetch(StreamAction::Find, None).await? {
             Some(opened) => self.head(opened)?.is_some_and(|head| head.label.store),
-            None => self.has_record().await?,
+            None => self.gateway.service.has_record_of_stored(self.stream, self.caller).await?,
         };
         if is_known { self.erase().await } else { Err(not_found()) }
     }

@@ -93,6 +93,11 @@ impl Ledger {
                 let outcome = Ok(Traces { has_stream, has_privacy: false });
                 rig.say(anchor, ToGateway::Searched { request_id, outcome });
             }
+            FromGateway::SearchStored { request_id, stream } => {
+                let stream = Some(stream).filter(|it| !self.seals.contains_key(it));
+                let search = FromGateway::Search { request_id, stream, turn: None, is_exact: true };
+                self.handle(rig, anchor, search);
+            }
             FromGateway::CatchUp { .. } => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
             FromGateway::Acknowledge { .. } | FromGateway::Revocations(_) => {}
@@ -174,7 +179,7 @@ impl Ledger {
                 label: if sealed && key.is_none() { Bytes::new() } else { label.clone() },
                 sealed,
                 key,
-                privacy: self.applied.get(&stream).copied().unwrap_or_default(),
+                privacy: self.applied.get(&stream).copied().unwrap_or_default().into(),
                 format: self.format.clone(),
                 ..opened()
             }),

@@ -109,6 +109,10 @@ impl Ended {
         self.vocabulary
     }
 
+    pub(super) fn is_sealed(&self) -> bool {
+        matches!(self.content, Content::Sealed(_))
+    }
+
     /// Its tokens, unless it is sealed.
     pub(crate) fn reply(&self) -> Option<&[Token]> {
         match &self.content {

@@ -8,7 +8,8 @@ use model::{Fingerprint, Finish, Logprobs, Token};
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::{Opened, Origin};
 use protocol::usage::{Subject, Tally};
-use protocol::{AnchorId, Append, Epoch, Position};
+use protocol::versioned::Since;
+use protocol::{AnchorId, Append, Epoch, Position, Privacy, StreamPrivacy};
 use serde::{Deserialize, Serialize};
 
 use super::crashes::Crashes;
@@ -51,6 +52,8 @@ pub(crate) struct Running {
     /// When its first tokens were committed, by the same clock, and how many it then had.
     pub first_tokens: Option<(Duration, u64)>,
     pub crashes: Crashes,
+    /// The level that the anchors' settings gave every stream when this one was admitted.
+    service_privacy: Since<21, Privacy>,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
@@ -87,12 +90,14 @@ pub(crate) enum Alarm {
 impl Running {
     pub(in crate::state) fn new(
         request: StreamRequest,
+        service_privacy: Privacy,
         vocabulary: Fingerprint,
         to: Destination,
         revision: u64,
         clocks: &Clocks,
     ) -> Self {
-        let checksums = Checksums::new(request.body, &describe(&request, to.placement.owner, &[]));
+        let opened = describe(&request, service_privacy, to.placement.owner, &[]);
+        let checksums = Checksums::new(request.body, &opened);
         Self {
             request: Checked::new(request),
             vocabulary,
@@ -110,11 +115,17 @@ impl Running {
             last_token: clocks.expiry(),
             first_tokens: None,
             crashes: Crashes::default(),
+            service_privacy: Since(service_privacy),
         }
     }
 
     pub(in crate::state) fn opened(&self) -> Opened {
-        describe(&self.request, self.placement.owner, &self.reply)
+        describe(&self.request, *self.service_privacy, self.placement.owner, &self.reply)
+    }
+
+    /// The level that its client was told of. It holds on any owner, even once the anchors' settings are looser.
+    pub(crate) fn privacy(&self) -> Privacy {
+        self.request.privacy.max(*self.service_privacy)
     }
 
     pub(in crate::state) fn text(&self) -> Text<'_> {
@@ -296,17 +307,32 @@ impl Checksummed for Running {
             last_token,
             first_tokens,
             crashes,
+            service_privacy,
             logprobs: _,
             origins: _,
             checksums: _,
         } = self;
         let asked = (request.account, request.seal, request.generation.max_tokens, vocabulary);
         let place = (placement, cached_at, mirrored, earlier_copies, orphaned, epoch);
-        checksum(&(asked, place, reply.len(), wait, last_token, first_tokens, crashes))
+        checksum(&(
+            asked,
+            place,
+            reply.len(),
+            wait,
+            last_token,
+            first_tokens,
+            crashes,
+            service_privacy,
+        ))
     }
 }
 
-fn describe(request: &StreamRequest, owner: AnchorId, reply: &[Token]) -> Opened {
+fn describe(
+    request: &StreamRequest,
+    service_privacy: Privacy,
+    owner: AnchorId,
+    reply: &[Token],
+) -> Opened {
     let generation = &request.generation;
     Opened {
         owner,
@@ -316,7 +342,7 @@ fn describe(request: &StreamRequest, owner: AnchorId, reply: &[Token]) -> Opened
         created: request.created,
         committed: Position::after(reply),
         ended: false,
-        privacy: request.privacy,
+        privacy: StreamPrivacy::new(request.privacy, service_privacy),
         format: generation.format.clone(),
         label: request.label.clone(),
         sealed: request.seal.is_some(),
