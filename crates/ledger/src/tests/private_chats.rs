@@ -102,7 +102,7 @@ fn later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_
         let mut request = request(opening);
         cluster.state.settings().allow_for_lost_chats(&mut request);
         assert_eq!(cluster.submit_all(std::iter::once(request)), 1);
-        cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy
+        cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy.applied()
     }
     let mut cluster = Cluster::new();
     cluster.apply(Command::KeepPrivate(protocol::holdings::lost_chats()));
