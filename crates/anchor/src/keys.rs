@@ -1,4 +1,4 @@
-//! Copies the ledger's keys to this anchor's keyring and secrets folder, and serves `draftmesh secrets`.
+//! Copies the ledger's keys to this anchor's secrets folder, and serves `draftmesh secrets`.
 
 use std::error::Error;
 use std::time::Duration;
@@ -10,23 +10,12 @@ use protocol::cells::operating::CellsError;
 use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request};
 use protocol::keys::KeyAction;
-use secrets::{Folder, Keyring};
+use secrets::Folder;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 /// How often the ledger's id is looked at, and a failed write is tried again.
 const CHECK_EVERY: Duration = Duration::from_millis(200);
-
-/// Has `keyring` accept the ledger's join tokens, once this anchor has caught up. Never returns.
-pub(crate) async fn follow(keyring: Keyring, ledger: Ledger) {
-    ledger.joined().await;
-    let mut committed = ledger.grants();
-    loop {
-        let grants = committed.borrow_and_update().clone();
-        keyring.follow(ledger.id(), &grants);
-        committed.changed().await.expect("the ledger has the sender");
-    }
-}
 
 /// Writes the keys and the page to `folder` whenever they change. Never returns.
 pub(crate) async fn export(folder: Folder, ledger: Ledger) {

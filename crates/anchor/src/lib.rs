@@ -260,7 +260,6 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance, other_cells));
         parts.spawn(async { match borrowing.await {} });
         parts.spawn(supply.clone().run().map(|never| match never {}));
-        parts.spawn(keys::follow(keyring.clone(), ledger.clone()).map(|()| Error::Broken));
         parts.spawn(async move { match view.follow(keyring).await {} });
         if let Some(folder) = settings.secrets {
             let keeping = member::keep_folder(folder, configured, ledger.clone(), network);

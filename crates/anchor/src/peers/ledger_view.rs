@@ -4,6 +4,7 @@
 //! revoked. So it judges no token, gives peers nothing, and sends them on to the other anchors.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use ledger::Ledger;
@@ -47,18 +48,30 @@ impl LedgerView {
         tokio::select! { biased; () = ledger.joined() => {}, () = reading => {} }
         self.stored_addresses.send_replace(Vec::new());
         let (mut grants, mut followed) = (ledger.grants(), None);
-        loop {
+        grants.mark_changed();
+        let confirm_at = async |time| {
+            sleep_until(time).await;
             let asked = Instant::now();
-            let is_confirmed = ledger.catch_up().await.is_ok();
-            if grants.has_changed().unwrap_or(false) || followed != ledger.id() {
+            (asked, ledger.catch_up().await.is_ok())
+        };
+        let mut confirming = pin!(confirm_at(Instant::now()));
+        loop {
+            let answer = tokio::select! {
+                biased;
+                answer = &mut confirming => Some(answer),
+                Ok(()) = grants.changed() => None,
+            };
+            if answer.is_none() || grants.has_changed().unwrap_or(false) || followed != ledger.id()
+            {
                 let latest = grants.borrow_and_update().clone();
                 followed = ledger.id();
                 keyring.follow(followed, &latest);
             }
+            let Some((asked, is_confirmed)) = answer else { continue };
             if is_confirmed {
                 self.confirmed.send_replace(Some(asked));
             }
-            sleep_until(asked + CONFIRM_EVERY).await;
+            confirming.set(confirm_at(asked + CONFIRM_EVERY));
         }
     }
 
