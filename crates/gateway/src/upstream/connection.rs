@@ -22,6 +22,8 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 const LONGEST_STALL: Duration = Duration::from_millis(500);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.
 const SEND_TIME_LIMIT: Duration = Duration::from_secs(2);
+/// An anchor of that release knows nothing of embedding models, twin streams or gateways' processes.
+const LINK_VERSION_OF_0_2: u8 = 14;
 
 /// A connection's index in the router. Those in the gateway's settings come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -181,9 +183,7 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
-    let records_embedding_models = link.version() >= 15;
-    let checks_twins = link.version() >= 15;
-    let tells_process = link.version() >= Supplement::FIRST_LINK_VERSION;
+    let is_release_0_2 = link.version() <= LINK_VERSION_OF_0_2;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -229,16 +229,16 @@ async fn pump(
             }
             // An anchor that does not know this request has a ledger with no such record.
             if let FromGateway::RecordEmbeddingModel { request_id, .. } = message
-                && !records_embedding_models
+                && is_release_0_2
             {
                 let answer = ToGateway::EmbeddingModel { request_id, outcome: Ok(None) };
                 upstream.router().handle(connection, answer);
                 continue;
             }
-            let message = if checks_twins { message } else { message.without_twin().0 };
+            let message = if is_release_0_2 { message.without_twin().0 } else { message };
             let send = async {
                 if let FromGateway::Publish(report) = &message
-                    && let Some(process) = report.process.filter(|_| tells_process)
+                    && let Some(process) = report.process.filter(|_| !is_release_0_2)
                 {
                     sender.send(&FromGateway::Process(process)).await?;
                 }
