@@ -254,6 +254,11 @@ impl Grants {
         self.latest(grant).is_some_and(|own| own.is_revoked || !grant.is_revoked)
     }
 
+    /// Its revocations that `other` lacks.
+    pub fn revoked_but_not_in(&self, other: &Self) -> impl Iterator<Item = Grant> {
+        self.iter().filter(|grant| grant.is_revoked && !other.covers(grant)).cloned()
+    }
+
     /// This set's copy of `grant`.
     pub fn latest(&self, grant: &Grant) -> Option<&Grant> {
         self.by_digest.get(&grant.digest)

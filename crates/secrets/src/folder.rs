@@ -3,6 +3,7 @@
 mod access;
 mod contents;
 mod export;
+mod gateway_keys;
 mod layout;
 mod pins;
 mod removals;

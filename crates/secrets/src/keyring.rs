@@ -16,20 +16,49 @@ const CHECK_EVERY: Duration = Duration::from_millis(500);
 
 /// The keys and tokens that a running node accepts. They are a copy of one ledger's, and never a
 /// mixture of two. Clones change together.
+///
+/// It forgets no revocation by itself. One that its next ledger lacks is *carried*: the key stays refused
+/// until that ledger has the revocation too, or the revocation is [dropped](Self::drop_carried).
 #[derive(Clone, Debug, Default)]
 pub struct Keyring {
-    known: watch::Sender<Export>,
+    known: watch::Sender<KnownKeys>,
     /// Revocations that hold under every ledger.
     permanent: Arc<Grants>,
-    /// Revocations from a former ledger, on which no operator has decided. They are kept apart, so that they
-    /// reach no secrets folder, from which a recovery would import them unasked.
-    carried: watch::Sender<Grants>,
+}
+
+/// All that a [`Keyring`] has heard.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct KnownKeys {
+    /// The keys of the ledger that it follows.
+    pub export: Export,
+    /// Revocations from a former ledger, on which no operator has decided. A thief may have made them there,
+    /// so they are kept out of the export, from which a recovery would import them unasked.
+    pub carried: Grants,
+}
+
+impl KnownKeys {
+    /// Returns whether any revocation `is_dropped`.
+    fn drop_carried(&mut self, is_dropped: impl Fn(&Grant, &Grants) -> bool) -> bool {
+        let kept = self.carried.iter().filter(|it| !is_dropped(it, &self.export.keys));
+        let kept = Grants::from(Vec::from_iter(kept.cloned()));
+        std::mem::replace(&mut self.carried, kept) != self.carried
+    }
+
+    fn drop_covered(&mut self) -> bool {
+        self.drop_carried(|grant, keys| keys.covers(grant))
+    }
+}
+
+impl From<KnownKeys> for Keyring {
+    fn from(known: KnownKeys) -> Self {
+        Self { known: watch::Sender::new(known), ..Self::default() }
+    }
 }
 
 impl Keyring {
     /// A keyring that accepts `grants` until it follows a ledger.
     pub fn of(grants: impl IntoIterator<Item = Grant>) -> Self {
-        Self { known: watch::Sender::new(Export::of(grants)), ..Self::default() }
+        KnownKeys { export: Export::of(grants), ..KnownKeys::default() }.into()
     }
 
     /// Refuses the keys that `export` has revoked, whichever ledger it comes to follow.
@@ -47,96 +76,91 @@ impl Keyring {
 
     /// Adds each of `grants` that is new or newly revoked.
     pub fn merge(&self, grants: impl IntoIterator<Item = Grant>) {
-        self.known.send_if_modified(|known| known.keys.merge(grants));
+        self.known.send_if_modified(|known| known.export.keys.merge(grants) | known.drop_covered());
     }
 
     /// Takes in what a replica of `ledger` has. The replica may lag, so this undoes nothing that
     /// another replica has told of. It does drop the keys of any other ledger.
     pub fn follow(&self, ledger: Option<LedgerId>, grants: &Grants) {
-        if self.known.borrow().ledger == ledger {
+        if self.ledger() == ledger {
             self.merge(grants.iter().cloned());
         } else {
             self.replace(ledger, grants);
         }
     }
 
-    /// Accepts exactly the keys that `ledger` has.
+    /// Accepts only the keys that `ledger` has, and carries the revocations that it lacks.
     pub fn replace(&self, ledger: Option<LedgerId>, grants: &Grants) {
         let mut new = Export { ledger, keys: grants.clone(), ..Export::default() };
         new.keys.merge(self.permanent.iter().cloned());
-        self.known.send_if_modified(|known| std::mem::replace(known, new) != *known);
-    }
-
-    /// Refuses the keys that its ledger has lost, which has only `kept` left. They count as revoked, since a
-    /// folder's copy of one ledger's keys never shrinks.
-    pub fn refuse_all_but(&self, kept: &Grants) {
-        self.merge(self.all().iter().filter(|it| kept.latest(it).is_none()).map(Grant::revoked));
-    }
-
-    /// Goes on refusing the keys that are revoked now, under any ledger, until their revocations are
-    /// [settled](Self::settle_revocations).
-    pub fn carry_revocations(&self) {
-        let revoked = Vec::from(self.known.borrow().revocations().keys);
-        self.carried.send_if_modified(|carried| carried.merge(revoked));
-    }
-
-    /// Stops carrying each revocation that `is_settled`, since the ledger has it or an operator has declined it.
-    pub fn settle_revocations(&self, is_settled: impl Fn(&Grant) -> bool) {
-        self.carried.send_modify(|carried| {
-            *carried = Vec::from_iter(carried.iter().filter(|it| !is_settled(it)).cloned()).into();
+        self.known.send_if_modified(|known| {
+            let former = std::mem::replace(&mut known.export, new);
+            known.carried.merge(former.keys.revoked_but_not_in(&known.export.keys));
+            known.drop_covered() || former != known.export
         });
     }
 
-    /// The revocations that it still carries.
-    pub fn carried_revocations(&self) -> Vec<Grant> {
-        self.carried.borrow().iter().cloned().collect()
+    /// Has the next keys that it [follows](Self::follow) replace these, since their ledger has been rolled back.
+    pub fn leave_ledger(&self) {
+        self.known.send_modify(|known| known.export.ledger = None);
     }
 
-    /// All that it knows of, revoked ones included.
+    /// Stops carrying each revocation that `is_dropped`, so that the ledger alone decides on that key.
+    pub fn drop_carried(&self, is_dropped: impl Fn(&Grant) -> bool) {
+        self.known.send_if_modified(|known| known.drop_carried(|grant, _| is_dropped(grant)));
+    }
+
+    /// The ledger that it follows.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.known.borrow().export.ledger
+    }
+
+    /// All that its ledger has, revoked ones included.
     pub fn all(&self) -> Grants {
-        self.known.borrow().keys.clone()
+        self.known.borrow().export.keys.clone()
     }
 
-    /// Those in force, by kind and name.
+    /// Those that are in force in its ledger, by kind and name.
     pub fn grants(&self) -> Vec<Grant> {
-        self.known.borrow().keys.in_force()
+        self.known.borrow().export.keys.in_force()
     }
 
-    /// Watches its keys, and the ledger that they are of.
-    pub fn subscribe(&self) -> watch::Receiver<Export> {
+    /// Watches all that it has heard.
+    pub fn subscribe(&self) -> watch::Receiver<KnownKeys> {
         self.known.subscribe()
     }
 
     /// What `secret` is granted, if it is of this `kind`.
     pub fn find(&self, kind: Kind, secret: &str) -> Option<Arc<Grant>> {
-        let grant = self.known.borrow().keys.find(secret).filter(|it| it.kind == kind).cloned()?;
-        (!self.carried.borrow().covers(&grant)).then(|| Arc::new(grant))
+        let known = self.known.borrow();
+        let grant = known.export.keys.find(secret)?;
+        (grant.kind == kind && !known.carried.covers(grant)).then(|| Arc::new(grant.clone()))
     }
 
     /// Whether it has heard of `secret`, even if only of its revocation.
     pub fn knows(&self, secret: &str) -> bool {
-        self.known.borrow().keys.knows(secret)
+        let known = self.known.borrow();
+        known.export.keys.knows(secret) || known.carried.knows(secret)
     }
 
     /// Whether `caller` holds a key that has been revoked.
     pub fn is_revoked(&self, caller: CallerId) -> bool {
-        self.known.borrow().keys.is_revoked(caller.into()) || self.is_carried(caller)
+        let known = self.known.borrow();
+        known.export.keys.is_revoked(caller.into()) || known.carried.is_revoked(caller.into())
     }
 
     /// Whether `caller` holds an operator key that is in force.
     pub fn is_operator(&self, caller: CallerId) -> bool {
-        self.known.borrow().keys.is_operator(caller) && !self.is_carried(caller)
-    }
-
-    fn is_carried(&self, caller: CallerId) -> bool {
-        self.carried.borrow().is_revoked(caller.into())
+        let known = self.known.borrow();
+        known.export.keys.is_operator(caller) && !known.carried.is_revoked(caller.into())
     }
 
     /// Returns within half a second of the grant's being revoked or dropped.
     pub async fn until_revoked(&self, grant: &Grant) {
-        while self.known.borrow().keys.latest(grant).is_some_and(Grant::is_in_force)
-            && !self.carried.borrow().covers(grant)
-        {
+        let is_in_force = |KnownKeys { export, carried }: &KnownKeys| {
+            export.keys.latest(grant).is_some_and(Grant::is_in_force) && !carried.covers(grant)
+        };
+        while is_in_force(&self.known.borrow()) {
             sleep(CHECK_EVERY).await;
         }
     }

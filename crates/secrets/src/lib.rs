@@ -19,7 +19,7 @@ pub use certificates::{Authority, Certificates, Role, is_later};
 pub use durable::{create_folder, write_private, write_public};
 pub use folder::{Contents, Folder, Pins, SavedUsage};
 pub use host::{check_host, hosts_in};
-pub use keyring::Keyring;
+pub use keyring::{Keyring, KnownKeys};
 pub use protocol::export::Export;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
 pub use secret::{authority_in, looks_like_key, new_secret};

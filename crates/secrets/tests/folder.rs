@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use draftmesh_secrets::{Error, Export, Folder, Grant, KeyLimits, Keyring, Kind};
+use draftmesh_secrets::{Error, Export, Folder, Grant, KeyLimits, Keyring, Kind, KnownKeys};
 use link::Generation;
 use protocol::cluster::LedgerId;
 use protocol::keys::{KeyAction, KeyRefusal};
@@ -177,7 +177,66 @@ fn a_gateways_own_file_gives_a_founding_its_revocations_and_no_key() {
     let (_root, folder, _) = folder();
     let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| key(name, Kind::OperatorKey));
     folder.set_export(export_of(0, [ann.clone(), bob.clone(), key("app", Kind::ApiKey)])).unwrap();
-    folder.set_gateway_export(export_of(0, [ann.clone(), bob.revoked(), cy.clone()])).unwrap();
-    assert_eq!(folder.operator_keys().unwrap(), [ann.clone(), cy]);
+    let export = export_of(0, [ann.clone(), bob.revoked(), cy.clone()]);
+    let heard = KnownKeys { export, ..KnownKeys::default() };
+    folder.set_gateway_keys(&KnownKeys::default(), &heard).unwrap();
+    assert_eq!(Keyring::from(folder.gateway_keys_at_start().unwrap()).grants(), [ann.clone(), cy]);
     assert_eq!(folder.close().unwrap().keys.in_force(), [key("app", Kind::ApiKey), ann]);
+}
+
+/// A gateway's keyring, which is recorded in its folder after every step.
+struct Gateway {
+    folder: Folder,
+    keys: Keyring,
+    recorded: KnownKeys,
+}
+
+impl Gateway {
+    fn start(folder: &Folder) -> Self {
+        let keys = folder.gateway_keys_at_start().unwrap().into();
+        Self { folder: folder.clone(), keys, recorded: folder.gateway_keys() }
+    }
+
+    fn follow(&mut self, generation: u64, grant: &Grant, is_declined: bool) {
+        let Export { ledger, keys, .. } = export_of(generation, [grant.clone()]);
+        self.keys.follow(ledger, &keys);
+        self.keys.drop_carried(|_| is_declined);
+        let now = self.keys.subscribe().borrow().clone();
+        self.folder.set_gateway_keys(&self.recorded, &now).unwrap();
+        self.recorded = now;
+    }
+}
+
+#[test]
+fn a_gateway_keeps_a_revocation_until_it_is_declined_whenever_it_restarts() {
+    let app = key("app", Kind::ApiKey);
+    // The ledger is rolled back, and then recovered twice.
+    let generations = [0, 1, 2];
+    for (restarts, declined_at) in (0..8).flat_map(|it| (0..4).map(move |at| (it, at))) {
+        let (_root, folder, _) = folder();
+        let mut gateway = Gateway::start(&folder);
+        gateway.follow(0, &app.revoked(), false);
+        gateway.keys.leave_ledger();
+        for generation in generations {
+            if restarts & (1 << generation) != 0 {
+                gateway = Gateway::start(&folder);
+            }
+            let is_declined = generation >= declined_at;
+            gateway.follow(generation, &app, is_declined);
+            assert_eq!(gateway.keys.is_revoked(app.caller()), !is_declined);
+            let imported = folder.export_with_all_revocations().unwrap().keys;
+            assert!(!imported.covers(&app.revoked()), "a recovery would repeat it unasked");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_lags_removes_no_revocation_that_another_has_recorded_in_the_same_folder() {
+    let ((_root, folder, _), app) = (folder(), key("app", Kind::ApiKey));
+    let [mut ahead, mut behind] = [(); 2].map(|()| Gateway::start(&folder));
+    for (generation, heard) in [(0, app.revoked()), (1, app.clone())] {
+        ahead.follow(generation, &heard, false);
+        behind.follow(generation, &app, false);
+        assert!(Gateway::start(&folder).keys.is_revoked(app.caller()));
+    }
 }

@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use protocol::Address;
 use protocol::cells::Layout;
 use rustix::process::{Resource, getrlimit};
-use secrets::{Folder, Keyring, Role};
+use secrets::{Folder, Keyring, KnownKeys, Role};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -122,7 +122,8 @@ fn runtime(builder: &mut Builder, name: &str) -> io::Result<Runtime> {
 async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle) -> Result<()> {
     let secrets = crate::secrets::keys::open(&flags.secrets).context("cannot use --secrets")?;
     let identity = secrets.followed_identity(Role::Gateway).context("cannot use --secrets")?;
-    let keys = Keyring::of(secrets.operator_keys().context("cannot use --secrets")?);
+    let recorded_keys = secrets.gateway_keys();
+    let keys = Keyring::from(secrets.gateway_keys_at_start().context("cannot use --secrets")?);
     // An earlier release may have left a revocation here that no ledger has yet.
     let old_keys = crate::upgrade::old_keys(&flags.secrets).context("cannot use --secrets")?;
     let keys = keys.keeping_revocations(&old_keys.unwrap_or_default());
@@ -131,7 +132,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
     if let Ok(Some(old)) = crate::upgrade::OldKeys::read(&flags.secrets) {
         tokio::spawn(old.pass_on(identity.clone(), secrets.clone(), anchors.clone()));
     }
-    tokio::spawn(record_keys(keys.clone(), secrets.clone()));
+    tokio::spawn(record_keys(keys.clone(), recorded_keys, secrets.clone()));
     let (layout, layouts) = watch::channel(secrets.gateway_layout().map(Arc::new));
     tokio::spawn(record_layout(layouts, secrets.clone()));
     let settings = Settings {
@@ -168,16 +169,22 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
     gateway.await.with_context(|| format!("cannot listen at --listen {}", flags.listen))
 }
 
-/// Copies the ledger's keys to `folder` as they change. After a restart in an outage, the gateway then
-/// knows which operators may view the status.
-async fn record_keys(keys: Keyring, folder: Folder) {
+/// Copies the keys to `folder` as they change. After a restart, the gateway then knows which operators may
+/// view the status in an outage, and which keys were revoked.
+async fn record_keys(keys: Keyring, mut recorded: KnownKeys, folder: Folder) {
     let mut known = keys.subscribe();
     loop {
-        let (export, folder) = (known.borrow_and_update().clone(), folder.clone());
-        if export.ledger.is_some()
-            && let Ok(Err(error)) = spawn_blocking(move || folder.set_gateway_export(export)).await
-        {
-            tracing::warn!(%error, "cannot copy the keys to the secrets folder");
+        let now = known.borrow_and_update().clone();
+        if now.export.ledger.is_some() {
+            let (before, folder) = (recorded.clone(), folder.clone());
+            let write = move || folder.set_gateway_keys(&before, &now).map(|()| now);
+            match spawn_blocking(write).await {
+                Ok(Ok(now)) => recorded = now,
+                Ok(Err(error)) => {
+                    tracing::warn!(%error, "cannot copy the keys to the secrets folder")
+                }
+                Err(_) => return,
+            }
         }
         known.changed().await.expect("`keys` is a sender");
     }

@@ -66,6 +66,8 @@ impl LedgerView {
                 let latest = grants.borrow_and_update().clone();
                 followed = ledger.id();
                 keyring.follow(followed, &latest);
+                // An operator's order has read this anchor's log, or has given it up.
+                keyring.drop_carried(|_| true);
             }
             let Some((asked, is_confirmed)) = answer else { continue };
             if is_confirmed {

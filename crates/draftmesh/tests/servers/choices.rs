@@ -228,7 +228,6 @@ async fn the_list_of_anchors_gives_up_after_its_wait_if_its_certificate_is_refus
 }
 
 #[tokio::test]
-#[should_panic(expected = "the revoked key is in force again")]
 async fn a_choice_repeats_a_revocation_that_only_a_restarted_gateways_folder_holds() {
     let mut servers = cluster("--stand-in").await;
     let leaked = servers[0].run("secrets add DIR api-key leaked").await;

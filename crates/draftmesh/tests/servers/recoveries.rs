@@ -125,7 +125,6 @@ async fn a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the revoked key works again")]
 async fn a_revocation_that_only_a_gateway_carries_after_a_recovery_outlasts_its_restart() {
     let mut servers = cluster("--stand-in").await;
     let leaked = servers[0].run("secrets add DIR api-key leaked").await;

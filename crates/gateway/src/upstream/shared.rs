@@ -137,10 +137,7 @@ impl Shared {
             }
             None => self.keys.follow(status.ledger, keys),
             // The ledgers of a service have one set of keys, so they all count as the first that was heard.
-            Some(true) => {
-                let first = self.keys.subscribe().borrow().ledger;
-                self.keys.follow(first.or(status.ledger), keys);
-            }
+            Some(true) => self.keys.follow(self.keys.ledger().or(status.ledger), keys),
             Some(false) => {}
         }
     }

@@ -3,7 +3,7 @@
 use protocol::cluster::{LedgerId, Membership, MembershipId};
 use protocol::history::History;
 use protocol::keys::{Grant, KeyLimits, Kind};
-use protocol::serving::{Status, ToGateway};
+use protocol::serving::{FromGateway, Status, ToGateway};
 
 use crate::rig::{Rig, settle, status};
 
@@ -88,4 +88,34 @@ async fn a_revocation_that_a_recovery_lacks_holds_until_an_operator_declines_it(
     rig.say(0, ToGateway::History(ledger.history));
     settle().await;
     assert_eq!(rig.get("/v1/models").await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_that_is_declined_after_a_rollback_ends_at_a_running_gateway() {
+    let (rig, image) = (Rig::start().await, Ledger::default().after_a_write(10));
+    assert_eq!(image.clone().after_a_write(11).serve(&rig, 3, &key().revoked()).await, 401);
+    let mut chosen = image.accepted(12);
+    assert_eq!(chosen.serve(&rig, 3, &key()).await, 401);
+    chosen.history.decline_revocations([key().caller()].into());
+    assert_eq!(chosen.serve(&rig, 3, &key()).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_awaits_a_second_recovery_hears_of_a_revocation_which_the_first_missed() {
+    let (mut rig, image) = (Rig::start().await, Ledger::default().after_a_write(10));
+    image.clone().after_a_write(11).serve(&rig, 1, &key().revoked()).await;
+    let recovered = image.recovered(1);
+    recovered.serve(&rig, 1, &key()).await;
+    rig.say(2, ToGateway::Grants(vec![key()]));
+    rig.say(2, ToGateway::History(recovered.history));
+    assert!(rig.all_heard().await.contains(&(2, FromGateway::Revocations(vec![key().revoked()]))));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the revoked key works again")]
+async fn a_revocation_that_a_recovery_lacks_holds_beside_a_member_of_the_previous_release() {
+    let rig = Rig::start().await;
+    assert_eq!(Ledger::default().serve(&rig, 3, &key().revoked()).await, 401);
+    let recovered = Ledger { generation: 1, replaced: vec![0], history: History::default() };
+    assert_eq!(recovered.serve(&rig, 3, &key()).await, 401, "the revoked key works again");
 }

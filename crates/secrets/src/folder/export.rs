@@ -40,14 +40,6 @@ impl Folder {
         Ok(Export { ledger, ..Export::combine([own, self.gateway_export().revocations()]) })
     }
 
-    /// What a gateway accepts until it hears from the ledger: the operator keys, which can view the
-    /// status in an outage. It asks the ledger about any other key, since a folder may be old.
-    pub fn operator_keys(&self) -> Result<Vec<Grant>, Error> {
-        let mut keys = Export::combine([self.export()?, self.gateway_export()]).keys.in_force();
-        keys.retain(|grant| grant.kind == Kind::OperatorKey);
-        Ok(keys)
-    }
-
     /// Whether a cluster has been founded from this folder or has used it, as far as the folder shows.
     pub fn is_founded(&self) -> Result<bool, Error> {
         let is_used = self.cluster()?.is_some() || self.0.join(GATEWAY_EXPORT).exists();
@@ -94,10 +86,11 @@ impl Folder {
         Ok(())
     }
 
-    /// Does the same for a gateway, in a file of its own.
-    pub fn set_gateway_export(&self, export: Export) -> Result<(), Error> {
-        let _turn = self.lock()?;
-        if is_news(&export, &self.gateway_export()) {
+    /// Does the same for a gateway, in a file of its own. A change that the gateway had `before`, and has
+    /// given up after a rollback, does not count. The caller holds the lock.
+    pub(super) fn set_gateway_export(&self, before: &Export, export: Export) -> Result<(), Error> {
+        let present = self.gateway_export();
+        if is_news(&export, &present) || before.covers(&present) && export != present {
             self.store(GATEWAY_EXPORT, &Stored { is_closed: true, export })?;
         }
         Ok(())
@@ -186,7 +179,7 @@ impl Folder {
     }
 
     /// Empty if the file is missing or damaged, since the gateway will write it again.
-    fn gateway_export(&self) -> Export {
+    pub(super) fn gateway_export(&self) -> Export {
         let stored = self.read(GATEWAY_EXPORT).and_then(|text| self.parse(GATEWAY_EXPORT, &text));
         stored.unwrap_or_default().export
     }

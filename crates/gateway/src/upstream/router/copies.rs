@@ -1,8 +1,8 @@
 //! Which anchors' copies of the layout, the keys and the page the gateway takes in.
 
 use protocol::history::History;
-use protocol::keys::Grant;
-use protocol::serving::{FromGateway, Status};
+use protocol::keys::{Grant, Grants};
+use protocol::serving::FromGateway;
 
 use super::{AnchorConnection, AnchorRouter};
 
@@ -11,46 +11,38 @@ impl AnchorRouter {
     /// anchor may have an old copy, on which a revoked operator has made keys.
     pub(super) fn share_copies(&mut self) {
         self.share_layout();
-        let carried = self.shared.keys.carried_revocations();
         let heard = self.serving().filter_map(|it| it.status.as_ref().zip(it.keys.as_ref()));
         if let Some((status, keys)) = heard.max_by_key(|(_, keys)| keys.revision()) {
-            if self.is_new_by_order(status) {
-                self.shared.keys.carry_revocations();
-            }
             self.shared.hear_keys(status, keys);
-            self.shared.keys.settle_revocations(|grant| {
-                keys.covers(grant) || self.histories().any(|it| it.has_declined(grant.caller()))
-            });
+            self.shared.keys.drop_carried(|grant| self.may_have_declined(grant));
         }
         let pages = self.serving().map(|it| &it.page);
         if let Some(page) = pages.max_by_key(|page| page.settings.revision) {
             self.shared.hear_page(self.cluster, page);
         }
         self.report_revocations();
-        self.report_carried(&carried);
     }
 
-    /// Whether an operator has put this ledger in place of the one whose keys the gateway has. The command may
-    /// not have heard from this gateway. Under release 0.2 no ledger can say which revocations were declined.
-    fn is_new_by_order(&self, status: &Status) -> bool {
-        let former = self.shared.keys.subscribe().borrow().ledger;
-        let Some(former) = former.filter(|_| former != status.ledger) else { return false };
-        let replaces = status.membership.as_ref().is_some_and(|it| it.id.replaces(former));
-        let is_ordered = |history: &History| {
-            self.acceptances.lacks_latest_of(history)
-                || (replaces && *history != History::default())
-        };
-        self.shared.layout.borrow().is_none() && self.histories().any(is_ordered)
+    /// Whether an operator has declined to repeat this revocation, or would have no way to say so. A ledger that
+    /// runs the version of release 0.2 cannot record that, and a thief's revocation must not outlast the answer.
+    fn may_have_declined(&self, grant: &Grant) -> bool {
+        self.histories().any(|it| it.has_declined(grant.caller()))
+            || self.histories().all(|it| *it == History::default())
     }
 
-    /// Tells the serving anchors of the revocations from a former ledger, so that `anchors choose` lists them.
-    fn report_carried(&mut self, before: &[Grant]) {
-        let carried = self.shared.keys.carried_revocations();
-        if !carried.is_empty() || !before.is_empty() {
-            for connection in self.connections.iter_mut().filter(|it| it.history.is_some()) {
-                if connection.serving().is_some() {
-                    connection.send(FromGateway::Revocations(carried.clone()));
-                }
+    /// Tells each anchor of the revocations which it lacks, so that `anchors recover` and `choose` list them.
+    /// One that this gateway uses is told only of those that are carried, since it is about to apply the rest.
+    fn report_revocations(&mut self) {
+        let (known, no_keys) = (self.shared.keys.subscribe().borrow().clone(), Grants::default());
+        for connection in self.connections.iter_mut().filter(|it| it.history.is_some()) {
+            let its = connection.keys.as_ref().unwrap_or(&no_keys);
+            let mut lacking = Vec::from_iter(known.carried.revoked_but_not_in(its));
+            if connection.serving().is_none() {
+                lacking.extend(known.export.keys.revoked_but_not_in(its));
+            }
+            if lacking != connection.reported_revocations {
+                connection.reported_revocations = lacking.clone();
+                connection.send(FromGateway::Revocations(lacking));
             }
         }
     }

@@ -5,8 +5,7 @@ use std::sync::LazyLock;
 use protocol::ClusterId;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::history::{Comparison, History};
-use protocol::keys::Grant;
-use protocol::serving::{FromGateway, Status};
+use protocol::serving::Status;
 
 use super::{AnchorConnection, AnchorRouter, ConnectionId};
 use crate::Histories;
@@ -77,13 +76,9 @@ impl AnchorRouter {
                 self.seen = seen;
             }
             let Some((comparison, status, history)) = self.seen.judge(connection) else { continue };
-            // Another ledger's keys replace these anyway, and those of a service outlast any one ledger.
-            if comparison == Comparison::Accepted
-                && status.ledger == self.seen.ledger
-                && self.shared.layout.borrow().is_none()
-                && let Some(keys) = &connection.keys
-            {
-                self.shared.keys.refuse_all_but(keys);
+            // The keys of a service outlast any one ledger.
+            if comparison == Comparison::Accepted && self.shared.layout.borrow().is_none() {
+                self.shared.keys.leave_ledger();
             }
             if matches!(comparison, Comparison::Complete | Comparison::Accepted) {
                 self.seen = Seen { ledger: status.ledger, history: history.clone() };
@@ -146,22 +141,6 @@ impl AnchorRouter {
                 && matches!(comparison, Some(Comparison::Lost | Comparison::Accepted))
         };
         self.connections.iter().any(lacks_writes).then_some(Awaited::Loss)
-    }
-
-    /// Tells each anchor that this gateway does not use of the revocations which it lacks. An operator who
-    /// then recovers or chooses its ledger can have them repeated.
-    pub(super) fn report_revocations(&mut self) {
-        for connection in self.connections.iter_mut().filter(|it| it.history.is_some()) {
-            let is_lacking = |grant: &Grant| {
-                !grant.is_in_force() && !connection.keys.as_ref().is_some_and(|it| it.covers(grant))
-            };
-            let known = connection.serving().is_none().then(|| Vec::from(self.shared.keys.all()));
-            let lacking = Vec::from_iter(known.into_iter().flatten().filter(is_lacking));
-            if lacking != connection.reported_revocations {
-                connection.reported_revocations = lacking.clone();
-                connection.send(FromGateway::Revocations(lacking));
-            }
-        }
     }
 }
 
