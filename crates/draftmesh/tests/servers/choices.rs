@@ -26,6 +26,12 @@ async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
     status
 }
 
+/// How many writes the gateway that uses this machine's folder has recorded.
+fn recorded_writes(machine: &Server) -> Option<u64> {
+    let file = std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
+    serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
+}
+
 /// Restarts every anchor, and does `work` with each server meanwhile. The gateways keep running.
 async fn while_anchors_are_off(servers: &mut [Server], work: impl Fn(usize, &Server)) {
     for server in &mut *servers {
@@ -101,6 +107,17 @@ async fn a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_
     assert_eq!(servers[0].http(&format!("GET {path}"), &key, "").await.0, 503);
     servers[0].run("anchors choose 0 --yes").await;
     assert_eq!(fetch(&servers[0], &path, &key).await, 404);
+}
+
+#[tokio::test]
+async fn a_pilot_that_is_started_on_an_empty_disk_serves_with_no_order() {
+    let mut pilot = pilot().await;
+    let key = pilot.run("secrets add DIR api-key old").await;
+    let path = store(&pilot, &key).await;
+    until(async || recorded_writes(&pilot) > Some(0)).await;
+    pilot.lose_data().await;
+    pilot.start();
+    assert_eq!(fetch(&pilot, &path, &key).await, 404);
 }
 
 #[tokio::test]
@@ -243,21 +260,17 @@ async fn a_choice_repeats_a_revocation_that_only_a_restarted_gateways_folder_hol
     let machine = servers[0].copy_of_secrets();
     let start = format!("gateway --secrets {}", machine.path("/etc/draftmesh/secrets").display());
     let (mut gateway, folder) = (servers[0].command(&start).spawn().unwrap(), machine.secrets());
-    let recorded_writes = || {
-        let file =
-            std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
-        serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
-    };
     until(async || serving(&servers[0]).await == Some(3)).await;
     let mut before = None;
     until(async || {
-        before = recorded_writes();
+        before = recorded_writes(&machine);
         before > Some(0)
     })
     .await;
     servers[0].run("secrets revoke DIR leaked").await;
     let revocations = || folder.export_with_all_revocations().unwrap().revocations().keys;
-    until(async || recorded_writes() > before && !Vec::from(revocations()).is_empty()).await;
+    until(async || recorded_writes(&machine) > before && !Vec::from(revocations()).is_empty())
+        .await;
 
     gateway.kill().await.unwrap();
     while_anchors_are_off(&mut servers, |n, it| copy(WHOLE, images[n].path(), it.root.path()))

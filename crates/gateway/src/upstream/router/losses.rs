@@ -21,20 +21,15 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    /// What an earlier run of this gateway saw of the ledger that an anchor serves, if the anchor lacks some of
-    /// that. A ledger that has begun afresh does not count.
+    /// What an earlier run of this gateway saw of the cluster that an anchor serves, if the anchor lacks some of
+    /// that. A pilot that is started on an empty disk begins a new ledger, and not an old copy.
     fn recall(histories: &Histories, it: &AnchorConnection) -> Option<Self> {
         let (_, status, history) = Self::default().judge(it)?;
-        let (ledger, seen) = histories.iter().find(|(ledger, seen)| {
-            // A pilot's ledger has a new id after every start, but keeps its first write.
-            let mut first_write = seen.clone();
-            first_write.writes = 1;
-            let is_related = history.compare_with(&first_write) == Comparison::Complete;
-            (status.ledger == Some(*ledger) || is_related)
-                && status.ledger.is_some_and(|its| its.cluster == ledger.cluster)
-                && history.lacks(seen.last_write())
-        })?;
-        Some(Self { ledger: Some(*ledger), history: seen.clone() })
+        let cluster = status.ledger?.cluster;
+        let (ledger, seen) = histories.iter().find(|(ledger, _)| ledger.cluster == cluster)?;
+        let is_new = status.ledger != Some(*ledger) && has_begun_afresh(status, history, seen);
+        (history.lacks(seen.last_write()) && !is_new)
+            .then(|| Self { ledger: Some(*ledger), history: seen.clone() })
     }
 
     /// Returns whether that has changed the `histories`.
@@ -142,6 +137,17 @@ impl AnchorRouter {
         };
         self.connections.iter().any(lacks_writes).then_some(Awaited::Loss)
     }
+}
+
+/// Whether this release founded the anchor's ledger from an empty log, and it has none of the writes that were
+/// `seen`. Ids cannot show that, since a pilot's ledger has a new one after every start. But each start also
+/// adds a list of members to the log.
+fn has_begun_afresh(status: &Status, history: &History, seen: &History) -> bool {
+    let mut first_write = seen.clone();
+    first_write.writes = 1;
+    status.membership.as_ref().is_some_and(|it| it.id.index == 0)
+        && *history != *BEFORE_THE_UPGRADE
+        && history.compare_with(&first_write) != Comparison::Complete
 }
 
 fn serves(status: &Status, cluster: Option<ClusterId>) -> bool {
