@@ -115,6 +115,21 @@ async fn a_pilots_backup_is_not_restored_beside_the_servers_that_joined_later() 
 }
 
 #[tokio::test]
+async fn no_secrets_folder_is_restored_on_a_server_that_unlisted_anchors_are_calling() {
+    let mut first = pilot().await;
+    let safe = Safe::of(&first).await;
+    let (_image, mut others) = grow(&mut first).await;
+    first.erase().await;
+    let restore = format!("restore {}/backup --secrets DIR --yes", safe.0.path().display());
+    let refusal = first.refusal(&restore).await;
+    assert!(refusal.contains("is calling this server") && !first.secrets().exists(), "{refusal}");
+    for other in &mut others {
+        other.stop().await;
+    }
+    first.run(&restore).await;
+}
+
+#[tokio::test]
 async fn an_anchor_that_refuses_the_backups_certificate_or_is_paused_counts_as_alive() {
     let (alive, new) = (pilot().await, Server::bare());
     let (before, thief) = (Safe::of(&alive).await, alive.copy_of_secrets());

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use link::{Identity, Links, Purpose, Tcp};
 use protocol::Address;
@@ -96,6 +96,37 @@ async fn ask(links: &Links, address: &Address) -> Result<Option<Inspection>> {
 /// The name may resolve to a loopback address on that server itself.
 pub(super) fn listen_address(name: &str, usual: IpAddr) -> Address {
     SocketAddr::new(name.parse().unwrap_or(usual), LINK_PORT).to_string()
+}
+
+/// Where each of `members` would listen, if it ran on this machine.
+pub(super) fn listen_addresses<'a>(
+    members: impl Iterator<Item = &'a Address>,
+) -> BTreeSet<Address> {
+    let here = |member: &Address| match member.rsplit_once(':') {
+        Some((_, port)) if member.parse::<SocketAddr>().is_err() => format!("0.0.0.0:{port}"),
+        _ => member.clone(),
+    };
+    members.map(here).collect()
+}
+
+/// Fails if `check_is_lost` does, or if an anchor calls at one of those addresses in `own` that this machine has.
+pub(super) async fn ask_and_listen(
+    identity: &Identity,
+    own: &BTreeSet<Address>,
+    check_is_lost: impl AsyncFn() -> Result<bool>,
+) -> Result<()> {
+    let listen = |empty_anchors_run| {
+        try_join_all(
+            own.iter().map(move |it| check_no_anchor_calls(identity, it, empty_anchors_run)),
+        )
+    };
+    let (oldest_valid, empty_anchors_run) = (identity.oldest_valid(), check_is_lost().await?);
+    if let Err(call) = listen(empty_anchors_run).await {
+        // The caller may be an anchor of an earlier attempt, which was still starting when it was asked.
+        ensure!(!empty_anchors_run && check_is_lost().await?, call);
+        listen(true).await?;
+    }
+    check_met_no_revocation(identity, oldest_valid)
 }
 
 /// Fails if an anchor dials this server at `own`. That finds the servers which joined after a backup was

@@ -98,12 +98,12 @@ impl Restore {
             "a cluster has used {}, so nothing was changed; name a new folder",
             path.display()
         );
-        check_cluster_is_lost(
-            backup,
-            &latest_identity(backup, &folder)?,
-            &old_cluster::members_in(&folder),
-        )
-        .await?;
+        let (identity, members) =
+            (latest_identity(backup, &folder)?, old_cluster::members_in(&folder));
+        // This machine has no settings, so it may have the address of any member.
+        let own = old_cluster::listen_addresses(backup.anchors.iter().chain(&members));
+        let check = async || check_cluster_is_lost(backup, &identity, &members).await;
+        old_cluster::ask_and_listen(&identity, &own, check).await?;
         self.write_secrets(backup, &folder, self.agree(backup, &folder)?)?;
         println!(
             "Give every node a copy of {}, start them with new --data folders, and run `draftmesh \
@@ -178,15 +178,7 @@ impl Restore {
         };
         let own =
             old_cluster::listen_address(&cluster.servers[0].name, cluster.inviting.listen.ip());
-        let (oldest_valid, empty_anchors_run) = (identity.oldest_valid(), check().await?);
-        if let Err(call) =
-            old_cluster::check_no_anchor_calls(&identity, &own, empty_anchors_run).await
-        {
-            // The caller may be an anchor of an earlier attempt, which was still starting when it was asked.
-            ensure!(!empty_anchors_run && check().await?, call);
-            old_cluster::check_no_anchor_calls(&identity, &own, true).await?;
-            old_cluster::check_met_no_revocation(&identity, oldest_valid)?;
-        }
+        old_cluster::ask_and_listen(&identity, &[own].into(), &check).await?;
         named_files::report_differences(here, &backup.files, "the backup's");
         let export = self.agree(backup, &folder)?;
         cluster.prepare()?;
