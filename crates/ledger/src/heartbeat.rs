@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::cluster::Awaited;
-use protocol::holdings::lost_chats;
 use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,7 +18,7 @@ use crate::command::{
     Command, DirectoryCommand, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session,
 };
 use crate::local::{Local, Replica};
-use crate::{Role, Settings, peer_access, timelines};
+use crate::{Role, Settings, lost_chats, peer_access, timelines};
 
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
 const IDLE_INTERVAL: Duration = Duration::from_millis(75);
@@ -166,8 +165,9 @@ impl Heartbeater {
         let last_joined = self.local.state().anchors().generation;
         let is_recovered = self.replica.ledger().is_some_and(|it| it.generation != last_joined)
             && self.replica.replaced().contains(&last_joined);
-        if (is_recovered || self.has_met_rival) && self.local.state().version() >= 21 {
-            self.replica.propose(Command::KeepPrivate(lost_chats())).await?;
+        if is_recovered || self.has_met_rival {
+            let note = lost_chats::note(self.local.state().version());
+            self.replica.propose(note).await?;
         }
         self.has_met_rival = false;
         Ok(())
@@ -222,6 +222,10 @@ impl Heartbeater {
     async fn heartbeat(&mut self, session: Session) -> Result<Outcome, Unavailable> {
         // The version that records this may have come into force since the anchor joined.
         self.record_peer_access().await?;
+        let renewal = lost_chats::renewal(&self.local.state());
+        if let Some(renewal) = renewal {
+            self.replica.propose(renewal).await?;
+        }
         let heartbeat = self.next_heartbeat(session);
         let outcome = self.replica.propose(Command::Heartbeat(heartbeat.clone())).await;
         if outcome.is_err() {

@@ -21,6 +21,7 @@ mod heartbeat;
 #[cfg(feature = "simulation")]
 mod inspection;
 mod local;
+mod lost_chats;
 mod metrics;
 mod outbox;
 mod ownership_changes;

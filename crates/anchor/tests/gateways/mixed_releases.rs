@@ -169,7 +169,6 @@ fn privacy_of(sim: &mut turmoil::Sim, turn: OpenStream) -> Privacy {
 }
 
 #[test]
-#[should_panic(expected = "the private chat went on as open")]
 fn continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous_release() {
     assert_eq!(privacy_after_a_recovery::<{ ledger::VERSION }>(), Privacy::Private);
     let privacy = privacy_after_a_recovery::<20>();

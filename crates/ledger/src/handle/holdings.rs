@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 use super::Ledger;
 use crate::command::{Command, Outcome};
 use crate::local::Applier;
+use crate::lost_chats::{self, NOTE_IN_VERSION_20};
 use crate::placement::Tombstones;
 use crate::state::State;
 use crate::{Role, timelines};
@@ -82,6 +83,8 @@ impl Ledger {
         private_chats.retain(|chat, _| *chat != LOST_CHATS || self.role() != Role::Directory);
         if self.version() >= 21 && !private_chats.is_empty() {
             commit(Command::KeepPrivate(private_chats)).await?;
+        } else if !private_chats.is_empty() && self.role() != Role::Directory {
+            commit(lost_chats::note(self.version())).await?;
         }
         if self.version() >= 21 && !declined.is_empty() {
             commit(Command::DeclineRevocations(declined)).await?;
@@ -121,6 +124,7 @@ fn holdings_of(preview: Preview<Applier>, first: StreamId) -> Result<Holdings, R
     };
     let mut replies =
         BTreeMap::from_iter(streams.completions().filter(|it| it.0 >= first).map(fate));
+    replies.remove(&NOTE_IN_VERSION_20);
     let next = replies.keys().nth(REPLIES_PER_MESSAGE).copied();
     replies.retain(|id, _| next.is_none_or(|next| *id < next));
     let (keys, page) = (Grants::clone(settings.grants()), settings.page().verified().clone());

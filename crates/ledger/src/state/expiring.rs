@@ -69,7 +69,7 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         self.entries.get(&key).map(|entry| &entry.value)
     }
 
-    pub(super) fn entry(&self, key: K) -> Option<&Entry<V>> {
+    pub(crate) fn entry(&self, key: K) -> Option<&Entry<V>> {
         self.entries.get(&key)
     }
 

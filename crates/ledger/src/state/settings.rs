@@ -73,18 +73,6 @@ impl Settings {
         records.map(|it| *it.verified()).fold(turn.privacy, Ord::max)
     }
 
-    /// Has a later turn run as private if its chat's record may have been lost. That leaves no new record,
-    /// or every open chat would stay private for as long as it went on. In a service, the directory decides this.
-    pub(crate) fn allow_for_lost_chats(&self, request: &mut StreamRequest) {
-        if std::mem::take(&mut request.is_later_turn)
-            && request.routing.is_none()
-            && self.private_chats.get(LOST_CHATS).is_some()
-        {
-            request.privacy = self.level_of(request.turn());
-            request.former_chat = LOST_CHATS;
-        }
-    }
-
     /// A request's privacy. If the directory could not be asked, the chat may have been private in another cell.
     pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
         let is_unknown = request.routing.is_some_and(|it| it.chat_privacy.is_none());
@@ -96,7 +84,7 @@ impl Settings {
 
     /// Whether a turn's privacy must be remembered for its chat's later turns. A key's own level
     /// need not be, since it never changes and the gateway applies it to every turn.
-    pub(super) fn is_stricter_than_its_key(&self, turn: ChatTurn, account: AccountId) -> bool {
+    pub(crate) fn is_stricter_than_its_key(&self, turn: ChatTurn, account: AccountId) -> bool {
         let of_key = self.grants.of(account).map(|key| key.limits.privacy);
         self.level_of(turn) > of_key.unwrap_or_default()
     }

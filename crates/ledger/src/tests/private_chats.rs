@@ -5,6 +5,7 @@ use protocol::keys::{Grant, KeyLimits, Kind};
 
 use super::*;
 use crate::decision::Records;
+use crate::lost_chats;
 use crate::state::ENTRY_BYTES;
 
 /// How many records of private chats fit in a [`small_cluster`].
@@ -93,14 +94,16 @@ fn the_record_of_a_private_chat_names_no_address_and_stays_with_its_first_accoun
     assert_eq!(charged, Some(AccountId::of_address(0x78)));
 }
 
+/// The privacy that a turn gets if an anchor of this release submits it.
+fn level(cluster: &mut Cluster, opening: &OpenStream) -> Privacy {
+    let mut request = request(opening);
+    lost_chats::allow_for(&cluster.state, &mut request);
+    assert_eq!(cluster.submit_all(std::iter::once(request)), 1);
+    cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy
+}
+
 #[test]
 fn later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer() {
-    fn level(cluster: &mut Cluster, opening: &OpenStream) -> Privacy {
-        let mut request = request(opening);
-        cluster.state.settings().allow_for_lost_chats(&mut request);
-        assert_eq!(cluster.submit_all(std::iter::once(request)), 1);
-        cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy
-    }
     let mut cluster = Cluster::new();
     cluster.apply(Command::KeepPrivate(protocol::holdings::lost_chats()));
     let lost_at = cluster.state.records(Records::PrivateChats).0;
@@ -114,4 +117,43 @@ fn later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_
     assert_eq!(cluster.state.records(Records::PrivateChats).0, lost_at);
     let recorded = |chat| cluster.state.settings().level_of(next_turn(chat, 4).turn());
     assert_eq!([0, 2].map(recorded), [Privacy::Open, Privacy::Trusted]);
+}
+
+fn recovered_under_version_20() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.state.set_version(20);
+    cluster.apply(lost_chats::note(20));
+    cluster
+}
+
+#[test]
+fn a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_its_place() {
+    fn run(cluster: &mut Cluster, minutes: u32) {
+        for _ in 0..minutes {
+            cluster.run(60 * SECOND, &[0, 1, 2]);
+            if let Some(renewal) = lost_chats::renewal(&cluster.state) {
+                cluster.apply(renewal);
+                assert!(lost_chats::renewal(&cluster.state).is_none());
+            }
+        }
+    }
+    for version in [20, 21] {
+        let mut cluster = recovered_under_version_20();
+        run(&mut cluster, 35);
+        cluster.state.set_version(version);
+        run(&mut cluster, 35);
+        assert_eq!(cluster.state.streams().tombstones().len(), usize::from(version == 20));
+        assert_eq!(level(&mut cluster, &opening(0)), Privacy::Open);
+        assert_eq!(level(&mut cluster, &next_turn(0, 1)), Privacy::Private);
+        assert_eq!(cluster.state.settings().level_of(next_turn(0, 2).turn()), Privacy::Open);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the private chat went on as open")]
+fn a_later_turn_stays_private_although_an_anchor_of_the_previous_release_submits_it() {
+    let mut cluster = recovered_under_version_20();
+    cluster.open(&next_turn(0, 1)).unwrap();
+    let privacy = cluster.act(1, StreamAction::Find).unwrap().privacy;
+    assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
 }
