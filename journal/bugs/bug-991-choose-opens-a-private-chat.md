@@ -12,8 +12,15 @@ An anchor commits that itself before it serves a ledger that was just recovered 
 
 Such a turn leaves no record of its own. Recording it was not built: an application whose first message never changes would have stayed private for good. So a chat whose record was lost is open after that day, unless a turn asks for privacy again.
 
-It costs peers' drafts of later turns for a day. A cell does not pay that, since its directory has the records. Nothing can be recorded while a member still runs release 0.2.
+It costs peers' drafts of later turns for a day. A cell does not pay that, since its directory has the records.
+
+## Beside release 0.2
+Version 20 of the ledger has no command for that record. So anchors commit a tombstone under a fixed id instead, and renew it until the upgrade lets the record take its place (`ledger/src/lost_chats.rs`). A note in one anchor's memory would have reached no other, and ended with its process.
+Version 20 also records every private turn, so such a turn is submitted as one of the chat that stands for all lost ones. Later turns then lose peers' drafts until a day after the upgrade.
+
+A turn that an anchor of release 0.2 submits is still open. Only the anchor that submits a request knows that it is a later turn, and that program never looks for the note.
 
 ## Test
 `a_chat_that_was_private_on_the_side_that_is_given_up_stays_private`, `continued_chats_stay_private_after_a_recovery`, `continued_chats_stay_private_after_a_rollback_is_accepted` and `later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer`.
-`continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous_release` shows what is left under version 20 of the ledger, and is expected to fail.
+Under version 20: `continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous_release` and `a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_its_place`.
+`a_later_turn_stays_private_although_an_anchor_of_the_previous_release_submits_it` shows what is left, and is expected to fail.
