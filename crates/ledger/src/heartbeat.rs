@@ -159,13 +159,16 @@ impl Heartbeater {
         self.replica.propose(Command::Join(Join { table, ..self.introduction() })).await
     }
 
-    /// A ledger that has just been recovered, or goes on in place of a rival, may lack records of private chats.
-    /// The anchor says so before it serves, since the operator's command would come too late, or be interrupted.
+    /// A ledger that goes on in place of another, whether that was recovered, lost or a rival, may lack records of private
+    /// chats. The anchor says so before it serves, since the operator's command would come too late, or be interrupted.
     async fn note_lost_chats(&mut self) -> Result<(), Unavailable> {
         let last_joined = self.local.state().anchors().generation;
         let is_recovered = self.replica.ledger().is_some_and(|it| it.generation != last_joined)
             && self.replica.replaced().contains(&last_joined);
-        if is_recovered || self.has_met_rival {
+        let follows_another = self.settings.is_restored
+            || self.settings.export.ledger.is_some_and(|it| Some(it) != self.replica.ledger());
+        let is_founded_again = follows_another && last_joined == 0;
+        if is_recovered || is_founded_again || self.has_met_rival {
             let note = lost_chats::note(self.local.state().version());
             self.replica.propose(note).await?;
         }

@@ -48,6 +48,8 @@ pub struct Settings {
     /// What the secrets folder held at the start. An anchor that founds a ledger by itself imports it.
     /// One whose ledger lacks some of it has an old copy of that ledger, and waits for a recovery.
     pub export: Export,
+    /// Whether that export comes from a backup.
+    pub is_restored: bool,
     /// The keys that an earlier release left in the secrets folder, which this anchor commits before it joins.
     pub old_keys: Option<Export>,
     /// See [`replication::Settings::old_formats`].
@@ -128,6 +130,7 @@ impl Settings {
             last_membership: None,
             found: false,
             export: Export::default(),
+            is_restored: false,
             old_keys: None,
             old_formats: None,
             trust_disk: false,

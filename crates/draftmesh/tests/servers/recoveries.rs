@@ -6,6 +6,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::restored_pilots::{WHOLE, grow, serving};
+use crate::restores::{Safe, complete, other_two};
 use crate::rig::{Server, cluster, copy, pilot, signal, until};
 use crate::upgrades::privacy_of;
 
@@ -95,6 +96,27 @@ async fn continued_chats_stay_private_after_a_recovery() {
 #[tokio::test]
 async fn continued_chats_stay_private_after_a_rollback_is_accepted() {
     a_chat_whose_record_is_lost_goes_on_in_private(3, "anchors choose 0 --yes").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continued_chats_stay_private_after_a_restore_and_after_starting_afresh() {
+    let mut servers = [pilot().await, Server::bare(), Server::bare()];
+    let key = servers[0].run("secrets add DIR api-key catalogue").await;
+    begin_a_private_chat(&servers[0], &key, "My fines?").await;
+    assert_eq!(privacy(&servers[0], &key, &["Hours?", "Nine.", "Why?"]).await, Privacy::Open);
+    let check = async |server: &Server| {
+        assert_eq!(privacy(server, &key, &["My fines?", "Two.", "Why?"]).await, Privacy::Private);
+        assert_eq!(privacy(server, &key, &["Hours?"]).await, Privacy::Open);
+    };
+    let safe = Safe::of(&servers[0]).await;
+    servers[0].lose_data().await;
+    servers[0].secrets().forget_cluster();
+    servers[0].start();
+    check(&servers[0]).await;
+
+    servers[0].erase().await;
+    complete(safe.restore(&servers[0], &other_two(&servers)), &mut servers).await;
+    check(&servers[0]).await;
 }
 
 #[tokio::test]

@@ -46,7 +46,7 @@ pub(crate) async fn complete(mut command: SettingUp, machines: &mut [Server]) ->
     command.outcome().await.unwrap()
 }
 
-fn other_two(servers: &[Server]) -> String {
+pub(crate) fn other_two(servers: &[Server]) -> String {
     format!("{} {}", servers[1].name, servers[2].name)
 }
 

@@ -19,9 +19,16 @@ struct Stored {
     /// A founding has read it, so an edit could come too late to be imported.
     is_closed: bool,
     export: Export,
+    /// It comes from a backup, and no ledger has replaced it yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_restored: bool,
 }
 
 impl Stored {
+    fn of(export: Export) -> Self {
+        Self { export, ..Self::default() }
+    }
+
     fn text(&self) -> String {
         serde_json::to_string(self).expect("it is plain data") + "\n"
     }
@@ -44,6 +51,11 @@ impl Folder {
     pub fn is_founded(&self) -> Result<bool, Error> {
         let is_used = self.cluster()?.is_some() || self.0.join(GATEWAY_EXPORT).exists();
         Ok(is_used || self.stored()?.is_closed)
+    }
+
+    /// Whether the export comes from a backup, so that the ledger which imports it takes a lost one's place.
+    pub fn is_restored(&self) -> Result<bool, Error> {
+        Ok(self.stored()?.is_restored)
     }
 
     /// Makes a key or token for a cluster that has yet to be founded, and returns its secret. The
@@ -81,7 +93,7 @@ impl Folder {
         let _turn = self.lock()?;
         let present = self.export().unwrap_or_default();
         if is_news(&export, &present) {
-            self.store(EXPORT, &Stored { is_closed: true, export })?;
+            self.store(EXPORT, &Stored { is_closed: true, ..Stored::of(export) })?;
         }
         Ok(())
     }
@@ -91,15 +103,19 @@ impl Folder {
     pub(super) fn set_gateway_export(&self, before: &Export, export: Export) -> Result<(), Error> {
         let present = self.gateway_export();
         if is_news(&export, &present) || before.covers(&present) && export != present {
-            self.store(GATEWAY_EXPORT, &Stored { is_closed: true, export })?;
+            self.store(GATEWAY_EXPORT, &Stored { is_closed: true, ..Stored::of(export) })?;
         }
         Ok(())
     }
 
     /// Forgets the cluster that has used this folder, and keeps `export` for a new founding to import.
     pub fn reopen(&self, export: Export) -> Result<(), Error> {
+        self.reopen_with(export, false)
+    }
+
+    fn reopen_with(&self, export: Export, is_restored: bool) -> Result<(), Error> {
         let (_turn, export) = (self.lock()?, Export { ledger: None, ..export });
-        self.store(EXPORT, &Stored { is_closed: false, export })?;
+        self.store(EXPORT, &Stored { is_restored, ..Stored::of(export) })?;
         for name in [GATEWAY_EXPORT, PINS, ANCHORS] {
             fs::remove_file(self.0.join(name)).ok();
         }
@@ -128,7 +144,7 @@ impl Folder {
     /// The text of this export, for a folder from which another cluster is to be founded.
     pub(super) fn reopened_export(&self) -> Result<String, Error> {
         let export = Export { ledger: None, ..self.export_with_all_revocations()? };
-        Ok(Stored { is_closed: false, export }.text())
+        Ok(Stored::of(export).text())
     }
 
     /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
@@ -141,7 +157,7 @@ impl Folder {
         export: Export,
     ) -> Result<(), Error> {
         self.make()?;
-        self.reopen(export)?;
+        self.reopen_with(export, true)?;
         let offered = Identity::new(authority, anchor).and_then(|it| it.verify(anchor));
         let offered = offered.map_err(|reason| Error::Refused(reason.to_string()))?;
         if !self.exists() || !is_later(self.generation()?, offered) {
@@ -175,7 +191,7 @@ impl Folder {
         }
         // This fails if the path is not that of a secrets folder.
         self.authority()?;
-        Ok(Stored { is_closed: false, export: self.1.as_deref().cloned().unwrap_or_default() })
+        Ok(Stored::of(self.1.as_deref().cloned().unwrap_or_default()))
     }
 
     /// Empty if the file is missing or damaged, since the gateway will write it again.

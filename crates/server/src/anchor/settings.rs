@@ -132,6 +132,7 @@ impl Flags {
             join,
             cluster,
             export: export.context("cannot use --secrets")?,
+            is_restored: secrets.is_restored().context("cannot use --secrets")?,
             old_keys,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),
