@@ -27,7 +27,7 @@ async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
 }
 
 /// How many writes the gateway that uses this machine's folder has recorded.
-fn recorded_writes(machine: &Server) -> Option<u64> {
+pub(crate) fn recorded_writes(machine: &Server) -> Option<u64> {
     let file = std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
     serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
 }
@@ -107,17 +107,6 @@ async fn a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_
     assert_eq!(servers[0].http(&format!("GET {path}"), &key, "").await.0, 503);
     servers[0].run("anchors choose 0 --yes").await;
     assert_eq!(fetch(&servers[0], &path, &key).await, 404);
-}
-
-#[tokio::test]
-async fn a_pilot_that_is_started_on_an_empty_disk_serves_with_no_order() {
-    let mut pilot = pilot().await;
-    let key = pilot.run("secrets add DIR api-key old").await;
-    let path = store(&pilot, &key).await;
-    until(async || recorded_writes(&pilot) > Some(0)).await;
-    pilot.lose_data().await;
-    pilot.start();
-    assert_eq!(fetch(&pilot, &path, &key).await, 404);
 }
 
 #[tokio::test]

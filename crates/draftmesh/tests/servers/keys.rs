@@ -91,9 +91,11 @@ async fn a_pilot_that_loses_its_data_folder_keeps_its_keys_and_its_page() {
     let operator = pilot.read("operator-key");
     let page = json!({"system_prompt": "We close at six."}).to_string();
     assert_eq!(pilot.http("PUT /operator/page", &operator, &page).await.0, 204);
-    pilot.stop().await;
-    fs::remove_dir_all(pilot.path("/var/lib/draftmesh")).unwrap();
+    until(async || crate::choices::recorded_writes(&pilot) > Some(0)).await;
+    pilot.lose_data().await;
     pilot.start();
+    pilot.until_status_says("accept the loss by running `draftmesh anchors choose`").await;
+    pilot.run("anchors choose 0 --yes").await;
     until(async || pilot.http("GET /health", "", "").await.0 == 200).await;
     let page = pilot.set_up("GET /operator/page", &operator, "").await;
     assert_eq!(page["system_prompt"], "We close at six.");

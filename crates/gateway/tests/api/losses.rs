@@ -147,27 +147,3 @@ async fn a_gateway_that_has_restarted_notices_a_pilots_rollback_to_before_the_up
     let former_id = LedgerId { generation: 1, ..LedgerId::default() };
     assert_eq!(health_after_seeing(former_id).await, 503, "the gateway serves the old copy");
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_gateway_that_has_restarted_excuses_only_a_pilot_that_began_on_an_empty_disk() {
-    let (none, image) = (History::default(), continued(&History::default(), 1, 5));
-    let (ledger, former) = (LedgerId::default(), LedgerId { generation: 1, ..LedgerId::default() });
-    for (case, history, index, expected) in [
-        ("an empty disk", continued(&none, 3, 0), 0, 200),
-        ("an empty disk that has served", continued(&none, 3, 9), 0, 200),
-        ("an image that is upgraded again", continued(&none, 3, 9), 40, 503),
-        ("an image of release 0.2", none.clone(), 40, 503),
-        ("an image of release 0.2 in its first run", none.clone(), 0, 503),
-        ("an image of this release in its first run", continued(&image, 3, 0), 0, 503),
-    ] {
-        let histories = tokio::sync::watch::Sender::new(vec![(former, continued(&image, 2, 1))]);
-        let id = MembershipId { ledger, term: 1, index, replaced: Vec::new() };
-        let membership = Some(Membership { id, is_lone: true });
-        let greeting = |anchor| {
-            let status = Status { membership: membership.clone(), ..status(anchor, anchor == 0) };
-            vec![ToGateway::History(history.clone()), ToGateway::Status(status)]
-        };
-        let rig = Rig::greeted_with(greeting, |settings| settings.histories = histories).await;
-        assert_eq!(health(&rig).await, expected, "{case}");
-    }
-}

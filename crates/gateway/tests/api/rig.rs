@@ -63,14 +63,6 @@ impl Rig {
     }
 
     pub(crate) async fn with(adjust: impl FnOnce(&mut Settings)) -> Self {
-        Self::greeted_with(|anchor| vec![ToGateway::Status(status(anchor, true))], adjust).await
-    }
-
-    /// Each anchor begins every link with its `greeting`.
-    pub(crate) async fn greeted_with(
-        greeting: impl Fn(usize) -> Vec<ToGateway>,
-        adjust: impl FnOnce(&mut Settings),
-    ) -> Self {
         let (network, identity) = (Arc::new(Memory::default()), Identity::unchecked());
         let links = Links::new(network.clone(), identity.clone());
         let (received, heard) = mpsc::unbounded_channel();
@@ -81,7 +73,6 @@ impl Rig {
             let incoming = links.listen(&address(anchor)).await.unwrap();
             tokio::spawn(play_anchor(
                 anchor,
-                greeting(anchor),
                 incoming,
                 script,
                 received.clone(),
@@ -327,7 +318,6 @@ pub(crate) fn status(anchor: usize, serving: bool) -> Status {
 
 async fn play_anchor(
     anchor: usize,
-    greeting: Vec<ToGateway>,
     mut incoming: Incoming,
     mut script: mpsc::UnboundedReceiver<ToGateway>,
     received: mpsc::UnboundedSender<(usize, FromGateway)>,
@@ -336,9 +326,7 @@ async fn play_anchor(
 ) {
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
-        for message in &greeting {
-            sender.send(message).await.ok();
-        }
+        sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),

@@ -21,14 +21,13 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    /// What an earlier run of this gateway saw of the cluster that an anchor serves, if the anchor lacks some of
-    /// that. A pilot that is started on an empty disk begins a new ledger, and not an old copy.
+    /// What an earlier run of this gateway saw of the cluster that an anchor serves, if the anchor lacks some of that.
     fn recall(histories: &Histories, it: &AnchorConnection) -> Option<Self> {
         let (_, status, history) = Self::default().judge(it)?;
         let cluster = status.ledger?.cluster;
         let (ledger, seen) = histories.iter().find(|(ledger, _)| ledger.cluster == cluster)?;
-        let is_new = status.ledger != Some(*ledger) && has_begun_afresh(status, history, seen);
-        (history.lacks(seen.last_write()) && !is_new)
+        history
+            .lacks(seen.last_write())
             .then(|| Self { ledger: Some(*ledger), history: seen.clone() })
     }
 
@@ -137,17 +136,6 @@ impl AnchorRouter {
         };
         self.connections.iter().any(lacks_writes).then_some(Awaited::Loss)
     }
-}
-
-/// Whether this release founded the anchor's ledger from an empty log, and it has none of the writes that were
-/// `seen`. Ids cannot show that, since a pilot's ledger has a new one after every start. But each start also
-/// adds a list of members to the log.
-fn has_begun_afresh(status: &Status, history: &History, seen: &History) -> bool {
-    let mut first_write = seen.clone();
-    first_write.writes = 1;
-    status.membership.as_ref().is_some_and(|it| it.id.index == 0)
-        && *history != *BEFORE_THE_UPGRADE
-        && history.compare_with(&first_write) != Comparison::Complete
 }
 
 fn serves(status: &Status, cluster: Option<ClusterId>) -> bool {
