@@ -1,9 +1,11 @@
 //! What `anchors choose` and `anchors recover` list, and what they keep in force.
 
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::restored_pilots::{WHOLE, grow, serving};
 use crate::rig::{Server, cluster, copy, pilot, sum, until};
@@ -172,6 +174,29 @@ async fn a_choice_lists_the_replies_that_it_loses_and_repeats_the_revocations_an
             assert_eq!(fetch(server, path, key).await, status);
         }
     }
+}
+
+#[tokio::test]
+async fn a_choice_waits_for_a_restarting_anchor_and_repeats_its_revocation() {
+    let mut pilot = pilot().await;
+    pilot.run("secrets add DIR api-key leaked").await;
+    let (image, mut others) = grow(&mut pilot).await;
+    restore_alone(&mut pilot, &image, &mut others).await;
+    pilot.run("secrets revoke DIR leaked").await;
+    pilot.stop().await;
+    others.iter_mut().for_each(Server::start);
+    for other in &others {
+        until(async || other.is_accepted_by(other).await).await;
+    }
+
+    let mut choosing = others[0].command("anchors choose 1 --yes");
+    let mut choosing = choosing.stderr(Stdio::piped()).spawn().unwrap();
+    let mut complaints = BufReader::new(choosing.stderr.take().unwrap()).lines();
+    let first = complaints.next_line().await.unwrap().unwrap_or_default();
+    assert!(first.contains("Still waiting"), "the command did not wait: {first}");
+    pilot.start();
+    assert!(choosing.wait().await.unwrap().success());
+    assert!(!others[0].run("secrets list DIR").await.contains("leaked"));
 }
 
 #[tokio::test]

@@ -10,11 +10,14 @@ use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId};
 use tokio::time::{Instant, sleep};
 
-use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone};
+use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone, has_answered};
 use crate::ancestry::LogSummary;
 use crate::founding::precedence::Rivalry;
 use crate::membership::rollbacks::has_lost;
 use crate::rpc::messages::Order;
+
+/// An anchor restarts when it meets another ledger, and answers again within this time.
+const LONGEST_RESTART: Duration = Duration::from_secs(10);
 
 /// What keeping one anchor's ledger would do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +34,8 @@ pub struct Choice {
     pub holders: Vec<Address>,
     /// The anchors that do not answer, although the ledger which is kept has stopped for theirs.
     pub unheard: Vec<AnchorId>,
+    /// Where the members of any ledger are listed that have not answered.
+    pub silent: BTreeSet<Address>,
     /// Where anchors of the other ledgers have answered whose numbers are taken in the one that is kept.
     /// They cannot join it, so they exit.
     pub displaced: Vec<Address>,
@@ -95,8 +100,8 @@ pub async fn plan_choice(
             // After a rollback, nothing says at which entry two logs of one ledger parted.
             let shared = if ledger == kept { 0 } else { shared_entries(held, &log) };
             let lost = held.last.next_index() - shared;
-            let is_silent = |id| answers.iter().all(|answer| answer.report.id != id);
-            let has_silent_voter = held.members.voter_ids().any(is_silent);
+            let is_voter = |id| held.members.voter_ids().any(|voter| voter == id);
+            let has_silent_voter = silent_members(held, &answers).any(|(id, _)| is_voter(id));
             given_up.push(Side { ledger, has_silent_voter, shared, lost, ..Side::default() });
         }
         for side in given_up.iter_mut().filter(|side| side.ledger == ledger) {
@@ -113,7 +118,18 @@ pub async fn plan_choice(
         obstacles.filter(|it| given_up.iter().all(|side| side.ledger.generation != it.rival));
     let unheard = Vec::from_iter(BTreeSet::from_iter(unheard.map(|it| it.holder)));
     let holders = holders().map(|answer| answer.address.clone()).collect();
-    Ok(Choice { keeper, address, kept, given_up, holders, unheard, displaced })
+    let silent = answers.iter().flat_map(|it| silent_members(it.report.held(), &answers));
+    let silent = silent.map(|(_, address)| address.clone()).collect();
+    Ok(Choice { keeper, address, kept, given_up, holders, unheard, silent, displaced })
+}
+
+/// The members in `log` that have given none of the `answers`.
+fn silent_members<'a>(
+    log: &'a LogSummary,
+    answers: &[Answer],
+) -> impl Iterator<Item = (AnchorId, &'a Address)> {
+    let members = log.members.nodes().map(|(id, it)| (*id, &it.address));
+    members.filter(move |(id, address)| !has_answered(answers, log, *id, address))
 }
 
 /// The length of the shorter log where the two leave their latest common ledger.
@@ -140,18 +156,24 @@ pub async fn choose(
     wait: Duration,
 ) -> Result<(), Refusal> {
     let started = Instant::now();
+    let mut awaited = agreed.displaced.clone();
     loop {
-        match try_to_choose(links, addresses, agreed).await {
+        if started.elapsed() >= LONGEST_RESTART.min(wait / 2) {
+            awaited.clear();
+        }
+        match try_to_choose(links, addresses, agreed, &mut awaited).await {
             Err(_) if started.elapsed() < wait => sleep(BETWEEN_ATTEMPTS).await,
             outcome => return outcome,
         }
     }
 }
 
+/// `awaited` are the displaced anchors that have yet to confirm the order. Their silence is not taken for an exit.
 async fn try_to_choose(
     links: &Links,
     addresses: &[Address],
     agreed: &Choice,
+    awaited: &mut Vec<Address>,
 ) -> Result<(), Refusal> {
     // Once some have left a ledger, no anchor may list the rest any more.
     let losers = Vec::from_iter(agreed.given_up.iter().flat_map(|side| side.addresses.clone()));
@@ -170,11 +192,14 @@ async fn try_to_choose(
     });
     // A replica that has met a rival may have stopped for good, and must be told that it may go on.
     let stopped = answers.iter().filter(is_kept).filter(|it| it.report.awaits_choice);
-    join_all(uninformed.chain(stopped).map(|answer| answer.order(links, order()))).await;
+    let inform = async |it: &Answer| it.order(links, order()).await.then(|| it.address.clone());
+    let informed = join_all(uninformed.chain(stopped).map(inform)).await;
+    awaited.retain(|address| informed.iter().flatten().all(|it| it != address));
     let answer_at = |address: &Address| answers.iter().find(|it| it.address == *address);
     let is_displaced = |address: &Address| agreed.displaced.contains(address);
     let all = agreed.given_up.iter().flat_map(|side| side.anchors.iter().zip(&side.addresses));
-    let missing = all.filter(|(_, address)| answer_at(address).is_none() && !is_displaced(address));
+    let may_exit = |address: &Address| is_displaced(address) && !awaited.contains(address);
+    let missing = all.filter(|(_, address)| answer_at(address).is_none() && !may_exit(address));
     let missing = Vec::from_iter(missing.map(|(id, _)| *id));
     if !missing.is_empty() {
         return Err(Refusal::Missing(missing));

@@ -8,6 +8,7 @@ use link::Links;
 use protocol::cluster::names;
 use protocol::{Address, AnchorId, ClusterId};
 
+use crate::ancestry::LogSummary;
 use crate::rpc::channel::{call_once, introduce};
 use crate::rpc::messages::{Order, Report, Request};
 
@@ -88,9 +89,10 @@ impl Answer {
     }
 
     /// Gives this anchor an order. The caller learns the outcome from the next reports.
-    pub(super) async fn order(&self, links: &Links, order: Order) {
+    /// Returns whether the anchor has confirmed it.
+    pub(super) async fn order(&self, links: &Links, order: Order) -> bool {
         let request = Request::Order(self.report.boot_id, Box::new(order));
-        _ = call_once(links, &self.address, request).await;
+        matches!(call_once(links, &self.address, request).await, Ok(Some(_)))
     }
 }
 
@@ -116,18 +118,24 @@ pub(super) async fn ask_everyone(
         }
         let unheard = answers.iter().flat_map(|Answer { report, .. }| {
             let members = report.held().members.nodes().map(|(id, it)| (id, &it.address));
-            let has_answered = |id: &AnchorId, address: &Address| {
-                let mut namesakes = answers.iter().map(|it| &it.report).filter(|it| it.id == *id);
-                namesakes.any(|it| {
-                    it.address() == address || it.held().ledger() == report.held().ledger()
-                })
-            };
-            members.chain(&report.anchors).filter(move |(id, address)| !has_answered(id, address))
+            let named = members.chain(&report.anchors);
+            named.filter(|(id, address)| !has_answered(&answers, report.held(), **id, address))
         });
         let unheard = BTreeSet::from_iter(unheard.map(|(_, address)| address.clone()));
         next = unheard.difference(&asked).cloned().collect();
     }
     if answers.is_empty() { Err(silence) } else { Ok(answers) }
+}
+
+/// Whether an anchor that `log` knows as `id` has answered. One of another ledger may only have the same number.
+pub(super) fn has_answered(
+    answers: &[Answer],
+    log: &LogSummary,
+    id: AnchorId,
+    address: &Address,
+) -> bool {
+    let mut namesakes = answers.iter().map(|it| &it.report).filter(|it| it.id == id);
+    namesakes.any(|it| it.address() == address || it.held().ledger() == log.ledger())
 }
 
 pub(super) fn require(

@@ -9,10 +9,13 @@ use protocol::holdings::{Fate, Holdings, Withdrawals, lost_chats};
 use replication::operator::{self, Choice, Side};
 use secrets::Export;
 use secrets::remote::repeat;
+use tokio::time::{Instant, sleep};
 
+use super::POLL_INTERVAL;
 use super::bootstrap::{UNDO, UNDO_ORDERS};
 use super::withdrawals::{self, Order, only_in};
 use crate::confirmation::confirm;
+use crate::maintenance::LONGEST_SILENCE;
 use crate::secrets::keys;
 
 const ONLY_ON_ONE_SIDE: &str = "\
@@ -29,7 +32,7 @@ draft a chat's later turns for a day.";
 
 /// Says what only the other ledgers hold, asks, and has their anchors copy that of `keeper`.
 pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()> {
-    let choice = operator::plan_choice(order.links, order.anchors, keeper).await?;
+    let choice = plan(&order, keeper).await?;
     println!("Ledger {}, which {keeper} at {} holds, would be kept.", choice.kept, choice.address);
     let kept = order.read_logs(from_ref(&choice.address)).await?;
     let found = list_differences(&order, &choice, &kept).await?;
@@ -70,6 +73,22 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
         println!("{UNDO_ORDERS}");
     }
     Ok(())
+}
+
+/// Gives silent anchors a while to answer, since each restarts when it meets another ledger. Whatever only
+/// they hold would be neither listed nor repeated.
+async fn plan(order: &Order<'_>, keeper: AnchorId) -> Result<Choice> {
+    let (deadline, mut has_told) = (Instant::now() + order.wait.min(LONGEST_SILENCE), false);
+    loop {
+        let choice = operator::plan_choice(order.links, order.anchors, keeper).await?;
+        let Some(address) = choice.silent.first().filter(|_| Instant::now() < deadline) else {
+            return Ok(choice);
+        };
+        if !std::mem::replace(&mut has_told, true) {
+            eprintln!("Still waiting: no answer from {address}");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Whether some of what is given up may be in no log that the command has read.
