@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use link::{Links, Purpose};
+use link::{Link, Links, Purpose};
 use protocol::cells::Part;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId, CellId};
@@ -143,7 +143,7 @@ struct Caller {
     /// The addresses to try. Those in each answer are added, since the anchor that the operator
     /// named may be the one that is leaving.
     anchors: Vec<Address>,
-    /// How long one request may go unanswered.
+    /// How long it goes on trying anchors with one request.
     patience: Duration,
 }
 
@@ -182,9 +182,11 @@ impl Caller {
         let (started, mut has_told) = (Instant::now(), false);
         let mut complaint = format!("no answer from {}", self.anchors[0]);
         loop {
-            let asking = timeout_at(started + self.patience, self.ask(&self.anchors[0], request));
-            let Ok(answer) = asking.await else { bail!("--anchors: {complaint}") };
-            let problem = match answer {
+            let dialling = self.links.dial(&self.anchors[0], Purpose::Operator);
+            let Ok(link) = timeout_at(started + self.patience, dialling).await else {
+                bail!("--anchors: {complaint}")
+            };
+            let problem = match async { ask(link?, request).await }.await {
                 Ok(Ok(list)) => {
                     let mut addresses: Vec<_> = list.iter().map(|it| it.address.clone()).collect();
                     addresses.retain(|address| !self.anchors.contains(address));
@@ -216,16 +218,16 @@ impl Caller {
         let answers = join_all(down.map(|anchor| timeout(ONE_ANSWER, ask(anchor)))).await;
         answers.into_iter().flatten().flatten().collect()
     }
+}
 
-    async fn ask(
-        &self,
-        anchor: &Address,
-        request: AdminRequest,
-    ) -> Result<Result<Vec<AnchorInfo>, AdminError>, link::Error> {
-        let (mut sender, mut receiver) = self.links.dial(anchor, Purpose::Operator).await?.split();
-        sender.send(&request).await?;
-        receiver.recv().await
-    }
+/// An order that has been sent may be carried out, so its answer is awaited however short `--wait` is.
+async fn ask(
+    link: Link,
+    request: AdminRequest,
+) -> Result<Result<Vec<AnchorInfo>, AdminError>, link::Error> {
+    let (mut sender, mut receiver) = link.split();
+    sender.send(&request).await?;
+    timeout(LONGEST_SILENCE, receiver.recv()).await.unwrap_or(Err(link::Error::Silent))
 }
 
 fn print(list: &[AnchorInfo], waiting: &BTreeMap<AnchorId, String>) {
@@ -250,5 +252,33 @@ fn print(list: &[AnchorInfo], waiting: &BTreeMap<AnchorId, String>) {
     // Scripts read the table, so nothing else goes where it does.
     for (id, reason) in waiting {
         eprintln!("\n{id} runs, but does not serve: {reason}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use link::{Identity, Tcp};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_order_that_has_been_sent_is_answered_although_that_takes_longer_than_the_wait() {
+        let links = Links::new(Arc::new(Tcp), Identity::unchecked());
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        let address = format!("127.{a}.{b}.{c}:7400");
+        let (mut incoming, patience) = (links.listen(&address).await.unwrap(), 3 * ONE_ANSWER);
+        tokio::spawn(async move {
+            let link = incoming.next().await.1;
+            let (mut answers, mut requests) =
+                link.split::<Result<Vec<AnchorInfo>, AdminError>, AdminRequest>();
+            while requests.recv().await.is_ok() {
+                sleep(patience).await;
+                answers.send(&Ok(Vec::new())).await.unwrap();
+            }
+        });
+        let mut caller = Caller { links, anchors: vec![address], patience };
+        assert!(caller.send(AdminRequest::Remove(AnchorId(2))).await.unwrap().is_empty());
     }
 }
