@@ -5,6 +5,7 @@ use std::os::unix::fs::symlink;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde_json::json;
 use tokio::time::timeout;
 
 use crate::restored_pilots::WHOLE;
@@ -15,7 +16,7 @@ use crate::service::Service;
 const CATCHING_UP: Duration = Duration::from_secs(15);
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
+async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works_and_opens_no_chat() {
     let Service { first, mut directory, second: _second, .. } = Service::start().await;
     let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
     for (node, image) in directory.iter().zip(&images) {
@@ -38,6 +39,20 @@ async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works() {
     _ = timeout(CATCHING_UP, agreement).await;
     let is_listed = directory[0].run("secrets list DIR").await.contains("kiosk");
     assert!(is_listed || !first[0].accepts(&key).await, "a key works that is not listed");
+
+    // The cells that it has read might have been rolled back with it.
+    let key = directory[0].run("secrets add DIR api-key desk").await;
+    let messages = [("user", "My fines?"), ("assistant", "Two."), ("user", "Why?")]
+        .map(|(role, text)| json!({"role": role, "content": text}));
+    let turn = json!({"model": "default", "max_tokens": 1, "messages": messages}).to_string();
+    let mut answer = String::new();
+    until(async || {
+        let mut curl = first[0].curl("POST /v1/chat/completions", &key, &turn);
+        answer = String::from_utf8(curl.arg("-i").output().await.unwrap().stdout).unwrap();
+        answer.ends_with("200")
+    })
+    .await;
+    assert!(answer.contains("x-draftmesh-privacy: private"), "{answer}");
 }
 
 #[tokio::test]

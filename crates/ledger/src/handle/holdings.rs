@@ -69,7 +69,7 @@ impl Ledger {
     /// Returns once this ledger has committed those of `withdrawals` that it lacked.
     pub async fn repeat(
         &self,
-        Withdrawals { revoked, erased, mut private_chats, declined, confirmed }: Withdrawals,
+        Withdrawals { revoked, erased, private_chats, declined, confirmed }: Withdrawals,
     ) -> Result<(), Refusal> {
         self.catch_up().await?;
         let revocations = Export::of(revoked.iter().map(Grant::revoked));
@@ -79,8 +79,6 @@ impl Ledger {
             commit(Command::Import(import)).await?;
             self.until_exported().await;
         }
-        // A directory gets its records back from its cells.
-        private_chats.retain(|chat, _| *chat != LOST_CHATS || self.role() != Role::Directory);
         if self.version() >= 21 && !private_chats.is_empty() {
             commit(Command::KeepPrivate(private_chats)).await?;
         } else if !private_chats.is_empty() && self.role() != Role::Directory {
