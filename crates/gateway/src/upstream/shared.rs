@@ -24,6 +24,14 @@ const MESSAGES_PER_STREAM: usize = 6;
 /// Further room in that queue, for reports and for the streams of clients that have just left.
 const SPARE_MESSAGES: usize = 4096;
 
+/// The keys and the page that one cluster last served with.
+struct Heard {
+    keys: Grants,
+    page: Arc<KnownPage>,
+    /// An operator has since accepted a loss, in which this cluster may have shared.
+    may_be_lost: bool,
+}
+
 pub(crate) struct Shared {
     pub(crate) metrics: Arc<Metrics>,
     /// `None` for a cluster on its own.
@@ -39,6 +47,7 @@ pub(crate) struct Shared {
     /// The generations of the directories that some cell has been heard to obey.
     obeyed: Mutex<BTreeSet<u64>>,
     page: Mutex<Arc<KnownPage>>,
+    heard: Mutex<BTreeMap<Option<ClusterId>, Heard>>,
     unread: Mutex<Unread>,
     has_heard_anchor: SetOnce<()>,
 }
@@ -56,6 +65,7 @@ impl Shared {
             copies: Mutex::default(),
             obeyed: Mutex::default(),
             page: Mutex::default(),
+            heard: Mutex::default(),
             unread: Mutex::default(),
             has_heard_anchor: SetOnce::new(),
         })
@@ -129,7 +139,7 @@ impl Shared {
     }
 
     /// Takes in the keys of a serving anchor that has this `status`.
-    pub(super) fn hear_keys(&self, status: &Status, keys: &Grants) {
+    fn hear_keys(&self, status: &Status, keys: &Grants) {
         match self.has_joined(status.ledger.map(|it| it.cluster)) {
             // A lone anchor cannot lag, so if it lacks a key then its server has been restored.
             None if status.membership.as_ref().is_some_and(|it| it.is_lone) => {
@@ -143,11 +153,43 @@ impl Shared {
     }
 
     /// Takes in the latest page that a cluster's serving anchors have.
-    pub(super) fn hear_page(&self, cluster: Option<ClusterId>, page: &Arc<KnownPage>) {
+    fn hear_page(&self, cluster: Option<ClusterId>, page: &Arc<KnownPage>) {
         let mut known = lock(&self.page);
         let is_later = page.settings.revision > known.settings.revision;
         if self.has_joined(cluster).is_none_or(|has_joined| has_joined && is_later) {
             *known = page.clone();
+        }
+    }
+
+    /// Prepares to give up the keys and the page whose loss an operator has just accepted.
+    pub(super) fn accept_loss(&self) {
+        if self.layout.borrow().is_none() {
+            self.keys.leave_ledger();
+        }
+        lock(&self.heard).values_mut().for_each(|it| it.may_be_lost = true);
+    }
+
+    /// Takes in the latest keys and page that a cluster's serving anchors have. If that is its first word since
+    /// a loss was accepted, a service keeps only the keys and the page that one of its parts still has.
+    pub(super) fn hear_copies(
+        &self,
+        cluster: Option<ClusterId>,
+        keys: Option<(&Status, &Grants)>,
+        page: &Arc<KnownPage>,
+    ) {
+        let mut heard = lock(&self.heard);
+        self.hear_page(cluster, page);
+        let Some((status, keys)) = keys else { return };
+        self.hear_keys(status, keys);
+        let now = Heard { keys: keys.clone(), page: page.clone(), may_be_lost: false };
+        if !heard.insert(cluster, now).is_some_and(|before| before.may_be_lost) {
+            return;
+        }
+        heard.retain(|cluster, _| self.has_joined(*cluster) == Some(true));
+        if let Some(latest) = heard.values().max_by_key(|it| it.page.settings.revision) {
+            *lock(&self.page) = latest.page.clone();
+            let left = Vec::from_iter(heard.values().flat_map(|it| it.keys.iter().cloned()));
+            self.keys.replace(self.keys.ledger(), &left.into());
         }
     }
 

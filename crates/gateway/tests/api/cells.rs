@@ -2,6 +2,9 @@
 
 use protocol::cells::{Cell, CellDescription, Layout, Stage};
 use protocol::cluster::LedgerId;
+use protocol::history::History;
+use protocol::keys::{Grant, KeyLimits, Kind};
+use protocol::page::Page;
 use protocol::serving::{FromGateway, Limit, Refusal, StreamAction, ToGateway};
 use protocol::{CellId, ClusterId};
 use serde_json::json;
@@ -72,4 +75,31 @@ async fn a_layout_with_a_lower_revision_is_taken_only_from_a_new_directory() {
         announce(&rig, layout(heard.0, heard.1)).await;
         assert_eq!(known.borrow().as_ref().unwrap().revision, kept);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_and_a_page_that_the_whole_service_has_lost_end_when_the_loss_is_accepted() {
+    let keys = secrets::Keyring::default();
+    let mut rig = Rig::with(|settings| settings.keys = keys.clone()).await;
+    announce(&rig, layout(1, 1)).await;
+    let key = |secret| Grant::new(secret, Kind::ApiKey, KeyLimits::default(), secret);
+    for (is_accepted, secret, revision, name) in
+        [(false, "key", 5, "Lost"), (true, "other-key", 1, "Kept")]
+    {
+        let mut history = History::default();
+        history.begin_timeline(revision, is_accepted);
+        history.writes = revision;
+        let page = Page { revision, system_prompt: name.into(), ..Page::default() };
+        (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+        settle().await;
+        rig.say(0, ToGateway::Grants(vec![key(secret)]));
+        rig.say(0, ToGateway::Page(page));
+        rig.say(0, ToGateway::History(history));
+        rig.set_serving(0, true);
+        settle().await;
+    }
+    assert_eq!(keys.grants(), [key("other-key")]);
+    let headers = [("authorization", "Bearer other-key"), ("x-draftmesh-assistant", "1")];
+    let _response = rig.ask(&headers, json!({}));
+    assert_eq!(rig.hear_open().await.opening.chat.messages[0].content, "Kept");
 }

@@ -12,13 +12,13 @@ impl AnchorRouter {
     pub(super) fn share_copies(&mut self) {
         self.share_layout();
         let heard = self.serving().filter_map(|it| it.status.as_ref().zip(it.keys.as_ref()));
-        if let Some((status, keys)) = heard.max_by_key(|(_, keys)| keys.revision()) {
-            self.shared.hear_keys(status, keys);
-            self.shared.keys.drop_carried(|grant| self.may_have_declined(grant));
-        }
+        let keys = heard.max_by_key(|(_, keys)| keys.revision());
         let pages = self.serving().map(|it| &it.page);
         if let Some(page) = pages.max_by_key(|page| page.settings.revision) {
-            self.shared.hear_page(self.cluster, page);
+            self.shared.hear_copies(self.cluster, keys, page);
+        }
+        if keys.is_some() {
+            self.shared.keys.drop_carried(|grant| self.may_have_declined(grant));
         }
         self.report_revocations();
     }

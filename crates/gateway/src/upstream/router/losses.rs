@@ -70,9 +70,8 @@ impl AnchorRouter {
                 self.seen = seen;
             }
             let Some((comparison, status, history)) = self.seen.judge(connection) else { continue };
-            // The keys of a service outlast any one ledger.
-            if comparison == Comparison::Accepted && self.shared.layout.borrow().is_none() {
-                self.shared.keys.leave_ledger();
+            if comparison == Comparison::Accepted {
+                self.shared.accept_loss();
             }
             if matches!(comparison, Comparison::Complete | Comparison::Accepted) {
                 self.seen = Seen { ledger: status.ledger, history: history.clone() };
