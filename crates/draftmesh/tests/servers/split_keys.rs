@@ -62,8 +62,8 @@ async fn bob_gains_nothing_on_a_copy_with(newcomers: &mut [Server]) {
     assert!(refusal.contains("give --repeat"), "{refusal}");
     // The order reaches only the anchors that answer, and the pilot restarts when it meets the others.
     until(async || {
-        others[0].try_run("anchors choose 1 --yes --repeat none --wait 10s").await;
-        serving(&others[0]).await == Some(3)
+        let output = others[0].try_run("anchors choose 1 --yes --repeat none --wait 10s").await;
+        output.status.success() && serving(&others[0]).await == Some(3)
     })
     .await;
     for server in others.iter().chain([&pilot]) {

@@ -88,8 +88,7 @@ impl Answer {
         (self.report.id, self.report.boot_id) == (report.id, report.boot_id)
     }
 
-    /// Gives this anchor an order. The caller learns the outcome from the next reports.
-    /// Returns whether the anchor has confirmed it.
+    /// Gives this anchor an order, and returns whether it was received. The next reports show the outcome.
     pub(super) async fn order(&self, links: &Links, order: Order) -> bool {
         let request = Request::Order(self.report.boot_id, Box::new(order));
         matches!(call_once(links, &self.address, request).await, Ok(Some(_)))
