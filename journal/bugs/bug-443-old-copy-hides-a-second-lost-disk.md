@@ -33,6 +33,6 @@ A later independent check pointed out that a gateway which keeps running has see
 The tests are `a_gateway_serves_nothing_from_servers_that_were_rolled_back_until_the_loss_is_accepted`, `nor_does_it_from_a_pilot_that_was_rolled_back` and `a_rollback_is_noticed_exactly_if_it_loses_a_write_however_far_the_ledger_goes_on`.
 
 ## After a gateway's restart
-A gateway now writes what it has seen to its secrets folder, at most ten times a second, and uses that after a restart. It does not for a ledger that has begun afresh, so a restore from a backup needs no further command.
+A gateway now writes what it has seen to its secrets folder, at most ten times a second, and uses that after a restart. A restore from a backup founds another cluster, and so needs no further command.
 The tests are `a_gateway_that_has_restarted_refuses_a_rollback_and_nothing_else` and `a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_back`.
 The argument above still holds where every gateway's folder was rolled back too, since no node then has a trace of the writes.

@@ -17,4 +17,4 @@ A directory does not read its cells again by itself when it finds a loss. An old
 `anchors choose --directory` now waits for every cell, as a recovery does. Each cell commits up to two more entries a second. A node that starts while a cell is silent routes nothing for 2.5 s.
 
 ## Test
-`a_directory_reads_its_cells_again_each_time_that_a_rollback_is_accepted`, `a_rolled_back_directory_waits_for_the_operator_even_if_no_gateway_can_tell` and `a_rolled_back_directory_that_is_chosen_lists_every_key_that_works`.
+`a_directory_reads_its_cells_again_each_time_that_a_rollback_is_accepted`, `a_rolled_back_directory_waits_for_the_operator_even_if_no_gateway_can_tell` and `a_rolled_back_directory_that_is_chosen_lists_every_key_that_works_and_opens_no_chat`.

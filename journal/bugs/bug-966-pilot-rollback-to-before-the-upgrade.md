@@ -7,9 +7,11 @@ An independent check of rollbacks found it. A pilot went back to an image from b
 `Seen::recall` used a recorded history only if the ledger had the same id or the same first write. A pilot's ledger has a new id after every start, and writes are counted only from the upgrade on, so such an image has neither.
 
 ## Fix
-The gateway now holds every ledger of its cluster to the recorded history, unless that ledger shows that it is new. That exception keeps the runbook's step of starting a pilot on an empty disk. A new ledger counts writes, lacks the first one that was seen, and still has its list of members in the log's first entry.
+A restarted gateway now holds every ledger of its cluster to the recorded history, as a running one does. A restore and a fresh start draw a new cluster id, so they need no further command.
 
-If a pilot on an empty disk starts twice, or grows, before its restarted gateway first hears it, it looks like an old image. The gateway then asks for `anchors choose`.
+The first attempt excused a ledger that had just begun on an empty disk. An independent check of the operator's tools showed that such an exception lets a gateway's restart accept the loss of a pilot's replies, so it was taken out.
+
+It costs one `anchors choose` after a pilot has lost its disk, whether or not its gateway has restarted.
 
 ## Test
-`a_gateway_that_has_restarted_notices_a_pilots_rollback_to_before_the_upgrade`, `a_gateway_that_has_restarted_excuses_only_a_pilot_that_began_on_an_empty_disk` and `a_pilot_that_is_started_on_an_empty_disk_serves_with_no_order`.
+`a_gateway_that_has_restarted_notices_a_pilots_rollback_to_before_the_upgrade`, and `a_pilot_that_loses_its_data_folder_keeps_its_keys_and_its_page`, which now expects the refusal and gives that command.

@@ -1,0 +1,15 @@
+# Bug 1023: a rolled-back service opened private chats if its directory was chosen first
+
+## How it showed
+An independent check of the operator's tools rolled a whole service back, and ran `anchors choose` on the directory and then on each cell. Peers drafted private chats' later turns.
+
+## Cause
+A directory ignored the command's note that records might be lost, since it would get them from its cells. But it read the cells before they had their own notes.
+
+## Fix
+A directory now takes the note as any ledger does, since it cannot tell whether its cells were rolled back too. It costs peers' drafts of later turns for a day, even if they were not.
+
+A directory that is recovered or replaced gets no such note. If the cells that it then reads are old copies whose loss has yet to be accepted, the same leak remains. Choosing the cells first avoids it.
+
+## Test
+`a_rolled_back_directory_that_is_chosen_lists_every_key_that_works_and_opens_no_chat`
