@@ -1,4 +1,4 @@
-# Bug 1024: after a whole service was rolled back, a running gateway kept the lost keys and page
+# Bug 1036: after a whole service was rolled back, a running gateway kept the lost keys and page
 
 ## How it showed
 An independent check of the operator's tools accepted the loss in every part. A gateway that had run throughout ignored a confirmed change of the page, and did not refuse a lost key.
