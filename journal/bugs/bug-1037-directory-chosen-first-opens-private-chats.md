@@ -1,4 +1,4 @@
-# Bug 1023: a rolled-back service opened private chats if its directory was chosen first
+# Bug 1037: a rolled-back service opened private chats if its directory was chosen first
 
 ## How it showed
 An independent check of the operator's tools rolled a whole service back, and ran `anchors choose` on the directory and then on each cell. Peers drafted private chats' later turns.
