@@ -36,7 +36,7 @@ pub(super) struct DraftJob {
     /// How many more of its steps will be looked at before the next pass.
     pub(super) allowance: usize,
     pub(super) passes: u32,
-    /// Some token of its own tree has been both right and in time.
+    /// Some token of its own tree has been right, and as early as it could be.
     pub(super) has_delivered: bool,
     /// Its peer has been charged for giving the stream nothing.
     pub(super) has_withheld: bool,
@@ -44,6 +44,8 @@ pub(super) struct DraftJob {
     pub(super) least_evidence: f32,
     /// The last pass showed one of its first choices to be wrong.
     pub(super) has_missed: bool,
+    /// Other drafts took the last pass beyond the tokens that it had delivered.
+    pub(super) is_overtaken: bool,
     /// Its peer is extending a draft token that never reached its own tree, so must be told to start afresh.
     pub(super) has_lost_steps: bool,
     /// How much of the text the peer has been sent.
@@ -133,6 +135,7 @@ impl DraftJob {
             least_evidence: f32::INFINITY,
             has_withheld: false,
             has_missed: false,
+            is_overtaken: false,
             has_lost_steps: false,
             told,
             silence,

@@ -63,16 +63,19 @@ impl Drafters {
             }
             job.least_evidence = job.least_evidence.min(pool.peer(id).conduct.evidence());
             let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
-            let Score { delivered, has_missed } = job.own.as_mut().map(score).unwrap_or_default();
+            let score = job.own.as_mut().map(score).unwrap_or_default();
+            let is_overtaken = tokens.len() > score.delivered + 1;
+            let was_overtaken = std::mem::replace(&mut job.is_overtaken, is_overtaken);
+            let run @ (delivered, _) = score.run(tokens.len(), was_overtaken);
             // After a wrong first choice, a peer may have spent all its time on the wrong branch. That
             // error has been counted against it already.
-            let is_excused = std::mem::replace(&mut job.has_missed, has_missed) && delivered == 0;
+            let is_excused =
+                std::mem::replace(&mut job.has_missed, score.has_missed) && delivered == 0;
             job.has_delivered |= delivered > 0;
             // Do not judge a peer by its first pass, which was planned before it had drafted
             // anything.
             if sole_drafter == Some(job.id) && job.passes > 0 {
                 let slowdown = pool.peer(id).slowdown(slot, self.stream);
-                let run = (delivered, delivered < tokens.len());
                 let time = if is_excused { Seconds::ZERO } else { time };
                 pool.score_pass(job.author, slowdown, run, time, conditions);
                 if !job.has_delivered && !is_excused && pool.peer(id).conduct.is_suspect() {
@@ -119,8 +122,26 @@ impl Drafters {
 pub(super) struct Score {
     /// How many of the pass's tokens it held in time.
     pub(super) delivered: usize,
+    /// How many it held before they were known, whether in time or not.
+    foreseen: usize,
     /// One of its first choices was wrong.
     has_missed: bool,
+}
+
+impl Score {
+    /// The right tokens by which a job is judged in a pass of so many `tokens`, and whether the pass went on
+    /// beyond them.
+    ///
+    /// If other drafts, such as the anchor's own, took the pass before this beyond the job's tree, the peer
+    /// learnt where the text had got to only once this pass had begun. It could not be in time, so it is
+    /// judged by what it drafted meanwhile. As in any run, its first step does not count.
+    fn run(&self, tokens: usize, was_overtaken: bool) -> (usize, bool) {
+        if was_overtaken && self.delivered == 0 {
+            (self.foreseen.saturating_sub(1), self.foreseen < tokens)
+        } else {
+            (self.delivered, self.delivered < tokens)
+        }
+    }
 }
 
 /// Scores a tree's authors, and moves its root past `tokens`. Tokens that a grammar forces are not
@@ -139,6 +160,7 @@ pub(super) fn score_tree(
                 return;
             }
             score.delivered += usize::from(right && in_time);
+            score.foreseen += usize::from(right);
             score.has_missed |= claim.first_choice && !right;
         }
         pool.score(author, outcome, conditions);

@@ -591,3 +591,25 @@ fn a_good_peer_that_lost_its_job_for_being_late_is_soon_given_another() {
     scene.assign(&[1.0]);
     assert_eq!(scene.drafters(1), [peer]);
 }
+
+/// The anchor's own drafts give each pass several tokens, so no peer's can be in time for the next.
+#[test]
+fn a_peer_that_the_anchors_own_drafts_overtake_fails_only_if_it_drafts_nothing_ahead() {
+    let chain = [("", "a"), ("a", "b"), ("ab", "c"), ("abc", "d")];
+    for (text, steps) in
+        ["abcd", "abcde", "abcdefg"].iter().flat_map(|it| (1..=4).map(move |n| (it, n)))
+    {
+        let mut scene = Scene::new(0);
+        let mut owned = owned(0, 20);
+        std::sync::Arc::make_mut(&mut owned.request).max_tokens = 20_000;
+        scene.add_stream(owned);
+        let peer = scene.hire(0);
+        let fails = (0..200).any(|_| {
+            scene.peers.mark_planned();
+            scene.draft(peer, &chain[..steps]);
+            scene.end_pass(0, text);
+            scene.peer(peer).failure.is_some()
+        });
+        assert_eq!(fails, steps == 1, "with {steps} steps in each pass of {text:?}");
+    }
+}
