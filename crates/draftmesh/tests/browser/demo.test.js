@@ -34,10 +34,11 @@ test("without the token nothing can be read or killed, and an unopened demo star
   assert(!existsSync(join(cluster.data, "baseline")));
 });
 
-test("the race and each button act on the real cluster, and the text never changes", async (t) => {
+/** Opens a cluster's demo, and waits for the first race to end. */
+async function openDemo(t, { demo }) {
   const page = await newPage(t, browser);
   const sent = page.waitForRequest("**/api/mesh");
-  await page.goto(cluster.demo);
+  await page.goto(demo);
   const right = oracle((await sent).postDataJSON());
   const bothAreRight = async () => {
     await page.getByText("All 120 tokens are identical").waitFor();
@@ -48,16 +49,32 @@ test("the race and each button act on the real cluster, and the text never chang
     await page.locator("#crash button[aria-disabled=false]").waitFor();
   };
   const draftedByPeers = () => page.locator("#mesh .reply .peer").count();
-
   await bothAreRight();
-  await page.getByText("The model is a stand-in").waitFor();
-  assert.equal(await page.locator("#baseline .reply :is(.peer, .anchor)").count(), 0);
+  return { page, bothAreRight, press, draftedByPeers };
+}
+
+// With one stream, an anchor's own drafts leave a token to a peer only by chance.
+test("peers draft the race if the anchors do not, and none does once all lie", async (t) => {
+  const peersAlone = await Cluster.start('--policy={"self_draft": false}');
+  t.after(() => peersAlone.stop());
+  const { page, bothAreRight, press, draftedByPeers } = await openDemo(t, peersAlone);
   await until("peers have drafted", async () => {
-    if (await draftedByPeers()) return true;
+    if ((await draftedByPeers()) >= 5) return true;
     await page.getByRole("button", { name: "Race" }).click();
     await page.getByText("Both are writing").waitFor();
     await bothAreRight();
   });
+  await assertAccessible(page);
+
+  await press("Turn every peer into a liar");
+  await bothAreRight();
+  assert((await draftedByPeers()) < 5, "a lie is right only by chance");
+});
+
+test("the race and each button act on the real cluster, and the text never changes", async (t) => {
+  const { page, bothAreRight, press, draftedByPeers } = await openDemo(t, cluster);
+  await page.getByText("The model is a stand-in").waitFor();
+  assert.equal(await page.locator("#baseline .reply :is(.peer, .anchor)").count(), 0);
   await assertAccessible(page);
 
   await press("Turn every peer into a liar");
