@@ -89,6 +89,9 @@ pub struct StreamRequest {
     /// the state does not keep it.
     #[serde(skip)]
     pub(crate) twin: Option<StreamId>,
+    /// The id that an earlier release gave its chat, if neither of the two above is that. It is not logged.
+    #[serde(skip)]
+    pub(crate) third_chat: Option<ChatId>,
     /// Its chat has had an earlier turn. Only the anchor that submits it knows that.
     #[serde(skip)]
     pub(crate) is_later_turn: bool,
@@ -130,6 +133,7 @@ impl StreamRequest {
             model_name: opening.model.clone(),
             most_bytes,
             twin: None,
+            third_chat: opening.turn_with_third_id().map(|it| it.former_chat),
             is_later_turn: !opening.is_first_turn(),
         }
     }

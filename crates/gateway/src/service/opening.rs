@@ -116,8 +116,8 @@ impl Service {
         }
         self.detours.earn();
         attempt.turn = self.live_chats.begin(opening.request.turn().chat);
-        // The first question passes a greeting's level on to its chat, but it may have run without the directory.
-        if let turn @ Some(_) = opening.request.turn_after_greeting()
+        // A question to the directory names two of a chat's ids. Asking copies a record's level to the chat's own.
+        if let turn @ Some(_) = opening.request.turn_with_third_id()
             && !opening.request.resuming
         {
             let request = RouteRequest { account: opening.request.account, claim: None, turn };

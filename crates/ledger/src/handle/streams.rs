@@ -60,6 +60,7 @@ impl Ledger {
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let is_for_default = request.routing.is_some() && request.model_name.is_none();
         request.bind_to(self.local.model.fingerprint, &self.local.model.name);
+        self.local.state().settings().allow_for_third_id(&mut request);
         self.local.state().settings().allow_for_lost_chats(&mut request);
         request.ticket_key =
             TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));

@@ -162,6 +162,7 @@ impl Parts {
                     seal: None,
                     routing: None,
                     twin: None,
+                    third_chat: None,
                     is_later_turn: false,
                     most_bytes: most_bytes(&opened.label, &generation) + opened.model.len() as u64,
                     label: opened.label,

@@ -73,6 +73,14 @@ impl Settings {
         records.map(|it| *it.verified()).fold(turn.privacy, Ord::max)
     }
 
+    /// Gives a request the level that an earlier release recorded under a third id. No such record is written
+    /// any more, so it can be looked up before the request is logged.
+    pub(crate) fn allow_for_third_id(&self, request: &mut StreamRequest) {
+        if let Some(former_chat) = request.third_chat.take() {
+            request.privacy = self.level_of(ChatTurn { former_chat, ..request.turn() });
+        }
+    }
+
     /// Has a later turn run as private if its chat's record may have been lost. That leaves no new record,
     /// or every open chat would stay private for as long as it went on. In a service, the directory decides this.
     pub(crate) fn allow_for_lost_chats(&self, request: &mut StreamRequest) {

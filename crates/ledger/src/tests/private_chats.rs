@@ -52,6 +52,44 @@ fn a_later_turn_is_private_whatever_its_instructions_and_its_gateway_is_told_so(
     assert_eq!(cluster.open(&under("Be brief.", opening(3))).unwrap().privacy, Privacy::Open);
 }
 
+/// A chat that the assistant opened, up to its question of this `number`. Number 0 asks for the greeting.
+fn greeted(number: usize, stream: u128) -> OpenStream {
+    let mut opening = opening(stream);
+    let exchanges = [Role::Assistant, Role::User].into_iter().cycle().take(2 * number);
+    let roles = std::iter::once(Role::System).chain(exchanges);
+    opening.chat.messages = roles.map(|role| Message::new(role, "Hello.")).collect();
+    opening
+}
+
+/// The level at which a turn runs, once its anchor has done what it does before it logs a request.
+fn level_when_submitted(cluster: &mut Cluster, opening: &OpenStream) -> Privacy {
+    let mut request = request(opening);
+    cluster.state.settings().allow_for_third_id(&mut request);
+    assert_eq!(cluster.submit_all(std::iter::once(request)), 1);
+    cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy
+}
+
+#[test]
+fn a_private_greeting_keeps_its_chat_private_whichever_question_first_reaches_the_ledger() {
+    for number in 1..=4 {
+        let mut cluster = Cluster::new();
+        assert_eq!(level_when_submitted(&mut cluster, &greeted(number, 0)), Privacy::Open);
+        cluster.open(&private(greeted(0, 1))).unwrap();
+        assert_eq!(level_when_submitted(&mut cluster, &greeted(number, 2)), Privacy::Private);
+    }
+}
+
+#[test]
+fn a_chat_with_a_greeting_keeps_the_level_that_an_earlier_release_recorded() {
+    for number in 1..=4 {
+        let (mut cluster, later) = (Cluster::new(), greeted(number, 1));
+        let chat = later.turn_with_third_id().unwrap().former_chat;
+        let earlier = StreamRequest { chat, ..request(&private(opening(0))) };
+        assert_eq!(cluster.submit_all(std::iter::once(earlier)), 1);
+        assert_eq!(level_when_submitted(&mut cluster, &later), Privacy::Private);
+    }
+}
+
 #[test]
 fn a_flood_of_private_chats_is_refused_and_makes_no_chat_open() {
     let [here, there] = [2, 4].map(AccountId::of_address);

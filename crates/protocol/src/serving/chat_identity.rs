@@ -27,7 +27,30 @@ impl OpenStream {
     }
 
     /// Which chat this is a turn of.
+    ///
+    /// If the assistant spoke first, it may have answered a turn that had no question. All such turns of a caller
+    /// share one id. Every later turn looks that up, since no earlier one need have reached a ledger.
     pub fn turn(&self) -> ChatTurn {
+        let turn = self.turn_with_older_id();
+        match self.has_greeting() {
+            true => ChatTurn { former_chat: chat_id(self.caller, &[], false), ..turn },
+            false => turn,
+        }
+    }
+
+    /// This turn with a third id under which its chat may be on record, if there is one.
+    pub fn turn_with_third_id(&self) -> Option<ChatTurn> {
+        self.has_greeting()
+            .then(|| self.turn_with_older_id())
+            .filter(|it| it.former_chat != it.chat)
+    }
+
+    fn has_greeting(&self) -> bool {
+        first_turn(self.callers_messages()).iter().any(|it| it.role == Role::Assistant)
+    }
+
+    /// This turn with the id that an earlier release gave its chat.
+    fn turn_with_older_id(&self) -> ChatTurn {
         let id =
             |with_instructions| chat_id(self.caller, self.callers_messages(), with_instructions);
         let labelled = self.label.strip_prefix(LABEL_PREFIX).and_then(|id| id.try_into().ok());
@@ -35,28 +58,8 @@ impl OpenStream {
             Some(bytes) => (ChatId(u64::from_le_bytes(bytes)), id(false)),
             None => (id(false), id(true)),
         };
-        // The assistant may have spoken first in answer to a turn that had no question. All such turns of a
-        // caller share one id. The turn that brings the question passes their level on to the chat's own.
-        let former_chat = match awaits_first_answer_after_a_greeting(self.callers_messages()) {
-            true => chat_id(self.caller, &[], false),
-            false => former_chat,
-        };
         ChatTurn { chat, former_chat, privacy: self.privacy }
     }
-
-    /// This turn with the id that its chat had before the first question, if the assistant spoke first and
-    /// [`turn`](Self::turn) no longer gives that id.
-    pub fn turn_after_greeting(&self) -> Option<ChatTurn> {
-        first_turn(self.callers_messages()).iter().find(|it| it.role == Role::Assistant)?;
-        let (turn, former_chat) = (self.turn(), chat_id(self.caller, &[], false));
-        (turn.former_chat != former_chat).then_some(ChatTurn { former_chat, ..turn })
-    }
-}
-
-fn awaits_first_answer_after_a_greeting(messages: &[Message]) -> bool {
-    let has_reply = |messages: &[Message]| messages.iter().any(|it| it.role == Role::Assistant);
-    let (first, later) = messages.split_at(first_turn(messages).len());
-    has_reply(first) && !has_reply(later)
 }
 
 fn chat_id(caller: CallerId, messages: &[Message], with_instructions: bool) -> ChatId {
