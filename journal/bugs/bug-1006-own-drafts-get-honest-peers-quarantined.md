@@ -11,7 +11,10 @@ With one stream, the anchor's own drafts give each pass about six tokens. A peer
 The test also waited for luck. Such an anchor has already drafted nearly every token that a peer offers. Even release 0.2 showed a peer's token in only 9 of 36 races.
 
 ## Fix
-A job that other drafts have overtaken is judged by the tokens that it drafted during the next pass, before they were known. Leaving such passes unjudged, as after forced tokens, would have let a proven peer read a quiet anchor's chats for nothing.
+If a pass goes further than a peer has time to draft, the peer is judged by the tokens that it drafts during the next pass, before they are known. In 52 races, none was then listed as quarantined.
+
+The first attempt did that after every pass that went beyond the peer's drafts at all. Peers that are late on purpose then kept their jobs, and two rehearsals failed, with 1.23 times against a limit of 1.2, and 1.09 against 1.05.
+Leaving such passes unjudged, as after forced tokens, would have let a proven peer read a quiet anchor's chats for nothing.
 
 The test now looks for peers' tokens on anchors that do not draft for themselves, and asks for five where it asked for one. Peers draft about 60 of 120 tokens there. After a stall of six seconds, they did so again within three races.
 

@@ -44,7 +44,7 @@ pub(super) struct DraftJob {
     pub(super) least_evidence: f32,
     /// The last pass showed one of its first choices to be wrong.
     pub(super) has_missed: bool,
-    /// Other drafts took the last pass beyond the tokens that it had delivered.
+    /// Other drafts took the last pass further than its peer had time to draft.
     pub(super) is_overtaken: bool,
     /// Its peer is extending a draft token that never reached its own tree, so must be told to start afresh.
     pub(super) has_lost_steps: bool,

@@ -85,15 +85,19 @@ impl Ability {
         self.run(self.longest_run(), conditions)
     }
 
+    /// How many right tokens a peer has time to draft in one pass. Its first step adds nothing, since it
+    /// drafts the token that the running pass is already making. The less accurate it is, the more of its
+    /// other steps go to branches that turn out wrong.
+    pub(crate) fn depth(self, conditions: Conditions) -> f32 {
+        let steps_a_token = 1.0 + STEPS_AN_ERROR * (1.0 - self.accuracy);
+        ((conditions.pass / self.speed.step - 1.0) / steps_a_token).max(0.0)
+    }
+
     /// The length of a run of right tokens, which nears `limit` as the peer has time for more steps.
-    /// Its first step adds nothing, since it drafts the token that the running pass is already making.
-    /// The less accurate it is, the more of its other steps go to branches that turn out wrong. A
-    /// longer round trip means that more steps are spent catching up with the anchor before any count.
+    /// A longer round trip means that more steps are spent catching up with the anchor before any count.
     fn run(self, limit: f32, conditions: Conditions) -> f32 {
         let Self { speed, accuracy } = self;
-        let steps_a_token = 1.0 + STEPS_AN_ERROR * (1.0 - accuracy);
-        let depth = ((conditions.pass / speed.step - 1.0) / steps_a_token).max(0.0);
-        let run = limit * (1.0 - (-depth / limit.max(f32::EPSILON)).exp());
+        let run = limit * (1.0 - (-self.depth(conditions) / limit.max(f32::EPSILON)).exp());
         let unseen = speed.round_trip * (1.0 + run) / conditions.pass.nonzero();
         run * ((1.0 + accuracy) / 2.0).powf(unseen)
     }

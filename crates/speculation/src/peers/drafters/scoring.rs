@@ -64,7 +64,9 @@ impl Drafters {
             job.least_evidence = job.least_evidence.min(pool.peer(id).conduct.evidence());
             let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
             let score = job.own.as_mut().map(score).unwrap_or_default();
-            let is_overtaken = tokens.len() > score.delivered + 1;
+            let slowdown = pool.peer(id).slowdown(slot, self.stream);
+            let depth = pool.ability(job.author, slowdown).depth(conditions).ceil() as usize;
+            let is_overtaken = tokens.len() > score.delivered + 1 + depth;
             let was_overtaken = std::mem::replace(&mut job.is_overtaken, is_overtaken);
             let run @ (delivered, _) = score.run(tokens.len(), was_overtaken);
             // After a wrong first choice, a peer may have spent all its time on the wrong branch. That
@@ -75,7 +77,6 @@ impl Drafters {
             // Do not judge a peer by its first pass, which was planned before it had drafted
             // anything.
             if sole_drafter == Some(job.id) && job.passes > 0 {
-                let slowdown = pool.peer(id).slowdown(slot, self.stream);
                 let time = if is_excused { Seconds::ZERO } else { time };
                 pool.score_pass(job.author, slowdown, run, time, conditions);
                 if !job.has_delivered && !is_excused && pool.peer(id).conduct.is_suspect() {
@@ -132,9 +133,9 @@ impl Score {
     /// The right tokens by which a job is judged in a pass of so many `tokens`, and whether the pass went on
     /// beyond them.
     ///
-    /// If other drafts, such as the anchor's own, took the pass before this beyond the job's tree, the peer
-    /// learnt where the text had got to only once this pass had begun. It could not be in time, so it is
-    /// judged by what it drafted meanwhile. As in any run, its first step does not count.
+    /// If other drafts, such as the anchor's own, took the pass before this further than the peer had time
+    /// to draft, it could not be in time for this one. So it is judged by what it drafted while this one
+    /// ran. As in any run, its first step does not count.
     fn run(&self, tokens: usize, was_overtaken: bool) -> (usize, bool) {
         if was_overtaken && self.delivered == 0 {
             (self.foreseen.saturating_sub(1), self.foreseen < tokens)

@@ -592,12 +592,13 @@ fn a_good_peer_that_lost_its_job_for_being_late_is_soon_given_another() {
     assert_eq!(scene.drafters(1), [peer]);
 }
 
-/// The anchor's own drafts give each pass several tokens, so no peer's can be in time for the next.
+/// The anchor's own drafts give each pass as many tokens as the peer has steps, or more, so it can never be in time.
 #[test]
 fn a_peer_that_the_anchors_own_drafts_overtake_fails_only_if_it_drafts_nothing_ahead() {
     let chain = [("", "a"), ("a", "b"), ("ab", "c"), ("abc", "d")];
-    for (text, steps) in
-        ["abcd", "abcde", "abcdefg"].iter().flat_map(|it| (1..=4).map(move |n| (it, n)))
+    for (text, steps) in ["abcdefgh", "abcdefghi", "abcdefghijkl"]
+        .iter()
+        .flat_map(|it| (1..=4).map(move |n| (it, n)))
     {
         let mut scene = Scene::new(0);
         let mut owned = owned(0, 20);

@@ -15,7 +15,7 @@ use crate::window::Window;
 impl Pool {
     /// The speed and accuracy of a job. `slowdown` is what the peer's other job, if it has one, does
     /// to this one's steps.
-    fn ability(&self, author: Author, slowdown: Option<f32>) -> Ability {
+    pub(in crate::peers) fn ability(&self, author: Author, slowdown: Option<f32>) -> Ability {
         let peer = self.peer(author.peer);
         let model = peer.model(author.slot);
         let speed = Speed { step: model.speed.step * slowdown.unwrap_or(1.0), ..model.speed };
