@@ -73,6 +73,14 @@ impl Settings {
         records.map(|it| *it.verified()).fold(turn.privacy, Ord::max)
     }
 
+    /// Gives a request the level that an earlier release recorded under a third id. No such record is written
+    /// any more, so it can be looked up before the request is logged.
+    pub(crate) fn allow_for_third_id(&self, request: &mut StreamRequest) {
+        if let Some(former_chat) = request.third_chat.take() {
+            request.privacy = self.level_of(ChatTurn { former_chat, ..request.turn() });
+        }
+    }
+
     /// A request's privacy. If the directory could not be asked, the chat may have been private in another cell.
     pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
         let is_unknown = request.routing.is_some_and(|it| it.chat_privacy.is_none());
