@@ -1,9 +1,11 @@
 //! What `anchors choose` and `anchors recover` list, and what they keep in force.
 
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::restored_pilots::{WHOLE, grow, serving};
 use crate::rig::{Server, cluster, copy, pilot, sum, until};
@@ -27,7 +29,7 @@ async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
 }
 
 /// How many writes the gateway that uses this machine's folder has recorded.
-fn recorded_writes(machine: &Server) -> Option<u64> {
+pub(crate) fn recorded_writes(machine: &Server) -> Option<u64> {
     let file = std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
     serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
 }
@@ -110,17 +112,6 @@ async fn a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_
 }
 
 #[tokio::test]
-async fn a_pilot_that_is_started_on_an_empty_disk_serves_with_no_order() {
-    let mut pilot = pilot().await;
-    let key = pilot.run("secrets add DIR api-key old").await;
-    let path = store(&pilot, &key).await;
-    until(async || recorded_writes(&pilot) > Some(0)).await;
-    pilot.lose_data().await;
-    pilot.start();
-    assert_eq!(fetch(&pilot, &path, &key).await, 404);
-}
-
-#[tokio::test]
 async fn a_recovery_keeps_a_revocation_that_only_a_running_gateway_knows_of() {
     let mut servers = cluster("--stand-in").await;
     let (images, path, added) = write_after_images(&mut servers).await;
@@ -183,6 +174,29 @@ async fn a_choice_lists_the_replies_that_it_loses_and_repeats_the_revocations_an
             assert_eq!(fetch(server, path, key).await, status);
         }
     }
+}
+
+#[tokio::test]
+async fn a_choice_waits_for_a_restarting_anchor_and_repeats_its_revocation() {
+    let mut pilot = pilot().await;
+    pilot.run("secrets add DIR api-key leaked").await;
+    let (image, mut others) = grow(&mut pilot).await;
+    restore_alone(&mut pilot, &image, &mut others).await;
+    pilot.run("secrets revoke DIR leaked").await;
+    pilot.stop().await;
+    others.iter_mut().for_each(Server::start);
+    for other in &others {
+        until(async || other.is_accepted_by(other).await).await;
+    }
+
+    let mut choosing = others[0].command("anchors choose 1 --yes");
+    let mut choosing = choosing.stderr(Stdio::piped()).spawn().unwrap();
+    let mut complaints = BufReader::new(choosing.stderr.take().unwrap()).lines();
+    let first = complaints.next_line().await.unwrap().unwrap_or_default();
+    assert!(first.contains("Still waiting"), "the command did not wait: {first}");
+    pilot.start();
+    assert!(choosing.wait().await.unwrap().success());
+    assert!(!others[0].run("secrets list DIR").await.contains("leaked"));
 }
 
 #[tokio::test]
