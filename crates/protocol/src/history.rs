@@ -121,6 +121,12 @@ impl History {
             && self.timelines.len() == MAX_TIMELINES
     }
 
+    /// Whether this can be the history `earlier`, or a later stage of it.
+    pub fn may_continue(&self, earlier: &Self) -> bool {
+        let has_timeline = earlier.timelines.last().is_some_and(|it| self.timelines.contains(it));
+        (has_timeline && !self.lacks(earlier.last_write())) || self.has_forgotten(earlier)
+    }
+
     fn write_numbered(&self, number: u64) -> Option<WriteId> {
         let timeline = self.timelines.iter().rfind(|it| it.start < number)?.id;
         Some(WriteId { number, timeline })

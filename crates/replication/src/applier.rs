@@ -128,15 +128,15 @@ impl Applier {
 
     /// Goes on from a snapshot, which some replica has confirmed, or from a state `ahead` of it.
     async fn restore(&self, snapshot: Option<Digested>, ahead: Checkpoint) {
-        let (applier, count) = (self.clone(), ahead.meta.last_log_id.next_index());
+        let (applier, last) = (self.clone(), ahead.meta.last_log_id);
         let restore = move || lock(&applier.applied).go_to(ahead);
         self.io_mode.run(restore).await;
         if let Some(snapshot) = snapshot {
             self.checkpoints.note_storing(&snapshot.0);
             self.checkpoints.confirm(snapshot);
         }
-        self.note_history();
-        self.count.send_replace(count);
+        self.note_applied(last);
+        self.count.send_replace(last.next_index());
         self.unchecked_bytes.send_replace(0);
     }
 
@@ -174,9 +174,9 @@ impl Applier {
         if self.io_mode.run(is_repeated).await? { Ok(()) } else { Err(Error::Damaged { index }) }
     }
 
-    fn note_history(&self) {
+    fn note_applied(&self, entries: impl IntoIterator<Item = LogId>) {
         let history = lock(&self.applied).machine.history();
-        history.into_iter().for_each(|history| self.log.note_history(history));
+        self.log.note_applied(entries.into_iter(), history.unwrap_or_default());
     }
 
     fn meta(&self) -> SnapshotMeta {
@@ -244,13 +244,15 @@ impl RaftStateMachine<Types> for Applier {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let mut applied = Vec::new();
         while let Some((entry, proposer)) = entries.try_next().await? {
             let outcome = self.apply_one(&entry).map_err(|error| self.fatal.raise(error))?;
+            applied.push(entry.log_id);
             if let Some(proposer) = proposer {
                 proposer.send(outcome);
             }
         }
-        self.note_history();
+        self.note_applied(applied);
         Ok(())
     }
 

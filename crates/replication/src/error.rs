@@ -87,6 +87,11 @@ pub enum Error {
     /// The others were rolled back, and an operator has accepted that. The files have been put in quarantine.
     #[error("an operator has given up what only this anchor had, so it copies the others' ledger")]
     GivenUp,
+    /// The others were rolled back, and lost no write by it. The files have been put in quarantine.
+    #[error(
+        "the other anchors were rolled back but have all of this one's writes, so it copies their ledger"
+    )]
+    Superseded,
     /// The voters' states differ, and no majority says which is right. The disk is kept.
     #[error(
         "the voters' copies of the ledger differ at entry {index} and none has a majority, so this \
@@ -126,7 +131,7 @@ impl Error {
     }
 
     pub(crate) fn voids_disk(&self) -> bool {
-        matches!(self, Self::Diverged { .. } | Self::GivenUp)
+        matches!(self, Self::Diverged { .. } | Self::GivenUp | Self::Superseded)
     }
 }
 

@@ -22,7 +22,6 @@ use crate::membership::deputy::Appointment;
 use crate::membership::floor::Floor;
 use crate::membership::hearing::Hearing;
 use crate::membership::policy::Member;
-use crate::membership::rollbacks;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
 use crate::raft::{LEASE, MAX_LAG, Types, instant};
@@ -52,6 +51,8 @@ pub(crate) struct Node {
     pub(crate) is_founding: AtomicBool,
     /// See [`Report::awaits_choice`].
     pub(crate) awaits_choice: AtomicBool,
+    /// Whether it waits because others have gone on without its writes.
+    pub(crate) keeps_lost_writes: AtomicBool,
     /// See [`Replica::set_vetoed`](crate::Replica::set_vetoed).
     pub(crate) is_vetoed: AtomicBool,
     /// Empty until `rejoin` has heard from the other voters.
@@ -64,6 +65,8 @@ pub(crate) struct Node {
     pub(crate) status: watch::Sender<Status>,
     /// The latest deputy of this replica, if it is a witness.
     pub(crate) appointment: Mutex<Option<Appointment>>,
+    /// The `boot_id` and the ballot of the last leader that was found to have this replica's commits.
+    pub(crate) followed: Mutex<Option<(u64, raft::Ballot)>>,
     /// The vote last asked of this replica by a candidate whose log was behind its own.
     pub(crate) stale_candidate: Mutex<Option<raft::Vote>>,
     /// The latest time as of which this replica is known to have all that the leader had applied.
@@ -109,7 +112,7 @@ impl Node {
     pub(crate) fn report(&self) -> Report {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
-        rollbacks::set_history(&mut extensions, &self.log.history());
+        self.log.commits().add_to(&mut extensions);
         Report {
             id: self.settings.id,
             site: self.settings.site.clone(),

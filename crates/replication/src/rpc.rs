@@ -2,13 +2,15 @@
 //!
 //! A `channel` carries them, `connections` keeps two channels to each replica, and `client` puts
 //! Raft's messages on those. `server` answers the calls of others. `dispatch` takes a request to
-//! Raft, here or on the leader. `transfer` receives snapshots.
+//! Raft, here or on the leader. `gate` refuses those that could undo a commit. `transfer` receives
+//! snapshots.
 
 pub(crate) mod callers;
 pub(crate) mod channel;
 mod client;
 pub(crate) mod connections;
 pub(crate) mod dispatch;
+mod gate;
 pub(crate) mod messages;
 pub(crate) mod reads;
 pub(crate) mod server;

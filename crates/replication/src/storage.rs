@@ -68,7 +68,7 @@ pub(crate) async fn recover(
         if let Some(inheritance) = old_formats.map_or(Ok(None), |it| it.read(disk))? {
             let (header, inherited) = inheritance.into_parts()?;
             let (contents, data) =
-                (Contents { header, entries: Vec::new() }, inherited.state.clone());
+                (Contents { header, ..Contents::default() }, inherited.state.clone());
             return Ok((LogFile::in_memory()?, contents, Some(data), Some(inherited)));
         }
         let (file, contents, data) = read_or_empty(disk, is_lone)?;
@@ -156,8 +156,8 @@ fn start_afresh(disk: &dyn Disk, was_used: bool) -> io::Result<Found> {
     remove_all_but(None, disk)?;
     let mut file = LogFile::create(disk)?;
     let header = Header { joining_since: was_used.then_some(0), ..Header::default() };
-    file.commit(disk, Some(&header), None)?;
-    Ok((file, Contents { header, entries: Vec::new() }, None))
+    file.commit(disk, &header.clone().into())?;
+    Ok((file, Contents { header, ..Contents::default() }, None))
 }
 
 #[cfg(test)]

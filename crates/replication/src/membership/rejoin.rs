@@ -172,8 +172,8 @@ async fn lower_floor(node: &Node) -> Error {
     }
 }
 
-/// Resolves if this replica is removed, or is left behind by a forced recovery. It has to ask,
-/// because the leader does not tell it but only stops calling. It also resolves if most voters serve
+/// Resolves if this replica is removed, or is left behind by a forced recovery or a rollback. It has to
+/// ask, because the leader does not tell it but only stops calling. It also resolves if most voters serve
 /// another model, which a replica with a trusted disk cannot know if it has started before them.
 pub(crate) async fn await_removal(node: &Node) -> Error {
     let mut status = node.status.subscribe();
@@ -187,6 +187,10 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
             let mut survey = Survey::new(node);
             let asking = async {
                 if survey.round().await?.is_some() {
+                    return Err(Error::Recovering);
+                }
+                if survey.is_led_apart() {
+                    node.log.store_commits().await;
                     return Err(Error::Recovering);
                 }
                 if survey.refusal() == Some(Error::OtherModel) {
@@ -234,8 +238,11 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
         let trusted = settings.trust_disk && started.elapsed() > TRUST_DISK_AFTER;
         let is_stopped = !survey.may_go_on() && node.raft.get().is_none();
         node.awaits_choice.store(is_stopped, Ordering::Relaxed);
+        let is_lost = matches!(survey.writes, Writes::LostBy(_));
+        node.keeps_lost_writes.store(is_stopped && is_lost, Ordering::Relaxed);
         let step = match () {
             () if matches!(survey.writes, Writes::GivenUp) => return Err(Error::GivenUp),
+            () if matches!(survey.writes, Writes::Superseded) => return Err(Error::Superseded),
             () if !survey.may_go_on() => None,
             () if survey.is_alone() && survey.best().last.is_none() => Some(Step::FoundAlone),
             () if survey.best().is_inherited => {

@@ -1,39 +1,45 @@
-//! Whether the others have gone on without writes that a starting replica knows to be committed. No I/O.
+//! Whether the others have gone on without what a replica knows to be committed, and what it does then. No I/O.
 //!
-//! Voters that are restored together from images keep their ledger's id, and use its terms and indexes again.
-//! Raft would then overwrite a later disk, which may be the only copy of those writes. Their histories do
-//! differ, so a replica compares those first, and keeps its disk until the other later disks are back or an
-//! operator has accepted the loss.
+//! Voters that are restored together from images keep their ledger's id. A later disk may then be the only copy
+//! of some writes. `rpc::gate` keeps Raft from overwriting it. Its replica stays out of the ledger until the
+//! other later disks are back, or an operator has accepted the loss.
 
 use std::collections::BTreeSet;
 
 use protocol::AnchorId;
-use protocol::history::{Comparison, History};
+use protocol::history::Comparison;
 
-use crate::Extensions;
+use crate::commits::Commits;
 use crate::rpc::messages::Report;
 
-/// The number of a history among the extensions of a report, and of the log's header.
-const EXTENSION: u32 = 21;
-
-/// It is empty if release 0.2 wrote the `extensions`.
-pub(crate) fn history(extensions: &Extensions) -> History {
-    extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or_default()
+/// They are empty if the replica runs release 0.2.
+fn commits(report: &Report) -> Commits {
+    Commits::read(&report.extensions).unwrap_or_default()
 }
 
-pub(crate) fn set_history(extensions: &mut Extensions, history: &History) {
-    extensions.0.insert(EXTENSION, protocol::encode(history));
+/// Whether the logs of two replicas of one ledger have committed different entries.
+pub(super) fn have_parted(other: &Report, own: &Report) -> bool {
+    match Commits::read(&other.extensions) {
+        Some(its) => its.has_parted_from(&commits(own)),
+        None => other.serving && commits(own).is_counted(),
+    }
 }
 
 /// Whether `other` has the writes of `own`, which holds the same ledger.
 pub(crate) fn compare(other: &Report, own: &Report) -> Comparison {
-    let (its, own) = (history(&other.extensions), history(&own.extensions));
-    match its.compare_with(&own) {
+    let (have_parted, its, own) = (have_parted(other, own), commits(other), commits(own));
+    match its.history.compare_with(&own.history) {
+        // Any entry may have been a write.
+        _ if have_parted && !own.is_counted() => match its.history.acceptances().next() {
+            Some(_) => Comparison::Accepted,
+            None => Comparison::Lost,
+        },
         // A history that has forgotten those timelines cannot tell, and a very old disk must still rejoin.
-        _ if !its.lacks(own.last_write()) => Comparison::Complete,
-        _ if own.has_forgotten(&its) => Comparison::Behind,
+        _ if !its.history.lacks(own.history.last_write()) => Comparison::Complete,
+        _ if own.history.has_forgotten(&its.history) => Comparison::Behind,
+        Comparison::Behind if have_parted => Comparison::Lost,
         // Writes are counted only once every member has been upgraded, so this is a copy from before that.
-        Comparison::Behind if other.serving && its == History::default() => Comparison::Lost,
+        Comparison::Behind if other.serving && !its.is_counted() => Comparison::Lost,
         comparison => comparison,
     }
 }
@@ -55,13 +61,12 @@ pub(super) enum Writes {
     LostBy(BTreeSet<AnchorId>),
     /// The cluster serves without them, on an operator's order.
     GivenUp,
+    /// The cluster has them all, but has gone on without other entries that this replica has applied.
+    Superseded,
 }
 
 impl Writes {
     pub(super) fn of(own: &Report, answers: &[&Report]) -> Self {
-        if history(&own.extensions).writes == 0 {
-            return Self::Shared;
-        }
         let is_fellow =
             |it: &&&Report| it.id != own.id && it.summary.ledger() == own.summary.ledger();
         let fellows =
@@ -72,13 +77,20 @@ impl Writes {
         // A minority that waits with writes of its own can overwrite nothing, and must not stop the rest.
         let could_overwrite = those(Comparison::Lost).any(|it| !it.awaits_choice)
             || losers.len() > fellows.len() - losers.len();
+        let (apart, alike): (Vec<_>, Vec<_>) =
+            those(Comparison::Complete).partition(|it| have_parted(it, own));
+        let voters = BTreeSet::from_iter(own.summary.members.voter_ids());
+        let voters_apart = voters.iter().filter(|id| apart.iter().any(|it| it.id == **id)).count();
         match () {
-            () if those(Comparison::Complete).any(|it| it.serving) => Self::Shared,
+            () if alike.iter().any(|it| it.serving) => Self::Shared,
+            () if apart.iter().any(|it| it.serving) || 2 * voters_apart > voters.len() => {
+                Self::Superseded
+            }
             () if those(Comparison::Accepted).any(|it| it.serving) => Self::GivenUp,
             () if could_overwrite => Self::LostBy(losers),
             // Its log could win an election against those that the operator has chosen.
             () if !chosen.is_empty() => Self::LostBy(chosen),
-            () if those(Comparison::Complete).next().is_some() => Self::Shared,
+            () if !alike.is_empty() || commits(own).history.writes == 0 => Self::Shared,
             () => Self::Unshared,
         }
     }

@@ -15,7 +15,7 @@ use crate::founding::plan::founders;
 use crate::founding::precedence::Rivalry;
 use crate::membership::lost_disks::LostDisks;
 use crate::membership::policy::{Member, is_locked};
-use crate::membership::rollbacks::Writes;
+use crate::membership::rollbacks::{Writes, have_parted};
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
@@ -265,6 +265,16 @@ impl<'a> Survey<'a> {
             && !matches!(self.writes, Writes::LostBy(_))
             && !self.has_met_the_others()
             && (self.node.log.chosen().is_none() || self.node.report().has_chosen(&self.best))
+    }
+
+    /// Whether a leader serves this replica's ledger from a log that has parted from its own.
+    pub(super) fn is_led_apart(&self) -> bool {
+        let own = self.node.report();
+        let leads =
+            |it: &Report| it.serving && it.summary.ballot.is_some_and(|by| by.node_id == it.id);
+        let mut fellows = self.reports().filter(|it| it.summary.ledger() == own.summary.ledger());
+        !matches!(self.writes, Writes::Shared | Writes::Unshared)
+            && fellows.any(|it| leads(it) && have_parted(it, &own))
     }
 
     /// Whether this replica could vote on the word of its own disk, if that were trusted.

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::gate::{self, Claim, Credentials};
 use super::messages::{Answer, Call, MAX_CALLS, Reply, Report, Request};
 use crate::raft::LEASE;
 use crate::storage::Log;
@@ -19,6 +20,8 @@ use crate::{Settings, Unavailable, lock};
 
 type Queued = (Request, oneshot::Sender<Reply>);
 type Unanswered = Mutex<BTreeMap<u64, oneshot::Sender<Reply>>>;
+/// The claim for which credentials were last sent on a link, unless a call has been refused since.
+type Supported = Mutex<Option<Claim>>;
 
 /// One call, on a link of its own, to whoever is at `address`.
 pub(crate) async fn call_once(
@@ -139,11 +142,11 @@ impl Route {
     ) -> Result<(), link::Error> {
         let (version, round_trips) = (link.version(), link.round_trips());
         let (mut calls, mut answers) = link.split();
-        let unanswered = Unanswered::default();
+        let (unanswered, supported) = (Unanswered::default(), Supported::default());
         tokio::select! {
             biased;
-            Err(error) = self.receive(&mut answers, &round_trips, &unanswered) => Err(error),
-            ended = self.send(&mut calls, version, first, queued, &unanswered) => ended,
+            Err(error) = self.receive(&mut answers, &round_trips, &unanswered, &supported) => Err(error),
+            ended = self.send(&mut calls, version, first, queued, &unanswered, &supported) => ended,
         }
     }
 
@@ -154,8 +157,10 @@ impl Route {
         first: Queued,
         queued: &mut mpsc::Receiver<Queued>,
         unanswered: &Unanswered,
+        supported: &Supported,
     ) -> Result<(), link::Error> {
         let (mut next, mut number) = (Some(first), 0);
+        let mut from = Some((self.settings.id, self.settings.address().clone()));
         while let Some((request, caller)) = next {
             if lock(unanswered).len() >= MAX_CALLS {
                 return Err(link::Error::Silent);
@@ -163,15 +168,26 @@ impl Route {
             if let Some(request) = request.for_version(version).filter(|_| !caller.is_closed()) {
                 number += 1;
                 lock(unanswered).insert(number, caller);
-                let (settings, to, ledger) = (&self.settings, self.to, self.log.ledger());
-                let from = (number == 1).then(|| (settings.id, settings.address().clone()));
-                calls
-                    .send(&Call { number, to, model: settings.model, ledger, from, request })
-                    .await?;
+                let unsupported = Claim::of(&request).filter(|claim| {
+                    version >= gate::FIRST_VERSION
+                        && lock(supported).replace(*claim) != Some(*claim)
+                });
+                let (to, model, ledger) = (self.to, self.settings.model, self.log.ledger());
+                let credentials = unsupported.map(|claim| self.credentials(claim));
+                for request in credentials.into_iter().chain([request]) {
+                    calls
+                        .send(&Call { number, to, model, ledger, from: from.take(), request })
+                        .await?;
+                }
             }
             next = queued.recv().await;
         }
         Ok(())
+    }
+
+    fn credentials(&self, claim: Claim) -> Request {
+        let ((commits, log), boot_id) = (self.log.commits_and_outline(), self.settings.seed);
+        Request::Credentials(Box::new(Credentials { claim, boot_id, commits, log }))
     }
 
     async fn receive(
@@ -179,6 +195,7 @@ impl Route {
         answers: &mut Receiver<Answer>,
         round_trips: &RoundTrips,
         unanswered: &Unanswered,
+        supported: &Supported,
     ) -> Result<Infallible, link::Error> {
         loop {
             let Answer { number, reply } = answers.recv().await?;
@@ -186,6 +203,9 @@ impl Route {
             round_trips.shortest().inspect(|time| *lock(&self.round_trip) = *time);
             *lock(&self.refused) = None;
             self.has_hung_up.store(false, Ordering::Relaxed);
+            if reply.is_none() {
+                *lock(supported) = None;
+            }
             if let Some((caller, reply)) = lock(unanswered).remove(&number).zip(reply) {
                 _ = caller.send(reply);
             }

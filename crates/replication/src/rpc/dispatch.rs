@@ -14,6 +14,7 @@ use crate::membership::{deputy, handover, requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::reads;
+use crate::versions::raise;
 use crate::{Status, Unavailable, elections};
 
 /// A request made during an election waits this long for its result.
@@ -65,17 +66,21 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
 /// Answers a request that needs Raft, from another replica or from this one. The rare requests are
 /// boxed, since every proposal holds this future.
 pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
+    if matches!(request, Request::NewestVersion) {
+        return raise::offer(node).boxed().await.map(Reply::NewestVersion);
+    }
     let raft = node.raft.get()?;
     let reply = match request {
         Request::Report
         | Request::Introduction
         | Request::Order(..)
+        | Request::NewestVersion
+        | Request::Credentials(_)
         | Request::Chunk(_)
         | Request::Install(..) => {
             return None;
         }
         Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
-        Request::NewestVersion => Reply::NewestVersion(*node.machine_versions.end()),
         Request::Ping | Request::ReadIndex | Request::SecondedRead(..)
             if node.stalled.load(Ordering::Relaxed) || node.applier.checkpoints.is_in_doubt() =>
         {

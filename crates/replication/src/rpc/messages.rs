@@ -19,6 +19,7 @@ use crate::extensions::Extensions;
 use crate::machine::Digest;
 use crate::membership::policy::Member;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
+use crate::rpc::gate::Credentials;
 use crate::storage::pledges::Pledge;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
@@ -95,6 +96,8 @@ pub(crate) enum Request {
     /// Is answered only by a replica that has no leader.
     LogEnd,
     Fetch(Fetch),
+    /// Supports the calls that follow it on this link. It gets no answer.
+    Credentials(Box<Credentials>),
 }
 
 impl Request {

@@ -12,11 +12,13 @@ use crate::founding::orders;
 use crate::membership::deputy;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
+use crate::rpc::gate::Gate;
 use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
 use crate::rpc::transfer::Transfer;
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {
+    let gate = Gate::new(node, link.version());
     let (mut answers, mut calls) = link.split();
     let (begun, mut in_hand) = mpsc::channel(MAX_CALLS);
     let mut ready = stream::poll_fn(move |context| in_hand.poll_recv(context))
@@ -30,7 +32,7 @@ pub(crate) async fn serve(node: &Node, link: Link) {
     let mut transfer = Transfer::new(node);
     tokio::select! {
         biased;
-        _ = take_calls(node, &mut calls, begun, &mut transfer) => {}
+        _ = take_calls(node, &mut calls, begun, gate, &mut transfer) => {}
         () = answering => {}
     }
     drop((ready, answers, calls));
@@ -41,6 +43,7 @@ async fn take_calls<'a>(
     node: &'a Node,
     calls: &mut Receiver<Call>,
     begun: mpsc::Sender<BoxFuture<'a, Answer>>,
+    mut gate: Gate<'a>,
     transfer: &mut Transfer<'a>,
 ) -> Result<Infallible, link::Error> {
     let mut caller = None;
@@ -54,9 +57,15 @@ async fn take_calls<'a>(
         if let (Some((id, _)), Request::Ping) = (&caller, &call.request) {
             node.callers.record_ping(*id);
         }
+        if let Request::Credentials(credentials) = &call.request {
+            if is_ours(node, &call) {
+                gate.examine(credentials);
+            }
+            continue;
+        }
         let number = call.number;
         let mut answer =
-            reply(node, call, transfer).map(move |reply| Answer { number, reply }).boxed();
+            reply(node, call, &gate, transfer).map(move |reply| Answer { number, reply }).boxed();
         // Poll the request once before reading the next. That hands it to Raft, which must get
         // requests in the order in which they came.
         if let Some(at_once) = unconstrained(&mut answer).now_or_never() {
@@ -66,20 +75,24 @@ async fn take_calls<'a>(
     }
 }
 
+/// Whether the caller has this replica's model and ledger.
+fn is_ours(node: &Node, call: &Call) -> bool {
+    call.model.zip(deputy::required_model(node)).is_none_or(|(its, own)| its == own)
+        && call.ledger == node.log.ledger()
+}
+
 fn reply<'a>(
     node: &'a Node,
     call: Call,
+    gate: &Gate,
     transfer: &mut Transfer<'a>,
 ) -> BoxFuture<'a, Option<Reply>> {
-    let is_same_model =
-        call.model.zip(deputy::required_model(node)).is_none_or(|(its, own)| its == own);
-    let ours = is_same_model && call.ledger == node.log.ledger();
     let at_once = match call.request {
         Request::Introduction => Some(Reply::Report(Box::new(node.report()))),
         Request::Order(boot_id, order) => return orders::receive(node, boot_id, *order).boxed(),
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
-        _ if !ours => None,
+        _ if !is_ours(node, &call) || !gate.admits(&call.request) => None,
         Request::Chunk(piece) => return transfer.add(piece).boxed(),
         Request::Install(vote, meta, digest) => {
             return transfer.install(vote, meta, digest).boxed();

@@ -69,6 +69,6 @@ impl MemoryDisk {
     pub fn remove_extensions(&self) {
         let Ok(Some((mut file, mut contents, _))) = read(self) else { panic!("it has no log") };
         contents.header.extensions = Extensions::default();
-        file.commit(self, Some(&contents.header), None).expect("the disk works");
+        file.commit(self, &contents.header.into()).expect("the disk works");
     }
 }

@@ -3,12 +3,12 @@
 //! Raft changes the memory and goes on. The writer commits whatever has changed since its last
 //! commit, so a slow disk makes larger batches and no queue.
 
+mod commits;
 mod committed;
 mod compaction_wait;
 mod continuation;
 #[cfg(feature = "simulation")]
 mod damage;
-mod history;
 mod ledger;
 mod promotion;
 pub(super) mod writer;
@@ -24,12 +24,11 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::cluster::LedgerId;
 use tokio::sync::{Notify, oneshot, watch};
 
-use self::history::NotedHistory;
 use super::inheritance::Inherited;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
 use crate::ancestry::LogSummary;
-use crate::membership::rollbacks;
+use crate::commits::Commits;
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
 
@@ -47,7 +46,7 @@ struct Shared {
 
 struct Memory {
     header: Header,
-    history: NotedHistory,
+    commits: Commits,
     /// Present while the log is one of an earlier format, whose header exists only in memory.
     inherited: Option<Inherited>,
     /// The id of the last entry before `entries`. It can be earlier than the snapshot, while a
@@ -99,6 +98,7 @@ impl Memory {
         if let Some(index) = self.truncate_from.take() {
             self.entries.truncate(self.place(index));
             self.rewrite_from(index);
+            self.unwritten.header |= self.commits.note_truncation(index);
         }
     }
 
@@ -128,16 +128,20 @@ impl Log {
         contents: Contents,
         inherited: Option<Inherited>,
     ) -> (Self, watch::Sender<Option<Ballot>>) {
-        let Contents { header, entries } = contents;
+        let recorded = contents.recorded_commits();
+        // No entry may be added under a header that looks like one of release 0.2.
+        let unwritten = Unwritten { header: recorded.is_none(), ..Unwritten::default() };
+        let commits = recorded.unwrap_or_else(|| contents.evident_commits());
+        let Contents { header, entries, .. } = contents;
         let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
         let memory = Mutex::new(Memory {
-            history: NotedHistory::new(rollbacks::history(&header.extensions)),
+            commits,
             header,
             inherited,
             purged,
             entries,
-            unwritten: Unwritten::default(),
+            unwritten,
             write_time: Duration::ZERO,
             installs: 0,
             truncate_from: None,
@@ -233,6 +237,10 @@ impl Log {
         self.flush().await;
     }
 
+    pub(crate) fn ballot(&self) -> Option<Ballot> {
+        lock(&self.0.memory).header.ballot
+    }
+
     pub(crate) fn raise_ballot(&self, ballot: Option<Ballot>) {
         self.change(|memory| {
             if ballot > memory.header.ballot {
@@ -259,7 +267,7 @@ impl Log {
     /// return, no message that asks for a vote, grants one or acknowledges an entry may leave
     /// before this returns.
     pub(crate) async fn ballot_durable(&self) -> Result<(), Unavailable> {
-        let ballot = lock(&self.0.memory).header.ballot;
+        let ballot = self.ballot();
         let mut durable = self.0.durable_ballot.clone();
         durable.wait_for(|durable| *durable >= ballot).await.map(drop).map_err(|_| Unavailable)
     }
@@ -268,8 +276,7 @@ impl Log {
     /// nor grants a pre-vote, since that could start another election just before the present one
     /// is won.
     pub(crate) fn is_saving_ballot(&self) -> bool {
-        let ballot = lock(&self.0.memory).header.ballot;
-        ballot > *self.0.durable_ballot.borrow()
+        self.ballot() > *self.0.durable_ballot.borrow()
     }
 
     /// Runs the installation of a leader's snapshot, which must not be cancelled.
@@ -350,8 +357,7 @@ impl RaftLogReader<Types> for Log {
     /// The stored ballot, always as one that has not won. So no replica starts up believing that it
     /// has a leader.
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        let ballot = lock(&self.0.memory).header.ballot;
-        Ok(ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)))
+        Ok(self.ballot().map(|ballot| Vote::new(ballot.term, ballot.node_id)))
     }
 }
 

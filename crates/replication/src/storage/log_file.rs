@@ -9,6 +9,7 @@ use protocol::{Address, decode, encode};
 use redb::backends::InMemoryBackend;
 use redb::{
     BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
+    TableError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,7 @@ use super::snapshot_file::SnapshotFile;
 use super::unread::Unread;
 use crate::Error;
 use crate::ancestry::Ancestry;
+use crate::commits::Progress;
 use crate::extensions::Extensions;
 use crate::raft::{Ballot, Entry, LogId};
 
@@ -32,6 +34,8 @@ const CACHE_BYTES: usize = 4 << 20;
 
 const HEADER: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("header");
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+/// Release 0.2 neither writes nor reads this table.
+const PROGRESS: TableDefinition<(), &[u8]> = TableDefinition::new("progress");
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Header {
@@ -70,6 +74,7 @@ impl Header {
 pub(super) struct Contents {
     pub(super) header: Header,
     pub(super) entries: Vec<Entry>,
+    pub(super) progress: Option<Progress>,
 }
 
 impl Contents {
@@ -84,6 +89,20 @@ impl Contents {
 pub(super) struct Tail {
     pub(super) from: u64,
     pub(super) entries: Vec<Entry>,
+}
+
+/// What one transaction writes.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub(super) header: Option<Header>,
+    pub(super) tail: Option<Tail>,
+    pub(super) progress: Option<Progress>,
+}
+
+impl From<Header> for Changes {
+    fn from(header: Header) -> Self {
+        Self { header: Some(header), ..Self::default() }
+    }
 }
 
 pub(super) struct LogFile {
@@ -128,17 +147,16 @@ impl LogFile {
             let entry = entry.filter(|entry| entry.log_id.index == index);
             entries.push(entry.ok_or_else(|| corrupt("a bad entry"))?);
         }
-        Ok(Contents { header, entries })
+        let progress = match transaction.open_table(PROGRESS) {
+            Err(TableError::TableDoesNotExist(_)) => None,
+            table => table?.get_owned(())?.and_then(|stored| decode(stored.value()).ok()?),
+        };
+        Ok(Contents { header, entries, progress })
     }
 
     /// Writes the header and the new entries in one transaction.
-    pub(super) fn commit(
-        &mut self,
-        disk: &dyn Disk,
-        header: Option<&Header>,
-        tail: Option<&Tail>,
-    ) -> io::Result<()> {
-        self.write(header, tail).map_err(io::Error::other)?;
+    pub(super) fn commit(&mut self, disk: &dyn Disk, changes: &Changes) -> io::Result<()> {
+        self.write(changes).map_err(io::Error::other)?;
         if !self.named {
             disk.rename(NEXT_NAME, NAME)?;
             self.named = true;
@@ -149,13 +167,16 @@ impl LogFile {
     /// Commits again, with no change. redb takes damage to its newest commit for a write that was
     /// cut short, and silently opens the commit before. After this, that one holds the same.
     pub(super) fn repeat_commit(&self) -> io::Result<()> {
-        self.write(None, None).map_err(io::Error::other)
+        self.write(&Changes::default()).map_err(io::Error::other)
     }
 
-    fn write(&self, header: Option<&Header>, tail: Option<&Tail>) -> Result<(), redb::Error> {
+    fn write(&self, Changes { header, tail, progress }: &Changes) -> Result<(), redb::Error> {
         let transaction = self.database.begin_write()?;
         if let Some(header) = header {
             transaction.open_table(HEADER)?.insert((), (FORMAT, &encode(header)[..]))?;
+        }
+        if header.is_some() || progress.is_some() {
+            transaction.open_table(PROGRESS)?.insert((), &encode(progress)[..])?;
         }
         let mut entries = transaction.open_table(ENTRIES)?;
         if let Some(tail) = tail {

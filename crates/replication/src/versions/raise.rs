@@ -1,6 +1,7 @@
 //! The leader's task that moves the ledger to the next version.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,6 +16,17 @@ use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// The newest version that this replica can run, once it is ready for the ledger to be raised. One that keeps
+/// writes which the others have lost is ready, since only a raised ledger can record an operator's acceptance.
+pub(crate) async fn offer(node: &Node) -> Option<u32> {
+    let has_rejoined = node.raft.get().is_some() && !node.log.commits().has_unrecorded_end();
+    if !has_rejoined && !node.keeps_lost_writes.load(Ordering::Relaxed) {
+        return None;
+    }
+    node.log.flush().await;
+    Some(*node.machine_versions.end())
+}
 
 /// Raises the version by one whenever every member, learners included, says that it can run the next.
 /// A member that is away may return with an old release, so it holds the version back.

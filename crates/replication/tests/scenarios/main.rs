@@ -21,6 +21,7 @@ mod partial_failures;
 mod quarantine;
 mod random_faults;
 mod random_recoveries;
+mod random_rollbacks;
 mod reads;
 mod recovery;
 mod removals;

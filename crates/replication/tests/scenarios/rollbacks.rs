@@ -1,7 +1,7 @@
 //! A disk that returns after the voters have gone on from images older than it.
 
 use draftmesh_replication::operator::{Refusal, plan_choice};
-use draftmesh_replication::{DiskCopy, Error};
+use draftmesh_replication::{DiskCopy, Error, MemoryDisk};
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
@@ -11,7 +11,7 @@ use crate::recovery::{id, plan};
 
 const LATER: &str = "only on the later disks";
 
-fn begin_timeline(cluster: &mut Cluster, id: u64, accepts_loss: bool) {
+pub(crate) fn begin_timeline(cluster: &mut Cluster, id: u64, accepts_loss: bool) {
     let before = cluster.state(1).history;
     cluster.tell(1, Action::Propose(Command::BeginTimeline { id, accepts_loss }));
     cluster.until(|it| it.state(1).history != before);
@@ -141,15 +141,14 @@ fn a_learner_keeps_what_the_voters_have_lost_until_an_operator_accepts_the_loss(
 }
 
 /// Puts one voter's `later` disk back, and checks that it still has its write some seconds afterwards.
-fn put_back_and_check(cluster: &mut Cluster, later: &[DiskCopy]) {
-    cluster.restart_after(0, |disk| disk.roll_back(&later[0]));
+fn put_back_and_check(cluster: &mut Cluster, later: impl FnOnce(&MemoryDisk)) {
+    cluster.restart_after(0, later);
     assert_eq!(cluster.stored(0).kept, [LATER]);
     cluster.run(ms(3_000));
     assert_eq!(cluster.stored(0).kept, [LATER], "the later disk was overwritten");
 }
 
 #[test]
-#[should_panic(expected = "the later disk was overwritten")]
 fn a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stopped() {
     let mut cluster = Cluster::serving(3, 0);
     begin_timeline(&mut cluster, 1, false);
@@ -159,21 +158,22 @@ fn a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stoppe
         cluster.commits_through(&[0, 1, 2]);
     });
     go_on(&mut cluster);
-    put_back_and_check(&mut cluster, &later);
+    put_back_and_check(&mut cluster, |disk| disk.roll_back(&later[0]));
 }
 
 /// No timeline begins before the rollback, so the headers hold no history, like those of release 0.2.
 #[test]
-#[should_panic(expected = "the later disk was overwritten")]
 fn a_later_disk_is_kept_although_its_release_recorded_no_history() {
     let mut cluster = Cluster::serving(3, 0);
     let later = roll_back_after(&mut cluster, write_and_go_on);
     go_on(&mut cluster);
-    put_back_and_check(&mut cluster, &later);
+    put_back_and_check(&mut cluster, |disk| {
+        disk.roll_back(&later[0]);
+        disk.remove_extensions();
+    });
 }
 
 #[test]
-#[should_panic(expected = "the running learner was overwritten")]
 fn a_learner_keeps_what_the_voters_have_lost_although_it_never_stopped() {
     let mut cluster = Cluster::serving(4, 3);
     begin_timeline(&mut cluster, 1, false);
@@ -191,4 +191,5 @@ fn a_learner_keeps_what_the_voters_have_lost_although_it_never_stopped() {
     cluster.run(ms(20_000));
     let kept = cluster.stored(3).kept;
     assert!(kept.iter().any(|it| it == LATER), "the running learner was overwritten: {kept:?}");
+    assert_eq!(cluster.take_restarts(), [(3, Error::Recovering)]);
 }

@@ -151,7 +151,7 @@ impl Log {
             } else {
                 (memory.purged, memory.entries) = Default::default();
             }
-            (memory.header, memory.inherited, memory.history) = (header, None, Default::default());
+            (memory.header, memory.inherited, memory.commits) = (header, None, Default::default());
             memory.set_rivalry(&rivalry);
             memory.set_ancestry(next);
         };

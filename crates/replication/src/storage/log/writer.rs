@@ -13,7 +13,7 @@ use super::{Log, Memory, Unwritten};
 use crate::raft::Ballot;
 use crate::storage::disk::{Disk, on_disk};
 use crate::storage::inheritance::Inherited;
-use crate::storage::log_file::{Contents, Header, LogFile, Tail};
+use crate::storage::log_file::{Changes, Contents, LogFile, Tail};
 use crate::uptime::within_uptime;
 use crate::{Error, lock};
 
@@ -56,14 +56,14 @@ impl Writer {
 
     async fn commit(self, is_repeated: bool, commit_seconds: &Histogram) -> io::Result<Self> {
         let Self { log, mut file, disk, durable_ballot } = self;
-        let (unwritten, header, tail) = take_changes(&mut lock(&log.0.memory));
+        let (unwritten, changes) = take_changes(&mut lock(&log.0.memory));
         let old =
             unwritten.fresh.map(|(fresh, moved)| (std::mem::replace(&mut file, fresh), moved));
-        let ballot = header.as_ref().map(|header| header.ballot);
-        if header.is_some() || tail.is_some() {
+        let ballot = changes.header.as_ref().map(|header| header.ballot);
+        if changes.header.is_some() || changes.tail.is_some() {
             let started = Instant::now();
             file = on_disk(&disk, move |disk| {
-                file.commit(disk, header.as_ref(), tail.as_ref())?;
+                file.commit(disk, &changes)?;
                 if is_repeated {
                     file.repeat_commit()?;
                 }
@@ -94,12 +94,15 @@ impl Log {
     }
 }
 
-fn take_changes(memory: &mut Memory) -> (Unwritten, Option<Header>, Option<Tail>) {
+fn take_changes(memory: &mut Memory) -> (Unwritten, Changes) {
     let unwritten = std::mem::take(&mut memory.unwritten);
-    let header = unwritten.header.then(|| memory.header.clone());
+    let header = unwritten.header.then(|| {
+        memory.commits.add_to(&mut memory.header.extensions);
+        memory.header.clone()
+    });
     let tail = unwritten.entries_from.map(|from| {
         let from = from.max(memory.header.snapshot_end().next_index());
         Tail { from, entries: memory.between(from, u64::MAX).cloned().collect() }
     });
-    (unwritten, header, tail)
+    (unwritten, Changes { header, tail, progress: memory.commits.progress() })
 }

@@ -1,0 +1,104 @@
+//! Keeps from Raft every message that could cost this replica, or the caller, a committed entry.
+//!
+//! Ahead of its first such message on a link, and again with each new ballot, the caller sends its
+//! [`Credentials`]. That takes no round trip. A message that is refused looks like a lost one, so the caller
+//! repeats it, with fresh credentials. A replica that keeps refusing its leader soon makes a survey, and
+//! `membership::rollbacks` then says what becomes of its disk.
+
+use serde::{Deserialize, Serialize};
+
+use crate::commits::{Commits, Outline};
+use crate::lock;
+use crate::node::Node;
+use crate::raft::Ballot;
+use crate::rpc::messages::Request;
+
+/// The first version of a link on which credentials are sent.
+pub(super) const FIRST_VERSION: u8 = 15;
+
+/// What a caller wants, under which ballot.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    /// To change the receiver's log.
+    Lead(Ballot),
+    PreVote(Ballot),
+    Vote(Ballot),
+    /// To take the receiver's log in place of its own.
+    Copy(Ballot),
+}
+
+impl Claim {
+    pub(super) fn of(request: &Request) -> Option<Self> {
+        match request {
+            Request::Append(append) => Some(Self::Lead(append.vote.leader_id)),
+            Request::Install(vote, ..) => Some(Self::Lead(vote.leader_id)),
+            Request::PreVote(request) => Some(Self::PreVote(request.vote.leader_id)),
+            Request::Vote(request) => Some(Self::Vote(request.vote.leader_id)),
+            Request::Fetch(fetch) => Some(Self::Copy(fetch.vote.leader_id)),
+            _ => None,
+        }
+    }
+}
+
+/// What a caller says of its log, in support of a claim.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Credentials {
+    pub(super) claim: Claim,
+    pub(super) boot_id: u64,
+    pub(super) commits: Commits,
+    pub(super) log: Outline,
+}
+
+/// The check on one link that another replica has dialled.
+pub(super) struct Gate<'a> {
+    node: &'a Node,
+    version: u8,
+    admitted: Option<Claim>,
+}
+
+impl<'a> Gate<'a> {
+    pub(super) fn new(node: &'a Node, version: u8) -> Self {
+        Self { node, version, admitted: None }
+    }
+
+    pub(super) fn admits(&self, request: &Request) -> bool {
+        Claim::of(request).is_none_or(|claim| match self.version {
+            // Release 0.2 cannot hold a ledger whose writes are counted.
+            ..FIRST_VERSION => !self.node.log.commits().is_counted(),
+            _ => self.admitted == Some(claim),
+        })
+    }
+
+    pub(super) fn examine(&mut self, caller: &Credentials) {
+        // Until Raft runs, the log may still be exchanged for another.
+        let is_admitted = self.node.raft.get().is_some() && self.is_harmless(caller);
+        self.admitted = is_admitted.then_some(caller.claim);
+    }
+
+    fn is_harmless(&self, caller: &Credentials) -> bool {
+        let (own, log) = self.node.log.commits_and_outline();
+        match caller.claim {
+            _ if own.has_parted_from(&caller.commits) => false,
+            Claim::PreVote(_) | Claim::Vote(_) => true,
+            Claim::Copy(_) => log.covers(&caller.commits.entries),
+            // Raft's refusal tells that leader that it has been replaced.
+            Claim::Lead(ballot) if Some(ballot) < self.node.log.ballot() => true,
+            Claim::Lead(ballot) => self.may_follow(&own, caller, ballot),
+        }
+    }
+
+    /// A new leader may need this replica's help to commit what it has inherited, so its log is proof enough.
+    /// But entries under its own ballot may be those of an earlier run that had the same one. So it must have
+    /// applied as many, and thereby show its history, unless they are known to have come from this run.
+    fn may_follow(&self, own: &Commits, leader: &Credentials, ballot: Ballot) -> bool {
+        let (mut followed, run) = (lock(&self.node.followed), Some((leader.boot_id, ballot)));
+        let may_be_reused =
+            *followed != run && own.entries.last().is_some_and(|it| it.leader_id == ballot);
+        let proven = if may_be_reused { &leader.commits.entries } else { &leader.log };
+        let has_all = proven.covers(&own.entries);
+        if has_all {
+            *followed = run;
+        }
+        has_all
+    }
+}

@@ -1,0 +1,71 @@
+//! How the log keeps its [`Commits`].
+//!
+//! The header is large, so it is rewritten only when the leader or the timeline changes. Every other write to
+//! the disk takes along just the [`Progress`](crate::commits::Progress).
+
+use openraft::{EntryPayload, LogIdOptionExt};
+use protocol::history::History;
+
+use super::Log;
+use crate::commits::{Commits, Outline};
+use crate::raft::LogId;
+use crate::storage::log_file::Contents;
+use crate::{lock, versions};
+
+impl Contents {
+    /// `None` if the log is new, or release 0.2 wrote it.
+    pub(super) fn recorded_commits(&self) -> Option<Commits> {
+        let mut commits = Commits::read(&self.header.extensions)?;
+        self.progress.into_iter().for_each(|progress| commits.advance_to(progress));
+        Some(commits)
+    }
+
+    /// What such a log shows to be committed.
+    pub(super) fn evident_commits(&self) -> Commits {
+        let Self { header, entries, .. } = self;
+        let ids = || header.snapshot_end().into_iter().chain(entries.iter().map(|it| it.log_id));
+        let last = ids().find(|id| Some(*id) == header.committed).or(header.snapshot_end());
+        let raised_at = self.raised_at();
+        let end = ids().take_while(|id| Some(*id) != raised_at).last();
+        Commits::of_old_log(ids().take_while(|id| Some(*id) <= last), end)
+    }
+
+    /// The first entry that changes the ledger's version. Release 0.2 stops once it applies an upgrade, but
+    /// may have logged later entries by then.
+    fn raised_at(&self) -> Option<LogId> {
+        let mut logged = self.entries.iter().filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => Some((entry.log_id, versions::in_force(members))),
+            _ => None,
+        });
+        let stored = self.header.snapshot.as_ref().map(|it| versions::of_snapshot(&it.meta));
+        let first = stored.or_else(|| Some(logged.next()?.1))?;
+        logged.find(|(_, version)| *version != first).map(|(id, _)| id)
+    }
+}
+
+impl Log {
+    pub(crate) fn commits(&self) -> Commits {
+        lock(&self.0.memory).commits.clone()
+    }
+
+    /// Also returns an outline of the whole log, with the entries that have not been applied.
+    pub(crate) fn commits_and_outline(&self) -> (Commits, Outline) {
+        let memory = lock(&self.0.memory);
+        let mut outline = memory.commits.entries.clone();
+        let rest = memory.between(outline.last().next_index(), u64::MAX);
+        rest.for_each(|entry| _ = outline.add(entry.log_id));
+        (memory.commits.clone(), outline)
+    }
+
+    /// Returns once all that has been noted is durable.
+    pub(crate) async fn store_commits(&self) {
+        self.change_header(|_| {});
+        self.flush().await;
+    }
+
+    /// This causes no commit of its own, but is written with the next one.
+    pub(crate) fn note_applied(&self, entries: impl Iterator<Item = LogId>, history: History) {
+        let mut memory = lock(&self.0.memory);
+        memory.unwritten.header |= memory.commits.note(entries, history);
+    }
+}
