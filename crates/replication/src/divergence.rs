@@ -27,6 +27,7 @@ use crate::Error;
 use crate::applier::Raft;
 use crate::checkpoints::Checkpoint;
 use crate::machine::Digest;
+use crate::membership::rejoin;
 use crate::node::Node;
 use crate::raft::LEASE;
 use crate::rpc::dispatch::ask_member;
@@ -85,6 +86,7 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
         }
         match judge(node, raft, &checkpoint, digest).await {
             Err(error) => return error,
+            Ok((Verdict::Outvoted, _)) if rejoin::has_lost_writes(node).await => {}
             Ok((Verdict::Outvoted, _)) => return Error::Diverged { index },
             Ok((Verdict::Confirmed, _)) => {
                 checkpoints.confirm((checkpoint, digest));

@@ -206,6 +206,17 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
     }
 }
 
+/// Whether this running replica has no leader, and has writes that others have gone on without. Its state
+/// then differs from theirs for a good reason, and must be kept.
+pub(crate) async fn has_lost_writes(node: &Node) -> bool {
+    if node.status.borrow().leader.is_some() {
+        return false;
+    }
+    let mut survey = Survey::new(node);
+    _ = survey.round().await;
+    matches!(survey.writes, Writes::LostBy(_))
+}
+
 /// Asks until this replica may take a step, or is refused.
 async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> {
     let (settings, started, mut ready_since) = (&*node.settings, Instant::now(), None);

@@ -17,9 +17,10 @@ fn commits(report: &Report) -> Commits {
     Commits::read(&report.extensions).unwrap_or_default()
 }
 
-/// Whether the logs of two replicas of one ledger have committed different entries.
+/// Whether two replicas hold one ledger, and yet have committed different entries.
 pub(super) fn have_parted(other: &Report, own: &Report) -> bool {
     match Commits::read(&other.extensions) {
+        _ if other.summary.ledger() != own.summary.ledger() => false,
         Some(its) => its.has_parted_from(&commits(own)),
         None => other.serving && commits(own).is_counted(),
     }

@@ -210,8 +210,11 @@ impl<'a> Survey<'a> {
             }
         }
         let ours = self.best.ledger().or(node.log.ledger());
-        for Report { summary, .. } in answers.iter().copied().chain([&own]) {
-            if summary.ledger() == ours && summary.last >= self.best.last {
+        for report @ Report { summary, .. } in answers.iter().copied().chain([&own]) {
+            if summary.ledger() == ours
+                && summary.last >= self.best.last
+                && !have_parted(report, &own)
+            {
                 self.best = summary.clone();
             }
         }
@@ -272,9 +275,8 @@ impl<'a> Survey<'a> {
         let own = self.node.report();
         let leads =
             |it: &Report| it.serving && it.summary.ballot.is_some_and(|by| by.node_id == it.id);
-        let mut fellows = self.reports().filter(|it| it.summary.ledger() == own.summary.ledger());
         !matches!(self.writes, Writes::Shared | Writes::Unshared)
-            && fellows.any(|it| leads(it) && have_parted(it, &own))
+            && self.reports().any(|it| leads(it) && have_parted(it, &own))
     }
 
     /// Whether this replica could vote on the word of its own disk, if that were trusted.
@@ -378,11 +380,18 @@ impl<'a> Survey<'a> {
         others > 0 && others + witnesses > self.voters().len() / 2
     }
 
+    /// The other voters' logs. Those that a rollback has parted from this one hold none of its promises, and
+    /// no candidate on this side could reach a floor that they set.
+    fn logs(&self) -> impl Iterator<Item = &LogSummary> {
+        let own = self.node.report();
+        self.reports().filter(move |it| !have_parted(it, &own)).map(|it| &it.summary)
+    }
+
     /// The terms on which this voter may take part. `None` if it needs another round.
     pub(super) fn admission(&self) -> Option<Admission> {
         let is_settled = self.unchanged && self.awaited().is_none();
         let ledger = self.best.ledger().filter(|_| is_settled)?;
-        let summaries = || self.reports.values().map(|report| &report.summary);
+        let summaries = || self.logs();
         // An empty replica cannot tell which of two clusters it belongs to.
         let is_bound =
             self.node.log.summary().last.is_some() || self.node.settings.cluster.is_some();
@@ -403,7 +412,7 @@ impl<'a> Survey<'a> {
     /// silent. `None` if such a quorum would not have been enough.
     pub(super) fn floor_of_a_quorum(&self) -> Option<LogId> {
         self.admission().filter(|_| self.is_voter() && self.is_quorum_enough())?;
-        let logs = self.reports().map(|it| &it.summary).filter(|it| !self.best.is_rival_of(it));
+        let logs = self.logs().filter(|it| !self.best.is_rival_of(it));
         let last = |log: &LogSummary| log.last.filter(|_| log.ledger() == self.best.ledger());
         let mut lasts = Vec::from_iter(logs.map(last));
         lasts.sort();

@@ -193,3 +193,70 @@ fn a_learner_keeps_what_the_voters_have_lost_although_it_never_stopped() {
     assert!(kept.iter().any(|it| it == LATER), "the running learner was overwritten: {kept:?}");
     assert_eq!(cluster.take_restarts(), [(3, Error::Recovering)]);
 }
+
+#[test]
+fn a_voter_can_restart_beside_a_later_disk_that_is_many_terms_ahead() {
+    let mut cluster = Cluster::serving(3, 7);
+    begin_timeline(&mut cluster, 1, false);
+    let later = roll_back_after(&mut cluster, |cluster| {
+        for _ in 0..5 {
+            cluster.restart_after(cluster.roles::<1>()[0], |_| {});
+            cluster.recovers();
+        }
+        write_and_go_on(cluster);
+    });
+    go_on(&mut cluster);
+    put_back_and_check(&mut cluster, |disk| disk.roll_back(&later[0]));
+    cluster.restart_after(1, |_| {});
+    cluster.commits_through(&[1, 2]);
+    keeps_its_disk(&mut cluster, 0);
+}
+
+/// The disk is just like that of a leader which crashed before anyone else had the entry.
+#[test]
+#[should_panic(expected = "the later disk was overwritten")]
+fn a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit() {
+    let mut cluster = Cluster::serving(3, 0);
+    begin_timeline(&mut cluster, 1, false);
+    let later = roll_back_after(&mut cluster, |cluster| {
+        cluster.set_idle(true);
+        cluster.run(ms(100));
+        keep(cluster, 0, LATER);
+        cluster.until(|it| it.stored(0).kept == [LATER]);
+        cluster.set_idle(false);
+    });
+    go_on(&mut cluster);
+    put_back_and_check(&mut cluster, |disk| disk.roll_back(&later[0]));
+}
+
+/// The later disk of a learner meets voters that have yet to count a write, since it holds their version back.
+fn upgrade_a_later_learner(work: fn(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::serving(4, 8);
+    roll_back_after(&mut cluster, work);
+    cluster.commits_through(&[0, 1, 2]);
+    cluster.restart_after(3, MemoryDisk::remove_extensions);
+    assert_eq!(cluster.stored(3).kept, [LATER]);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.stored(3).kept, [LATER], "the later disk was overwritten");
+    cluster
+}
+
+#[test]
+fn a_later_disk_is_kept_during_the_upgrade_until_an_operator_accepts_the_loss() {
+    let mut cluster = upgrade_a_later_learner(|cluster| {
+        keep(cluster, 1, LATER);
+        cluster.run(ms(2_000));
+    });
+    begin_timeline(&mut cluster, 1, false);
+    keeps_its_disk(&mut cluster, 3);
+    begin_timeline(&mut cluster, 2, true);
+    cluster.commits_through(&[3]);
+    assert_eq!(cluster.take_restarts(), [(3, Error::GivenUp)]);
+}
+
+/// Release 0.2 recorded only one commit in 256.
+#[test]
+#[should_panic(expected = "the later disk was overwritten")]
+fn a_later_disk_is_kept_during_the_upgrade_although_its_release_had_not_recorded_the_commit() {
+    upgrade_a_later_learner(write_and_go_on);
+}
