@@ -102,6 +102,7 @@ since changed; [a table below](#old-words) translates them.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
 - [precedence.md](precedence.md): which of two ledgers goes on when they meet, and how a gateway notices a rollback.
+- [checking-leaders.md](checking-leaders.md): how a replica checks that a leader has all its commits.
 - [stalls.md](stalls.md): timeouts that follow stalls, overbooked hosts and long round trips.
 - [health.md](health.md): detecting anchors that have only partly failed, replacing a dead leader quickly, and detecting
   replicas whose states differ.

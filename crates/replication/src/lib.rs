@@ -8,6 +8,7 @@
 //! - `storage` holds the log and the snapshots. Raft itself never waits for the disk. Its outgoing
 //!   messages are held back until the disk has what they promise.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
+//! - `commits` records what a replica has applied, so that it follows no leader that lacks any of it.
 //! - `membership` says who votes, and when a restarted replica may vote again.
 //! - `founding` begins a ledger, and `ancestry` says when a log of one ledger gives way to another.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.

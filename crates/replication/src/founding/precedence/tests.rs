@@ -244,3 +244,10 @@ fn the_old_release_stops_an_upgraded_ledger_only_once_it_has_served_and_if_no_ch
         assert_eq!(goes_on_beside_the_old_release(false, &serving), !serving.contains(&true));
     }
 }
+
+/// `journal/bugs/bug-940-choice-is-forgotten.md` shows why this cannot be done safely.
+#[test]
+#[should_panic(expected = "the chosen ledger has stopped")]
+fn a_chosen_ledger_goes_on_although_the_old_release_serves_its_rival_and_no_choice_is_on_record() {
+    assert!(goes_on_beside_the_old_release(false, &[true]), "the chosen ledger has stopped");
+}
