@@ -17,7 +17,7 @@ recovery's survivors have been seen in the chosen ledger, both fail if the loser
 
 Instead a ledger now records that it has served under this release, and which orders were given under it. An older order has no claim against a ledger that has served since. If the recovered ledger has served since too, both wait for the operator.
 
-An image may also bring back the program of release 0.2. Its ledger used to count as having served, so the chosen one stopped, and the image then found no rival in service and began to serve.
+An image may also bring back the program of release 0.2. Its ledger used to count as having served, so the chosen one stopped, and on real processes all three anchors then waited.
 It now counts only from when it is seen to serve. That release does not start beside a rival that serves, so the image waits.
 
 ## What is left
