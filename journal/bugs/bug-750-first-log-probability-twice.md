@@ -15,6 +15,7 @@ The second sent it to Node's SDK without a role. LangChain.js takes a reply's ro
 **Cost.** A program that reads chunks with Node's SDK, and asks for `logprobs`, gets one more than from 0.2.0. It has no `id` and no entry in `logprobs.content`.
 
 **Test.** `the_node_sdk_gets_from_each_api_what_generate_gives` runs the helper in both ways. `nodes_sdk_gets_the_role_before_any_log_probability_and_pythons_gets_it_only_once` checks the chunks.
+Against real processes, `fromReadableStream` gave 6 entries for 5 tokens with 0.2.0 and 5 with the fix, and LangChain.js got its tool call from both.
 
 **Still open.** The helper counts twice if its stream was fetched without the SDK's headers. `an_sdks_helper_gets_no_log_probability_in_a_first_chunk_although_its_header_is_dropped` is expected to fail.
 No one stream suits every unknown client. Node's helper needs a chunk before the first token's, and LangChain.js needs the role in it. The manual promises the role with the first token, and Python's helper joins two roles into one word.

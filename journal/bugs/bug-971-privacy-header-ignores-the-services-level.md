@@ -17,4 +17,4 @@ One byte for each running stream. A stream that began as private gets no peers a
 A stream that began under ledger version 20, or is read through a gateway of 0.2.0, still shows only its chat's level.
 
 ## Test
-`a_reply_says_that_it_is_private_if_every_anchor_is` and `a_stored_response_names_the_level_at_which_it_began`.
+`a_reply_says_that_it_is_private_if_every_anchor_is`, `a_stream_keeps_the_services_level_for_any_owner_and_leaves_no_record_of_it` and `a_stored_response_names_the_level_at_which_it_began`.

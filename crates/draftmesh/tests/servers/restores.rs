@@ -46,7 +46,7 @@ pub(crate) async fn complete(mut command: SettingUp, machines: &mut [Server]) ->
     command.outcome().await.unwrap()
 }
 
-fn other_two(servers: &[Server]) -> String {
+pub(crate) fn other_two(servers: &[Server]) -> String {
     format!("{} {}", servers[1].name, servers[2].name)
 }
 
@@ -112,6 +112,21 @@ async fn a_pilots_backup_is_not_restored_beside_the_servers_that_joined_later() 
         refusal.contains("is calling this server") && !first.path("/etc").exists(),
         "{refusal}"
     );
+}
+
+#[tokio::test]
+async fn no_secrets_folder_is_restored_on_a_server_that_unlisted_anchors_are_calling() {
+    let mut first = pilot().await;
+    let safe = Safe::of(&first).await;
+    let (_image, mut others) = grow(&mut first).await;
+    first.erase().await;
+    let restore = format!("restore {}/backup --secrets DIR --yes", safe.0.path().display());
+    let refusal = first.refusal(&restore).await;
+    assert!(refusal.contains("is calling this server") && !first.secrets().exists(), "{refusal}");
+    for other in &mut others {
+        other.stop().await;
+    }
+    first.run(&restore).await;
 }
 
 #[tokio::test]

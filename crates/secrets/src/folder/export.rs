@@ -19,9 +19,16 @@ struct Stored {
     /// A founding has read it, so an edit could come too late to be imported.
     is_closed: bool,
     export: Export,
+    /// It comes from a backup, and no ledger has replaced it yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_restored: bool,
 }
 
 impl Stored {
+    fn of(export: Export) -> Self {
+        Self { export, ..Self::default() }
+    }
+
     fn text(&self) -> String {
         serde_json::to_string(self).expect("it is plain data") + "\n"
     }
@@ -40,18 +47,15 @@ impl Folder {
         Ok(Export { ledger, ..Export::combine([own, self.gateway_export().revocations()]) })
     }
 
-    /// What a gateway accepts until it hears from the ledger: the operator keys, which can view the
-    /// status in an outage. It asks the ledger about any other key, since a folder may be old.
-    pub fn operator_keys(&self) -> Result<Vec<Grant>, Error> {
-        let mut keys = Export::combine([self.export()?, self.gateway_export()]).keys.in_force();
-        keys.retain(|grant| grant.kind == Kind::OperatorKey);
-        Ok(keys)
-    }
-
     /// Whether a cluster has been founded from this folder or has used it, as far as the folder shows.
     pub fn is_founded(&self) -> Result<bool, Error> {
         let is_used = self.cluster()?.is_some() || self.0.join(GATEWAY_EXPORT).exists();
         Ok(is_used || self.stored()?.is_closed)
+    }
+
+    /// Whether the export comes from a backup, so that the ledger which imports it takes a lost one's place.
+    pub fn is_restored(&self) -> Result<bool, Error> {
+        Ok(self.stored()?.is_restored)
     }
 
     /// Makes a key or token for a cluster that has yet to be founded, and returns its secret. The
@@ -89,24 +93,29 @@ impl Folder {
         let _turn = self.lock()?;
         let present = self.export().unwrap_or_default();
         if is_news(&export, &present) {
-            self.store(EXPORT, &Stored { is_closed: true, export })?;
+            self.store(EXPORT, &Stored { is_closed: true, ..Stored::of(export) })?;
         }
         Ok(())
     }
 
-    /// Does the same for a gateway, in a file of its own.
-    pub fn set_gateway_export(&self, export: Export) -> Result<(), Error> {
-        let _turn = self.lock()?;
-        if is_news(&export, &self.gateway_export()) {
-            self.store(GATEWAY_EXPORT, &Stored { is_closed: true, export })?;
+    /// Does the same for a gateway, in a file of its own. A change that the gateway had `before`, and has
+    /// given up after a rollback, does not count. The caller holds the lock.
+    pub(super) fn set_gateway_export(&self, before: &Export, export: Export) -> Result<(), Error> {
+        let present = self.gateway_export();
+        if is_news(&export, &present) || before.covers(&present) && export != present {
+            self.store(GATEWAY_EXPORT, &Stored { is_closed: true, ..Stored::of(export) })?;
         }
         Ok(())
     }
 
     /// Forgets the cluster that has used this folder, and keeps `export` for a new founding to import.
     pub fn reopen(&self, export: Export) -> Result<(), Error> {
+        self.reopen_with(export, false)
+    }
+
+    fn reopen_with(&self, export: Export, is_restored: bool) -> Result<(), Error> {
         let (_turn, export) = (self.lock()?, Export { ledger: None, ..export });
-        self.store(EXPORT, &Stored { is_closed: false, export })?;
+        self.store(EXPORT, &Stored { is_restored, ..Stored::of(export) })?;
         for name in [GATEWAY_EXPORT, PINS, ANCHORS] {
             fs::remove_file(self.0.join(name)).ok();
         }
@@ -135,7 +144,7 @@ impl Folder {
     /// The text of this export, for a folder from which another cluster is to be founded.
     pub(super) fn reopened_export(&self) -> Result<String, Error> {
         let export = Export { ledger: None, ..self.export_with_all_revocations()? };
-        Ok(Stored { is_closed: false, export }.text())
+        Ok(Stored::of(export).text())
     }
 
     /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
@@ -148,7 +157,7 @@ impl Folder {
         export: Export,
     ) -> Result<(), Error> {
         self.make()?;
-        self.reopen(export)?;
+        self.reopen_with(export, true)?;
         let offered = Identity::new(authority, anchor).and_then(|it| it.verify(anchor));
         let offered = offered.map_err(|reason| Error::Refused(reason.to_string()))?;
         if !self.exists() || !is_later(self.generation()?, offered) {
@@ -182,11 +191,11 @@ impl Folder {
         }
         // This fails if the path is not that of a secrets folder.
         self.authority()?;
-        Ok(Stored { is_closed: false, export: self.1.as_deref().cloned().unwrap_or_default() })
+        Ok(Stored::of(self.1.as_deref().cloned().unwrap_or_default()))
     }
 
     /// Empty if the file is missing or damaged, since the gateway will write it again.
-    fn gateway_export(&self) -> Export {
+    pub(super) fn gateway_export(&self) -> Export {
         let stored = self.read(GATEWAY_EXPORT).and_then(|text| self.parse(GATEWAY_EXPORT, &text));
         stored.unwrap_or_default().export
     }
