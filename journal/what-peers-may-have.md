@@ -41,3 +41,14 @@ Only values that an operator gave outlive their anchor. Otherwise one removed ce
 
 Each secrets folder has a copy in `peer-access.json`, with the id of its ledger. Any other ledger takes it over, unless it knows as much already. That covers a restore, a recovery, a choice and starting afresh by one rule.
 A folder that is old can thus bring back a level that was lifted, which costs speed until the setting is changed again. The anchors' logs say when a server that is gone still counts.
+
+## When a cell goes back to an old copy
+The others took a cell's latest word for its operator's latest, so one recovery opened the whole service ([968](bugs/bug-968-recovered-cell-opens-the-service.md)).
+
+| option | why not, or why |
+|---|---|
+| Keep an entry for each of a cell's ledgers | Servers that are restored from images keep their ledger's id |
+| Count each cell's edits | Two edits of `share-model` after a rollback would outrank a lost edit of `privacy` |
+| **Count the edits of each setting** | The higher revision wins, and then the stricter value. Records can be merged in any order, so every ledger can pass on all that it knows |
+
+The special cases for cells that are silent or gone went with this. An edit in any one cell now lifts a departed cell's choice everywhere.

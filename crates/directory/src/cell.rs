@@ -69,10 +69,13 @@ async fn answer(
             CellReply::Status(ledger.cell_status().await?)
         }
         CellRequest::Peers(census) => CellReply::Peers(exchange(census)),
-        CellRequest::PeerAccess { heard, remembered } => {
-            ledger.note_cells_access(heard, remembered).await;
-            let caught_up = ledger.catch_up().await.ok();
-            CellReply::PeerAccess(caught_up.and_then(|_| ledger.cluster_peer_access()))
+        CellRequest::PeerAccess { heard, choices, is_complete } => {
+            ledger.merge_access(heard, choices).await?;
+            ledger.catch_up().await?;
+            if is_complete {
+                ledger.note_access_is_current();
+            }
+            CellReply::PeerAccess(ledger.cluster_peer_access(), ledger.cell_choices())
         }
         CellRequest::Leases(request) => {
             CellReply::Leases(ledger.report_leases(generation, request).await?)

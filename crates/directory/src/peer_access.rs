@@ -1,16 +1,17 @@
 //! Tells every cell what the anchors of the others let peers have, so that the strictest binds them all.
 //!
 //! Each cell commits what it is told, so a cell's settings stay in force while it or the directory is down.
-//! The directory commits it too, for a cell that is added after the only one that knew has been lost.
+//! The directory commits it too, and each gives the other back whatever a recovery has made it lose.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use ledger::Ledger;
+use protocol::cells::CellDescription;
 use protocol::cells::enrolment::{CellReply, CellRequest};
 use protocol::{Address, ClusterId, PeerAccess};
 
-use crate::cell_links::{CellLink, Failure};
+use crate::cell_links::{CellLink, CellLinks, Failure};
 
 /// The version of the link that added these messages.
 pub(crate) const LINK_VERSION: u8 = 15;
@@ -32,29 +33,17 @@ impl AccessRelay {
             self.heard().insert(anchor, PeerAccess::FULL);
             return Ok(());
         }
-        let (heard, mut remembered) = (self.by_cell(), ledger.cells_access());
-        remembered.retain(|cell, access| !heard.contains_key(cell) && *access != PeerAccess::FULL);
-        link.send(CellRequest::PeerAccess { heard, remembered }).await?;
-        match link.recv().await? {
-            CellReply::PeerAccess(Some(access)) => _ = self.heard().insert(anchor, access),
-            CellReply::PeerAccess(None) => self.forget(&anchor),
-            _ => return Err(Failure::WrongReply),
+        let is_complete = ledger.is_directory_whole();
+        let (heard, choices) = (self.by_cell(), ledger.cell_choices());
+        link.send(CellRequest::PeerAccess { heard, choices, is_complete }).await?;
+        let CellReply::PeerAccess(access, choices) = link.recv().await? else {
+            return Err(Failure::WrongReply);
+        };
+        match access {
+            Some(access) => _ = self.heard().insert(anchor, access),
+            None => self.forget(&anchor),
         }
-        self.record(ledger).await;
-        Ok(())
-    }
-
-    /// Commits what the cells say. The entry of one that has left is cleared once another cell has inherited
-    /// its choice, since an operator can lift that only in the cells.
-    async fn record(&self, ledger: &Ledger) {
-        let (heard, layout) = (self.by_cell(), ledger.layout().borrow().clone());
-        let mut inherited = ledger.cells_access();
-        inherited.retain(|&cell, access| {
-            layout.as_ref().is_some_and(|it| it.cell_of(cell).is_none())
-                && heard.values().any(|it| it.chosen.covers(access.chosen))
-        });
-        let cleared = inherited.into_keys().map(|cell| (cell, PeerAccess::FULL));
-        ledger.set_cells_access(cleared.chain(heard).collect()).await;
+        ledger.merge_access(self.by_cell(), choices).await.or(Err(Failure::Late))
     }
 
     /// Drops what an anchor said, since that may no longer be true.
@@ -76,5 +65,17 @@ impl AccessRelay {
 
     fn heard(&self) -> MutexGuard<'_, BTreeMap<(ClusterId, Address), PeerAccess>> {
         self.0.lock().expect("no holder panics")
+    }
+}
+
+/// Takes in a cell's record of what operators have chosen, so that a directory which is whole has them all.
+pub(crate) async fn import(cells: &CellLinks, cell: &CellDescription) -> Result<(), Failure> {
+    let (heard, choices) = (BTreeMap::new(), cells.ledger.cell_choices());
+    match cells.ask(cell, CellRequest::PeerAccess { heard, choices, is_complete: false }).await {
+        Ok(CellReply::PeerAccess(_, choices)) => {
+            cells.ledger.merge_access(BTreeMap::new(), choices).await.or(Err(Failure::Late))
+        }
+        Err(Failure::Outdated) => Ok(()),
+        outcome => outcome.and(Err(Failure::WrongReply)),
     }
 }

@@ -17,7 +17,7 @@ use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
 
 use crate::cell_links::{CellLinks, Failure};
-use crate::{copies, hand_over, model_names, rollback};
+use crate::{copies, hand_over, model_names, peer_access, rollback};
 
 /// How often each cell is asked for its status, if the layout does not change.
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -123,6 +123,7 @@ async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<Ce
 
 /// Takes in the streams, private chats and keys that a cell had when it was enrolled.
 async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(), Failure> {
+    peer_access::import(cells, cell).await?;
     let mut commands =
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
     let (mut records, former_layout, export) = cells.inventory(cell).await?;

@@ -22,12 +22,13 @@ use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::terminals::{Retirement, Sighting};
 use protocol::usage::{BatchId, Day, Lines, Sheet, Supply, Today};
 use protocol::{
-    AccountId, Address, AnchorId, Append, CallerId, CellId, ClusterId, JoinTokenId, LoadReport,
-    PeerAccess, PeerSupply, Site, StreamId,
+    AccountId, Address, AnchorId, Append, CallerId, CellId, JoinTokenId, LoadReport, PeerAccess,
+    PeerSupply, Site, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::decision::Decisions;
+use crate::state::{AccessNews, Departed};
 use crate::{StreamRequest, TokenTable};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,9 +81,9 @@ pub(crate) enum Command {
     /// Takes terminals off the list, if the operator's key is still in force.
     ForgetTerminals(CallerId, Vec<Retirement>),
     /// Records what an anchor's settings let peers have. Since version 21.
-    SetAnchorAccess(AnchorId, PeerAccess),
-    /// Records what the anchors of these other cells let peers have. Since version 21.
-    SetCellsAccess(BTreeMap<ClusterId, PeerAccess>),
+    SetAnchorAccess(AnchorId, PeerAccess, Departed),
+    /// Takes in what another ledger or a secrets folder lets peers have. Since version 21.
+    MergeAccess(AccessNews),
     /// A `Submit` in a cell, for a caller who asked for the model `default`. From version 21.
     SubmitForDefault(StreamRequest),
     /// Begins a timeline of the [history](protocol::history).

@@ -47,6 +47,8 @@ pub(crate) struct Local {
     pub reported_revocations: watch::Sender<Vec<Weak<Vec<Grant>>>>,
     /// What the secrets folder keeps from peers, until the ledger has taken that over.
     pub saved_access: watch::Sender<protocol::SavedAccess>,
+    /// Whether this process has taken in a directory's record of what peers may have.
+    pub has_heard_of_access: AtomicBool,
     /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Whether this process has been given a session. A witness needs none, and has only to catch up.
@@ -89,6 +91,7 @@ impl Local {
             layout: watch::Sender::default(),
             exported: watch::Sender::default(),
             reported_revocations: watch::Sender::default(),
+            has_heard_of_access: AtomicBool::new(false),
             saved_access: watch::Sender::new(settings.saved_access),
             revision,
             has_joined: watch::Sender::default(),

@@ -43,7 +43,7 @@ use protocol::{AnchorId, StreamId};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::anchors::Member;
-pub(crate) use self::anchors::{AccessTable, Anchor, Anchors};
+pub(crate) use self::anchors::{AccessNews, AccessTable, Anchor, Anchors, Departed};
 pub(crate) use self::charges::Charges;
 use self::checksums::{Checksummed, Guarded};
 use self::clocks::Clocks;

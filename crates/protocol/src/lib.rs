@@ -33,7 +33,9 @@ pub use ids::{
 };
 pub use load::{LoadReport, MeanPass, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream, StandbyStream};
-pub use privacy::{AccessChoice, ChatTurn, PeerAccess, Privacy, SavedAccess};
+pub use privacy::{
+    AccessChoice, CellChoices, ChatTurn, PeerAccess, Privacy, RevisedChoice, SavedAccess,
+};
 pub use site::{BadSiteName, Site, vital_sites};
 
 use serde::Serialize;

@@ -1,10 +1,13 @@
 //! Which peers may see a text, and what they may have of the target model.
 
+mod revised;
+
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::revised::{CellChoices, RevisedChoice};
 use crate::ChatId;
 use crate::cluster::LedgerId;
 use crate::download::SharedWeights;
@@ -73,6 +76,18 @@ impl AccessChoice {
     /// The stricter value of each setting.
     pub fn and(self, other: Self) -> Self {
         Self { privacy: self.privacy.max(other.privacy), weights: self.weights.max(other.weights) }
+    }
+
+    /// What is left of an inherited choice once an operator has changed an anchor's settings from `before`
+    /// to `after`.
+    pub fn after_edit(mut self, before: Self, after: Self) -> Self {
+        if before.privacy != after.privacy {
+            self.privacy = self.privacy.min(after.privacy);
+        }
+        if before.weights != after.weights {
+            self.weights = self.weights.min(after.weights);
+        }
+        self
     }
 
     /// Whether this keeps from peers all that `other` does.

@@ -176,7 +176,6 @@ fn a_cell_that_is_added_after_the_only_one_was_lost_inherits_its_level() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery opened the service")]
 fn a_cells_level_outlasts_its_recovery_from_a_disk_that_never_knew_of_it() {
     let mut service = with_gateways(with_chosen_level());
     service.sim.host("readers", || async {
@@ -197,6 +196,27 @@ fn a_cells_level_outlasts_its_recovery_from_a_disk_that_never_knew_of_it() {
         service.run(async { sleep(Duration::from_secs(3)).await });
         assert_eq!(service.run(hold_chats()), 0, "the recovery opened the service");
     }
+    assert_eq!(service.run(level_known_in(1)), Some(Privacy::Private));
+
+    // The survivor is the only voter, so each of its starts takes a recovery.
+    STRICT.set(Some((AnchorId(3), Privacy::Open)));
+    service.recover(1, &service.disks[3].copy());
+    service.run(until_peers_read());
+}
+
+#[test]
+fn a_recovered_cell_gets_its_level_back_from_another_although_the_directory_was_lost_too() {
+    let mut service = with_chosen_level().adding_both();
+    let old = service.disks[nodes(1).start as usize].copy();
+    service.cut_power(4..5);
+    STRICT.set(Some((AnchorId(4), Privacy::Private)));
+    service.restart(4..5);
+    service.run(eventually(async || level_known_in(0).await));
+
+    service.cut_power(nodes(DIRECTORY));
+    service.recover(1, &old);
+    service.replace_directory(1);
+    assert_eq!(service.run(eventually(async || level_known_in(1).await)), Privacy::Private);
 }
 
 #[test]

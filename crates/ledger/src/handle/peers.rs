@@ -4,32 +4,42 @@
 //! anchor is down, and [after it has left](crate::peer_access).
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use protocol::cells::Stage;
-use protocol::{AccessChoice, ClusterId, PeerAccess, SavedAccess};
+use protocol::serving::Refusal;
+use protocol::{AccessChoice, CellChoices, ClusterId, PeerAccess, SavedAccess};
 
 use super::Ledger;
 use crate::Role;
 use crate::command::Command;
 use crate::peer_access::departed;
+use crate::state::AccessNews;
 
 impl Ledger {
     /// What peers may have. `None` while the settings of some anchor or cell are unknown, since those
-    /// may be the strictest.
+    /// may be the strictest. An anchor of a cell may have started from an old copy, so it first waits to
+    /// hear from the directory.
     pub fn peer_access(&self) -> Option<PeerAccess> {
+        let is_current = self.local.has_heard_of_access.load(Ordering::Acquire)
+            || self.local.state().enrolment().is_none();
+        self.recorded_peer_access().filter(|_| is_current)
+    }
+
+    fn recorded_peer_access(&self) -> Option<PeerAccess> {
         let (own, others) = (self.cluster_peer_access()?, self.other_cells());
         let state = self.local.state();
         let Some(table) = state.access_table() else { return Some(own) };
-        others.into_iter().try_fold(own, |access, (cell, stage)| match table.cells.get(&cell) {
+        let known = own.and(table.choice().into());
+        others.into_iter().try_fold(known, |access, (cell, stage)| match table.cells.get(&cell) {
             Some(&other) => Some(access.and(other)),
             None => (stage == Stage::Joining).then_some(access),
         })
     }
 
-    /// The same, going only by this cluster's anchors, and by the choices that it has inherited.
+    /// The same, going only by this cluster's present anchors.
     pub fn cluster_peer_access(&self) -> Option<PeerAccess> {
-        let listings = self.listings().borrow().clone();
-        let own = self.settings.peer_access.and(self.inherited_choice().into());
+        let (listings, own) = (self.listings().borrow().clone(), self.settings.peer_access);
         let state = self.local.state();
         let Some(table) = state.access_table() else {
             return Some(own.and(self.local.saved_access.borrow().choice.into()));
@@ -50,7 +60,11 @@ impl Ledger {
 
     /// The strictest choice of any anchor, cell or ledger that is gone.
     pub fn inherited_choice(&self) -> AccessChoice {
-        departed(&self.local, &self.replica).choice()
+        let (departed, state) = (departed(&self.local, &self.replica), self.local.state());
+        let mut table = state.access_table().cloned().unwrap_or_default();
+        table.anchors.retain(|id, _| departed.anchors.contains(id));
+        table.choices.retain(|id, _| departed.cells.contains(id));
+        table.choice()
     }
 
     /// Has the ledger that this anchor is about to found begin under `choice`.
@@ -61,14 +75,18 @@ impl Ledger {
     /// The strictest choice that this node knows to bind the service.
     pub fn access_choice(&self) -> AccessChoice {
         let saved = (!self.has_recorded_access()).then(|| self.local.saved_access.borrow().choice);
-        let recorded = self.local.state().access_table().map(|table| table.choice());
+        let others = self.other_cells();
+        let recorded = self.local.state().access_table().map(|table| {
+            let cells = others.keys().filter_map(|cell| table.cells.get(cell));
+            table.anchors.values().chain(cells).fold(table.choice(), |all, it| all.and(it.chosen))
+        });
         // No one restarts a machine that has no model in order to loosen a setting.
         let own = (self.settings.role == Role::Anchor).then_some(self.settings.peer_access.chosen);
         let known = [saved, recorded, own].into_iter().flatten();
         let mut choice = known.fold(AccessChoice::default(), AccessChoice::and);
         // If some anchors are told to share the weights, one that withholds them by default overrules those.
         if choice.weights.is_some() {
-            choice.weights = choice.weights.max(self.peer_access().map(|it| it.weights));
+            choice.weights = choice.weights.max(self.recorded_peer_access().map(|it| it.weights));
         }
         choice
     }
@@ -84,43 +102,53 @@ impl Ledger {
         })
     }
 
-    /// Tries to commit whatever is new in what the directory has `heard` from the cells. What it has only
-    /// `remembered` may be older than this ledger's own record, and so loosens nothing.
-    pub async fn note_cells_access(
+    /// Commits whatever is new in what the directory has `heard` from the cells, and in another ledger's
+    /// record of their `choices`.
+    pub async fn merge_access(
         &self,
         mut heard: BTreeMap<ClusterId, PeerAccess>,
-        remembered: BTreeMap<ClusterId, PeerAccess>,
-    ) {
-        let (others, own) = (self.other_cells(), self.id().map(|id| id.cluster));
-        let recorded = self.cells_access();
-        heard.retain(|cell, _| others.contains_key(cell));
-        for (cell, access) in remembered.into_iter().filter(|&(cell, _)| Some(cell) != own) {
-            heard.insert(cell, recorded.get(&cell).map_or(access, |it| it.and(access)));
+        mut choices: CellChoices,
+    ) -> Result<(), Refusal> {
+        let cluster = self.id().ok_or(Refusal::Unavailable)?.cluster;
+        heard.remove(&cluster);
+        let own = choices.remove(&cluster).unwrap_or_default();
+        let news = AccessNews { own, cells: heard, choices };
+        let is_new = self.local.state().access_table().is_some_and(|table| {
+            let mut merged = table.clone();
+            merged.merge(news.clone());
+            merged != *table
+        });
+        if is_new {
+            self.try_commit(Command::MergeAccess(news)).await.ok_or(Refusal::Unavailable)?;
         }
-        self.set_cells_access(heard).await;
+        Ok(())
     }
 
-    /// Tries to commit those of `entries` that the ledger lacks.
-    pub async fn set_cells_access(&self, mut entries: BTreeMap<ClusterId, PeerAccess>) {
-        entries.retain(|cell, access| {
-            self.local.state().access_table().is_some_and(|it| it.cells.get(cell) != Some(access))
-        });
-        if !entries.is_empty() {
-            self.try_commit(Command::SetCellsAccess(entries)).await;
-        }
+    /// Notes that this replica has all that the directory knows of what peers may have.
+    pub fn note_access_is_current(&self) {
+        self.local.has_heard_of_access.store(true, Ordering::Release);
     }
 
     /// Stops waiting to hear of the other cells' settings. A directory of an earlier release passes
     /// none on, and under it each cell goes by its own.
     pub async fn expect_no_cells_access(&self) {
-        let recorded = self.cells_access();
-        let unknown = self.other_cells().into_keys().filter(|cell| !recorded.contains_key(cell));
-        self.set_cells_access(unknown.map(|cell| (cell, PeerAccess::FULL)).collect()).await;
+        let mut unknown = self.other_cells();
+        unknown.retain(|cell, _| {
+            self.local.state().access_table().is_some_and(|it| !it.cells.contains_key(cell))
+        });
+        let unknown = unknown.into_keys().map(|cell| (cell, PeerAccess::FULL)).collect();
+        if self.merge_access(unknown, CellChoices::new()).await.is_ok() {
+            self.note_access_is_current();
+        }
     }
 
-    /// What this ledger has recorded of each cell, including those that have left.
-    pub fn cells_access(&self) -> BTreeMap<ClusterId, PeerAccess> {
-        self.local.state().access_table().map(|table| table.cells.clone()).unwrap_or_default()
+    /// This ledger's record of what has been chosen in each cell.
+    pub fn cell_choices(&self) -> CellChoices {
+        let own = self.id().filter(|_| self.settings.role != Role::Directory);
+        let state = self.local.state();
+        let Some(table) = state.access_table() else { return CellChoices::new() };
+        let own = own.map(|id| (id.cluster, table.own_choice()));
+        table.choices.clone().into_iter().chain(own).collect()
     }
 
     fn other_cells(&self) -> BTreeMap<ClusterId, Stage> {

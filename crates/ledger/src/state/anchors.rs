@@ -1,5 +1,6 @@
 //! Which anchors are alive, what each has reported, and which streams each owns.
 
+mod access;
 mod roster;
 mod terminals;
 
@@ -9,11 +10,10 @@ use std::time::Duration;
 use protocol::integrity::checksum;
 use protocol::operating::AdminError;
 use protocol::versioned::Since;
-use protocol::{
-    AccessChoice, Address, AnchorId, ClusterId, PeerAccess, PeerSupply, Site, StreamId,
-};
+use protocol::{AccessChoice, Address, AnchorId, PeerAccess, PeerSupply, Site, StreamId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::access::{AccessNews, AccessTable, Departed};
 pub use self::roster::Roster;
 use self::terminals::TerminalTable;
 use super::checksums::Checksummed;
@@ -67,13 +67,6 @@ pub(crate) struct Anchor {
     /// Goes up whenever this anchor's streams, their epochs or their standbys change. A reader
     /// needs to look at the streams again only when it has.
     pub revision: u64,
-}
-
-/// What each anchor, and each other cell of the service, last said that peers may have.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct AccessTable {
-    pub anchors: BTreeMap<AnchorId, PeerAccess>,
-    pub cells: BTreeMap<ClusterId, PeerAccess>,
 }
 
 /// The ledger version that added the [`AccessTable`].

@@ -110,12 +110,12 @@ impl Parts {
                 let granted = self.anchors.claim_terminals(anchor, &self.within_leases(&claims));
                 granted.map_or(Outcome::SessionEnded, Outcome::Terminals)
             }
-            Command::SetAnchorAccess(anchor, access) => {
-                self.anchors.access_mut().anchors.insert(anchor, access);
+            Command::SetAnchorAccess(anchor, access, departed) => {
+                self.anchors.access_mut().set_anchor(anchor, access, &departed);
                 Outcome::Recorded
             }
-            Command::SetCellsAccess(cells) => {
-                self.anchors.access_mut().cells.extend(cells);
+            Command::MergeAccess(news) => {
+                self.anchors.access_mut().merge(news);
                 Outcome::Recorded
             }
             Command::ChangeAnchor(anchor, change) => {

@@ -5,13 +5,13 @@ mod leases;
 
 use std::sync::Arc;
 
-use protocol::CellId;
 use protocol::cells::enrolment::{CopyStatus, NamedModel};
 use protocol::cells::{Cell, Claim, Layout, Routing, Stage};
 use protocol::history::WriteId;
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::Refusal;
 use protocol::versioned::Since;
+use protocol::{CellId, ClusterId};
 use serde::{Deserialize, Serialize};
 
 use self::claim_copies::ClaimCopies;
@@ -81,6 +81,12 @@ impl Enrolment {
 
     pub(crate) fn former_layout(&self) -> Option<&Layout> {
         self.former_layout.as_deref().map(Checked::verified)
+    }
+
+    /// Whether a cluster is in the service. A new directory's layout may not list all the cells yet.
+    pub(crate) fn lists(&self, cluster: ClusterId) -> bool {
+        let former = self.former_layout.iter().filter(|_| *self.obeys_former_layout);
+        former.chain([&self.layout]).any(|layout| layout.cell_of(cluster).is_some())
     }
 
     pub(crate) fn status(&self) -> CopyStatus {

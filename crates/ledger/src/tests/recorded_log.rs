@@ -174,9 +174,14 @@ fn history() -> Vec<Command> {
     for digest in [1, 2] {
         cluster.apply(Command::RecordEmbeddingModel("mini".into(), [digest; 32]));
     }
-    let access = protocol::PeerAccess { privacy: Privacy::Trusted, ..protocol::PeerAccess::FULL };
-    cluster.apply(Command::SetAnchorAccess(AnchorId(0), access));
-    cluster.apply(Command::SetCellsAccess([(protocol::ClusterId(7), access)].into()));
+    let chosen = protocol::AccessChoice { privacy: Some(Privacy::Trusted), weights: None };
+    let (own, other) = (protocol::RevisedChoice::default().with(chosen), protocol::ClusterId(7));
+    let (cells, choices) = ([(other, chosen.into())].into(), [(other, own)].into());
+    cluster.apply(Command::MergeAccess(crate::state::AccessNews { own, cells, choices }));
+    for access in [chosen.into(), protocol::PeerAccess::FULL] {
+        let departed = crate::state::Departed { cells: [other].into(), ..Default::default() };
+        cluster.apply(Command::SetAnchorAccess(AnchorId(0), access, departed));
+    }
 
     cluster.log_some_usage();
     cluster.list_some_terminals();

@@ -13,7 +13,9 @@ use crate::export::Export;
 use crate::history::WriteId;
 use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
-use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, PeerAccess, Privacy, StreamId};
+use crate::{
+    AccountId, AnchorId, CellChoices, CellId, ChatId, ClusterId, PeerAccess, Privacy, StreamId,
+};
 
 /// A message from the directory to any anchor of a cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +54,10 @@ pub enum CellRequest {
     PeerAccess {
         /// What the cells that are answering say now.
         heard: BTreeMap<ClusterId, PeerAccess>,
-        /// What the directory last recorded of cells that are silent, or have left.
-        remembered: BTreeMap<ClusterId, PeerAccess>,
+        /// The directory's record of what operators have chosen.
+        choices: CellChoices,
+        /// Whether that includes the records of every cell.
+        is_complete: bool,
     },
     /// Asks for the daily totals from this sheet on, from link version 15. Answered by [`CellReply::Usage`].
     Usage(SheetId),
@@ -144,8 +148,8 @@ pub enum CellReply {
     Leases(LeaseReport),
     /// Why there is no answer. A change may still be made.
     Failed(String),
-    /// What the cell's own anchors let peers have, if that is known.
-    PeerAccess(Option<PeerAccess>),
+    /// What the cell's own anchors let peers have, if that is known, and its record of what operators have chosen.
+    PeerAccess(Option<PeerAccess>, CellChoices),
     /// The first of those sheets, and the day for which the cell is now counting.
     Usage(Sheets, Day),
     /// The anchor's model.
