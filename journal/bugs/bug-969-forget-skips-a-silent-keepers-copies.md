@@ -7,7 +7,12 @@ An independent check of the cells found it. A cell and the directory were lost. 
 `hand_over::forget` calls `spare_copies::recover` only for the cells that answer, and the later import of a cell does not read its copies.
 
 ## Fix
-No fix has been tried yet.
+Every cell's copies are read before the directory answers a gateway. `cells forget` reads those of the cells that have been imported, and a later import reads the rest. Each step commits only if the layout has not changed since it looked, so they cannot miss each other.
+
+Making `forget` wait for every other cell would have been simpler, but two lost cells would then each wait for the other.
+
+## Cost
+`forget` of an unread cell fails while a cell that has been read is silent. It names that cell, which can be started or forgotten first.
 
 ## Test
-`a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten` shows it, and is expected to fail.
+`a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten` and `a_cell_is_not_forgotten_unread_while_one_that_has_been_read_is_silent`.

@@ -74,6 +74,23 @@ impl CellLinks {
         self.ledger.change_directory(command).await
     }
 
+    /// The same, unless the layout has changed since it was `layout`. Returns whether the change was made.
+    pub(crate) async fn change_at(
+        &self,
+        layout: &Layout,
+        mut command: DirectoryCommand,
+    ) -> Result<bool, CellsError> {
+        if self.ledger.version() >= 21 {
+            command = DirectoryCommand::AtRevision(layout.revision, command.into());
+        }
+        let outcome = self.change(command).await;
+        let has_changed = self.ledger.directory().layout.revision != layout.revision;
+        match outcome {
+            Err(CellsError::Importing) if has_changed && !self.is_superseded() => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     pub(crate) async fn status(&self, cell: &CellDescription) -> Result<CellStatus, Failure> {
         status_in(self.ask(cell, CellRequest::Status).await?)
     }

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use ledger::DirectoryCommand;
+use ledger::{DirectoryCommand, DirectoryView};
 use protocol::CellId;
 use protocol::cells::enrolment::{CellUpdate, Records};
-use protocol::cells::operating::CellChange;
+use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Stage};
 use protocol::usage::in_parts;
 
-use crate::cell_links::{CellLinks, Failure};
+use crate::cell_links::{CellLinks, Failure, promptly};
 use crate::{copies, spare_copies, usage};
 
 /// Forgets a cell that is leaving and has no replies left.
@@ -41,19 +41,21 @@ pub(crate) async fn forget(
             Takers::find(cells, id, &[Stage::Serving, Stage::Draining, Stage::Joining]).await?
         }
     };
-    let view = ledger.directory();
-    if view.unread.contains(&id) {
-        ledger.note_lost_chats(id).await?;
-        for keeper in takers.chosen.values() {
-            spare_copies::recover(cells, id, keeper).await?;
+    loop {
+        let view = ledger.directory();
+        if view.unread.contains(&id) {
+            ledger.note_lost_chats(id).await?;
+            takers.recover_claims(id, &view).await?;
+        }
+        if view.layout.stage(id).is_some_and(|stage| stage != Stage::Joining) {
+            usage::note_gap(cells, id, takers.chosen.values()).await?;
+        }
+        // Clients are told that the cell's replies are erased as soon as the change is committed.
+        takers.give_records_without(Some(id)).await?;
+        if cells.change_at(&view.layout, DirectoryCommand::Change(id, change)).await? {
+            break;
         }
     }
-    if view.layout.stage(id).is_some_and(|stage| stage != Stage::Joining) {
-        usage::note_gap(cells, id, takers.chosen.values()).await?;
-    }
-    // Clients are told that the cell's replies are erased as soon as the change is committed.
-    takers.give_records_without(Some(id)).await?;
-    cells.change(DirectoryCommand::Change(id, change)).await?;
     // A gateway that can still reach the cell may have sent it more requests meanwhile.
     takers.give_records_without(Some(id)).await?;
     for taker in takers.chosen.values() {
@@ -88,6 +90,20 @@ impl<'a> Takers<'a> {
         });
         let chosen = BTreeMap::from_iter(able.map(|(id, cell)| (id, cell.description)));
         if chosen.is_empty() { Err(Failure::NoTaker) } else { Ok(Self { cells, chosen }) }
+    }
+
+    /// Takes in the copies of the claims on `lost` from every cell that has been read.
+    async fn recover_claims(&self, lost: CellId, view: &DirectoryView) -> Result<(), Failure> {
+        for (&id, keeper) in &view.layout.cells {
+            if view.imported.contains(&id) {
+                if !self.chosen.contains_key(&id) {
+                    let status = promptly(self.cells.status(&keeper.description)).await;
+                    status.or(Err(CellsError::KeeperSilent(id)))?;
+                }
+                spare_copies::recover(self.cells, |it| it == lost, &keeper.description).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives them what the directory knows of `lost`, and of the cells that it has forgotten.

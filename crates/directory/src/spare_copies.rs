@@ -142,10 +142,13 @@ async fn commit(
     Ok(())
 }
 
-/// Has the directory take in the claims on a `lost` cell of which `keeper` has copies.
+/// Has the directory take in the claims on lost cells of which `keeper` has copies.
+///
+/// Each keeper is asked about each lost cell: when that is forgotten, or else when the keeper is read later.
+/// Both steps change the layout, and are repeated if it changed meanwhile, so neither can miss the other.
 pub(crate) async fn recover(
     cells: &CellLinks,
-    lost: CellId,
+    is_lost: impl Fn(CellId) -> bool,
     keeper: &CellDescription,
 ) -> Result<(), Failure> {
     let mut first = 0;
@@ -157,9 +160,12 @@ pub(crate) async fn recover(
         };
         let Some(&(last, _)) = copies.last() else { return Ok(()) };
         first = last + 1;
-        let of_lost = |(_, (stream, cell, account))| (cell == lost).then_some((stream, account));
-        let streams = Vec::from_iter(copies.into_iter().filter_map(of_lost));
-        if !streams.is_empty() {
+        let mut by_cell = BTreeMap::<_, Vec<_>>::new();
+        for (_, (stream, cell, account)) in copies {
+            by_cell.entry(cell).or_default().push((stream, account));
+        }
+        by_cell.retain(|&cell, _| is_lost(cell));
+        for (lost, streams) in by_cell {
             cells.change(DirectoryCommand::ImportRecords(lost, Records::Streams(streams))).await?;
         }
     }

@@ -13,11 +13,12 @@ use ledger::{DirectoryCommand, DirectoryView, Ledger};
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Layout, Stage};
+use protocol::holdings::LOST_CHATS;
 use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
 
 use crate::cell_links::{CellLinks, Failure};
-use crate::{copies, hand_over, model_names, peer_access, rollback};
+use crate::{copies, hand_over, model_names, peer_access, rollback, spare_copies};
 
 /// How often each cell is asked for its status, if the layout does not change.
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -129,9 +130,21 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     let (mut records, former_layout, export) = cells.inventory(cell).await?;
     records.retain(|it| !matches!(it, Records::Usage(_) | Records::Terminals(_)));
     commands.extend(records.into_iter().map(|it| DirectoryCommand::ImportRecords(id, it)));
-    commands.push(DirectoryCommand::FinishImport { cell: id, former_layout, export });
     for command in commands {
         cells.change(command).await?;
+    }
+    let finish =
+        DirectoryCommand::FinishImport { cell: id, former_layout: former_layout.clone(), export };
+    loop {
+        let layout = cells.ledger.directory().layout;
+        // This record is made whenever a cell is forgotten unread.
+        if cells.ledger.private_chat(LOST_CHATS).is_some() {
+            let is_lost = |id| former_layout.iter().chain([&layout]).any(|it| it.has_forgotten(id));
+            spare_copies::recover(cells, is_lost, cell).await?;
+        }
+        if cells.change_at(&layout, finish.clone()).await? {
+            break;
+        }
     }
     tracing::info!("read the records of {id}");
     Ok(())

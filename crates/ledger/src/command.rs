@@ -185,6 +185,8 @@ pub enum DirectoryCommand {
     NameModel(CellId, NamedModel, Permission),
     /// An `Add` that fails if another model has the name of the cluster's.
     AddWithModel(CellDescription, Option<CopyStatus>, NamedModel),
+    /// Applies a command only if the layout still has this revision.
+    AtRevision(u64, Box<DirectoryCommand>),
 }
 
 /// A change to one lease.

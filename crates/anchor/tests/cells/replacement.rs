@@ -236,10 +236,8 @@ fn a_first_question_stays_private_after_a_double_loss_although_no_second_cell_to
     assert_eq!(privacy, "private", "the private question ran as open");
 }
 
-#[test]
-#[should_panic(expected = "the key got a second reply")]
-fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten()
-{
+/// A service whose second cell has answered [`private_turn`] and is lost. A third has the copy of the claim.
+fn with_a_third_cell_as_keeper() -> Service {
     let mut service = with_gateways(Service::apart());
     // A claim's copy goes to the next cell, so this one keeps those of the second.
     service.add_third_cell();
@@ -254,6 +252,30 @@ fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_
         sleep(Duration::from_secs(1)).await;
     });
     service.cut_power(nodes(1));
+    service
+}
+
+#[test]
+fn a_cell_is_not_forgotten_unread_while_one_that_has_been_read_is_silent() {
+    let mut service = with_a_third_cell_as_keeper();
+    service.replace_directory(0);
+    service.run(eventually(async || {
+        (insist(SUCCESSOR, CellsRequest::List).await.awaited == [CellId(1)]).then_some(())
+    }));
+    service.cut_power(nodes(THIRD_CELL));
+    assert_eq!(
+        service.run(operate_at(SUCCESSOR, FORGET)),
+        Err(CellsError::KeeperSilent(CellId(2)))
+    );
+    service.restart(nodes(THIRD_CELL));
+    service.run(insist(SUCCESSOR, FORGET));
+    assert_eq!(service.run(async { private_turn().insist(0).await.status }), 410);
+}
+
+#[test]
+fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten()
+{
+    let mut service = with_a_third_cell_as_keeper();
     service.cut_power(nodes(THIRD_CELL));
     service.replace_directory(0);
     service.run(insist(SUCCESSOR, FORGET));

@@ -176,7 +176,14 @@ impl Parts {
             DirectoryCommand::Under(generation, _) if generation != directory.generation() => {
                 return Outcome::CellsChanged(Err(CellsError::Importing));
             }
-            DirectoryCommand::Under(_, command) => return self.change_directory(*command),
+            DirectoryCommand::AtRevision(revision, _)
+                if revision != directory.layout().revision =>
+            {
+                return Outcome::CellsChanged(Err(CellsError::Importing));
+            }
+            DirectoryCommand::Under(_, command) | DirectoryCommand::AtRevision(_, command) => {
+                return self.change_directory(*command);
+            }
             DirectoryCommand::Begin { ledger, replaced } => {
                 directory.begin(ledger, replaced, version)
             }

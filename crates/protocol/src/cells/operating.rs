@@ -142,6 +142,12 @@ pub enum CellsError {
          the loss with `draftmesh anchors choose NUMBER --directory`"
     )]
     RolledBack,
+    /// This cell does not answer, and may have the only copies of a lost cell's claims.
+    #[error(
+        "{0} may have the only record of the lost cell's idempotency keys, and does not answer; start it, \
+         or forget it first"
+    )]
+    KeeperSilent(CellId),
 }
 
 impl CellsError {
@@ -154,6 +160,7 @@ impl CellsError {
             | Self::HasErasedReplies(_)
             | Self::NameTaken(_)
             | Self::RolledBack
+            | Self::KeeperSilent(_)
                 if version < 15 =>
             {
                 Self::Unreachable(self.to_string())
