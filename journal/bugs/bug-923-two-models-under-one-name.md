@@ -7,7 +7,7 @@ An independent check of the operator's tools added a cell with another model und
 Cells were compared by their models' names only.
 
 ## Fix
-The directory compares fingerprints when a cluster is added, and again before it lets it serve. `draftmesh model` compares the cells that it leaves alone. A change of model to a file of the same name still gives either model until the last cell has changed, as `default` does.
+The directory compares fingerprints when a cluster is added, and again before it lets it serve. `draftmesh model` compares the cells that it leaves alone. A change of model to a file of the same name is [bug 1010](bug-1010-one-name-gives-two-models-during-a-change.md).
 
 ## Cost
 A new cell waits while every cell of its name is down, until one returns or all are forgotten.

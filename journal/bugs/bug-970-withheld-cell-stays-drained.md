@@ -7,7 +7,10 @@ An independent check of the cells found it. A cell was drained because it had ot
 Only the directory's `Models::withheld` says why the cell was drained, and a new generation starts without that. It inherits the stage from the cells, and takes it for an operator's order.
 
 ## Fix
-No fix has been tried yet.
+The directory has the cell commit why it is drained, and a new generation reads that before it imports the cell. The note is cleared when the cell is resumed, or an operator drains it. The layout would have been the natural place, but release 0.2.0 must be able to read that.
+
+## Cost
+One commit in the cell at each such change.
 
 ## Test
-`a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_directory_was_replaced` shows it, and is expected to fail.
+`a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_directory_was_replaced`.

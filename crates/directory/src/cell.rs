@@ -95,10 +95,7 @@ async fn answer(
             let rows = ledger.inventory(generation).await?.terminals_after(last);
             CellReply::Records(Records::Terminals(rows))
         }
-        CellRequest::Model => {
-            let (model, permission) = ledger.named_model();
-            CellReply::Model(model, permission)
-        }
+        CellRequest::Model => CellReply::Model(ledger.model_report()),
         CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
         CellRequest::Claims(first) => {
             CellReply::Claims(ledger.inventory(generation).await?.claim_copies(first))

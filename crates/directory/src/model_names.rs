@@ -6,11 +6,12 @@
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use protocol::CellId;
-use protocol::cells::enrolment::{CellReply, CellRequest, CellUpdate, NamedModel, Permission};
+use protocol::cells::enrolment::{CellReply, CellRequest, CellUpdate, ModelReport};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
+use crate::copies;
 
 /// Has the directory record the model that a cell has now, and tells the cell if it may serve that.
 pub(crate) async fn settle(
@@ -21,22 +22,37 @@ pub(crate) async fn settle(
     if cells.ledger.version() < 21 {
         return Err(Failure::Outdated);
     }
-    let (model, permission) = model_of(cells, cell).await?;
-    if cells.ledger.permitted_model(id).as_ref() != Some(&model) {
-        cells.change(DirectoryCommand::NameModel(id, model.clone(), permission)).await?;
+    let report = model_of(cells, cell).await?;
+    let permitted = || cells.ledger.permitted_model(id).filter(|(it, _)| *it == report.model);
+    let named = match permitted().is_none() || cells.ledger.directory().withheld.contains(&id) {
+        true => cells.change(DirectoryCommand::NameModel(id, report.clone())).await,
+        false => Ok(()),
+    };
+    // Until every cell has been read, what this one has from a former directory is the better record.
+    let view = cells.ledger.directory();
+    if view.unread.is_empty() {
+        if let Some((model, rivals)) = permitted()
+            && report.rivals.as_ref() != Some(&rivals)
+        {
+            cells.commit(cell, CellUpdate::PermitModel(model, rivals)).await?;
+        }
+        let is_withheld = view.withheld.contains(&id);
+        if report.is_withheld && !is_withheld && view.imported.contains(&id) {
+            copies::send(cells, cell).await?;
+        }
+        if report.is_withheld != is_withheld {
+            cells.commit(cell, CellUpdate::NoteWithheld(is_withheld)).await?;
+        }
     }
-    if permission != Permission::Granted {
-        cells.commit(cell, CellUpdate::PermitModel(model)).await?;
-    }
-    Ok(())
+    Ok(named?)
 }
 
 pub(crate) async fn model_of(
     cells: &CellLinks,
     cell: &CellDescription,
-) -> Result<(NamedModel, Permission), Failure> {
+) -> Result<ModelReport, Failure> {
     match cells.ask(cell, CellRequest::Model).await? {
-        CellReply::Model(model, permission) => Ok((model, permission)),
+        CellReply::Model(report) => Ok(report),
         _ => Err(Failure::WrongReply),
     }
 }
@@ -62,7 +78,7 @@ async fn clash(
 ) -> Result<bool, Failure> {
     let ask = |cell| promptly(model_of(cells, cell));
     match tokio::try_join!(ask(one), ask(other)) {
-        Ok(((model, _), (others, _))) => Ok(model.name == others.name && model != others),
+        Ok((one, other)) => Ok(one.model.clashes_with(&other.model)),
         // An earlier release tells only of its vocabulary.
         Err(Failure::Outdated) => Ok(one.peers.vocabulary != other.peers.vocabulary),
         Err(failure) => Err(failure),

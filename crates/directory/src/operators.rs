@@ -62,7 +62,12 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
     {
         return Err(error);
     }
-    cells.change(DirectoryCommand::Change(cell, change)).await
+    cells.change(DirectoryCommand::Change(cell, change)).await?;
+    // A later directory would otherwise resume the cell by itself. The leader tells it if this fails.
+    if let Some(listed) = view.layout.cells.get(&cell).filter(|_| view.withheld.contains(&cell)) {
+        _ = promptly(model_names::settle(cells, cell, &listed.description)).await;
+    }
+    Ok(())
 }
 
 /// The status of the cluster that `anchors` belong to. Those that answer must all be in the same one.
@@ -123,8 +128,8 @@ async fn add(
         }
     }
     let command = match promptly(model_names::model_of(cells, &description)).await {
-        Ok((model, _)) if cells.ledger.version() >= 21 => {
-            DirectoryCommand::AddWithModel(description, enrolled, model)
+        Ok(report) if cells.ledger.version() >= 21 => {
+            DirectoryCommand::AddWithModel(description, enrolled, report.model)
         }
         _ => DirectoryCommand::Add { description, enrolled },
     };

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
-use protocol::cells::enrolment::{CellUpdate, CopyStatus, NamedModel, Permission, Records};
+use protocol::cells::enrolment::{CellUpdate, CopyStatus, ModelReport, NamedModel, Records};
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
@@ -182,7 +182,7 @@ pub enum DirectoryCommand {
         replaced: Vec<u64>,
     },
     /// Records which model a cell has, or drains the cell if another model has that name.
-    NameModel(CellId, NamedModel, Permission),
+    NameModel(CellId, ModelReport),
     /// An `Add` that fails if another model has the name of the cluster's.
     AddWithModel(CellDescription, Option<CopyStatus>, NamedModel),
     /// Applies a command only if the layout still has this revision.

@@ -1,10 +1,12 @@
 //! A cell that is restarted with other weights, under the name that it had.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use protocol::CellId;
 use protocol::cells::Stage;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::client::*;
@@ -61,7 +63,6 @@ fn a_cell_with_other_weights_serves_neither_without_the_directory_nor_under_its_
 }
 
 #[test]
-#[should_panic(expected = "the cell stayed drained")]
 fn a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_directory_was_replaced() {
     let mut service = changing_weights();
     restart(&mut service, 1);
@@ -79,4 +80,39 @@ fn a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_director
     });
     assert_eq!(layout.stage(CellId(0)), Some(Stage::Serving));
     assert_eq!(layout.stage(CellId(1)), Some(Stage::Serving), "the cell stayed drained");
+}
+
+/// The cells that answer requests for `model`, with idempotency keys and without.
+async fn cells_serving(model: &str) -> Vec<u16> {
+    let mut cells = BTreeSet::new();
+    for chat in 0..12 {
+        let request = Request::chat(chat).with(json!({"model": model}));
+        cells.insert(request.send(0).await.cell());
+        cells.insert(
+            request.keyed(turmoil::sim_elapsed().unwrap().as_millis()).send(0).await.cell(),
+        );
+    }
+    cells.into_iter().collect()
+}
+
+#[test]
+fn while_a_model_is_replaced_by_a_namesake_the_name_gives_the_old_one_until_none_serves_it() {
+    let mut service = with_gateways(Service::with(Setup {
+        restarts_with_other_weights: true,
+        adjust: Some(|_, settings| settings.ledger.changeable_model = true),
+        ..Setup::default()
+    }));
+    service.run(change(1, CellChange::Drain));
+    restart(&mut service, 1);
+    service.run(change(1, CellChange::Resume));
+    assert_eq!(service.run(cells_serving("stand-in")), [0], "one name gave two models");
+
+    service.replace_directory(1);
+    service.run(async {
+        Request::chat(0).keyed("a").insist(0).await;
+        assert_eq!(cells_serving("stand-in").await, [0]);
+        assert_eq!(cells_serving("default").await, [0, 1]);
+        insist(SUCCESSOR, CellsRequest::Change(CellId(0), CellChange::Drain)).await;
+        assert_eq!(cells_serving("stand-in").await, [1]);
+    });
 }

@@ -181,7 +181,7 @@ impl Service {
         let cell = candidates.best(&self.cells_now()).and_then(Result::ok).filter(|_| !resuming);
         let mut claim = ClaimRequest { stream, cell, fenced: None };
         let mut fenced_by = None;
-        for _ in 0..MOST_REROUTES + self.cells_now().layout.cells.len() {
+        for _ in 0..MOST_REROUTES + 2 * self.cells_now().layout.cells.len() {
             let route = self.route(RouteRequest { account, claim: Some(claim), turn }).await;
             let (cell, routing) = match route.map(Route::destination) {
                 Ok(Some(destination)) => destination,

@@ -31,6 +31,8 @@ pub struct DirectoryView {
     pub unread: Vec<CellId>,
     /// A cell has seen commits that it lacks, so all of them count as unread.
     pub is_rolled_back: bool,
+    /// The cells that are drained only because another model has their model's name.
+    pub withheld: BTreeSet<CellId>,
     /// How many claims are held.
     pub claims: u64,
     /// The number that the next claim will get.
@@ -49,6 +51,7 @@ impl Ledger {
             imported: directory.imported().clone(),
             unread: directory.unread().collect(),
             is_rolled_back: directory.is_rolled_back(),
+            withheld: directory.withheld().clone(),
             claims: directory.claims().len() as u64,
             next_claim: directory.claims().next_number(),
             usage_copied_until: directory.usage_copied_until().clone(),
@@ -78,9 +81,10 @@ impl Ledger {
         self.change_directory(DirectoryCommand::AcceptLoss { nonce, replaced }).await
     }
 
-    /// The model that the directory lets a cell serve, if it has recorded one.
-    pub fn permitted_model(&self, cell: CellId) -> Option<NamedModel> {
-        self.local.state().directory()?.permitted_model(cell).cloned()
+    /// The model that the directory lets a cell serve, if it has recorded one, and the cells to which it must
+    /// leave that model's name.
+    pub fn permitted_model(&self, cell: CellId) -> Option<(NamedModel, BTreeSet<CellId>)> {
+        self.local.state().directory()?.permitted_model(cell)
     }
 
     /// The record of a chat, if it has been stricter than its key.

@@ -4,7 +4,7 @@ use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use protocol::cells::enrolment::{
-    CellStatus, CellUpdate, ClaimCopy, NamedModel, Permission, Records,
+    CellStatus, CellUpdate, ClaimCopy, ModelReport, NamedModel, Permission, Records,
 };
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
@@ -122,16 +122,20 @@ impl Ledger {
     }
 
     /// This anchor's model, and whether its cell may serve that.
-    pub fn named_model(&self) -> (NamedModel, Permission) {
+    pub fn model_report(&self) -> ModelReport {
         let (model, state) = (self.own_model(), self.local.state());
-        let permission = match state.enrolment().and_then(|it| it.permitted_model.as_ref()) {
-            Some(permitted) if *permitted == model => Permission::Granted,
-            Some(it) if it.name == model.name && self.settings.changeable_model => {
-                Permission::Replaced
-            }
-            _ => Permission::Lacking,
+        let enrolment = state.enrolment();
+        let permitted = enrolment.and_then(|it| it.permitted_model.as_ref());
+        let rivals = enrolment.filter(|_| permitted == Some(&model)).map(|it| (*it.rivals).clone());
+        let has_name = permitted.is_some_and(|it| it.name == model.name);
+        let permission = match &rivals {
+            Some(rivals) if rivals.is_empty() => Permission::Granted,
+            Some(_) => Permission::Replaced,
+            None if has_name && self.settings.changeable_model => Permission::Replaced,
+            None => Permission::Lacking,
         };
-        (model, permission)
+        let is_withheld = enrolment.is_some_and(|it| *it.is_withheld);
+        ModelReport { model, permission, rivals, is_withheld }
     }
 
     fn own_model(&self) -> NamedModel {

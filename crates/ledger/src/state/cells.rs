@@ -79,8 +79,12 @@ impl Parts {
                 self.enrolment.as_mut().filter(is_own)?;
                 self.take_over(records);
             }
-            CellUpdate::PermitModel(model) => {
-                *self.enrolment.as_mut().filter(is_own)?.permitted_model = Some(model);
+            CellUpdate::PermitModel(model, rivals) => {
+                let enrolment = self.enrolment.as_mut().filter(is_own)?;
+                (*enrolment.permitted_model, *enrolment.rivals) = (Some(model), rivals);
+            }
+            CellUpdate::NoteWithheld(is_withheld) => {
+                *self.enrolment.as_mut().filter(is_own)?.is_withheld = is_withheld;
             }
             CellUpdate::KeepClaims(claims, life) => {
                 let copies = &mut self.enrolment.as_mut().filter(is_own)?.claim_copies;
@@ -201,8 +205,8 @@ impl Parts {
                 let added = directory.add_with_model(description, enrolled, model, version);
                 return Outcome::CellsChanged(added);
             }
-            DirectoryCommand::NameModel(cell, model, permission) => {
-                return Outcome::CellsChanged(directory.name_model(cell, model, permission));
+            DirectoryCommand::NameModel(cell, report) => {
+                return Outcome::CellsChanged(directory.name_model(cell, report));
             }
             // A cell that has yet to be read may know of later orders, which would undo this one.
             DirectoryCommand::Change(_, change)

@@ -3,6 +3,7 @@
 mod claim_copies;
 mod leases;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use protocol::cells::enrolment::{CopyStatus, NamedModel};
@@ -38,6 +39,10 @@ pub(crate) struct Enrolment {
     last_write: Since<21, WriteId>,
     /// The model that a directory last let the cell serve. One of an earlier release says nothing of that.
     pub(crate) permitted_model: Since<21, Option<NamedModel>>,
+    /// The cells that still have the model which that one replaces, under the same name.
+    pub(crate) rivals: Since<21, BTreeSet<CellId>>,
+    /// The cell is drained only because another model has its model's name.
+    pub(crate) is_withheld: Since<21, bool>,
     pub(crate) claim_copies: Since<21, ClaimCopies>,
 }
 
@@ -65,10 +70,12 @@ impl Enrolment {
         let layouts = former.former_layout.iter().chain(latest);
         let former_layout =
             layouts.max_by_key(|it| (it.verified().next_cell, it.revision)).cloned();
-        let Self { permitted_model, claim_copies, .. } = former.clone();
+        let Self { permitted_model, rivals, is_withheld, claim_copies, .. } = former.clone();
         let new = Self {
             former_layout,
             permitted_model,
+            rivals,
+            is_withheld,
             claim_copies,
             ..Self::renewed(None, cell, ancestors, layout)?
         };
@@ -114,7 +121,12 @@ impl Enrolment {
     /// Whether the operator's orders bar a new stream here, whatever claim it has.
     pub(super) fn declines(&self, is_for_default: bool) -> bool {
         let former = self.former_layout.as_ref().filter(|_| *self.obeys_former_layout);
-        self.is_listed_as(former.unwrap_or(&self.layout), |it| {
+        let layout = former.unwrap_or(&self.layout);
+        if !is_for_default && self.rivals.iter().any(|&it| layout.stage(it) == Some(Stage::Serving))
+        {
+            return true;
+        }
+        self.is_listed_as(layout, |it| {
             matches!(it.stage, Stage::Draining | Stage::Leaving) || is_for_default && !it.is_default
         })
     }
@@ -185,8 +197,11 @@ impl Checksummed for Enrolment {
             last_write,
             claim_copies,
             permitted_model,
+            rivals,
+            is_withheld,
         } = self;
-        let heard = (export_revision, obeys_former_layout, last_write, permitted_model);
+        let model = (permitted_model, rivals, is_withheld);
+        let heard = (export_revision, obeys_former_layout, last_write, model);
         checksum(&(cell, generation, floor, leases.revision, claim_copies.next_number, heard))
     }
 }

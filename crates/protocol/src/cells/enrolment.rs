@@ -1,6 +1,6 @@
 //! What the directory and a cell say to each other. Each request can be repeated without harm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use model::Fingerprint;
@@ -96,10 +96,13 @@ pub enum CellUpdate {
     Leases(LeaseUpdate),
     /// Notes the directory's latest write, by which the directory can tell later that it was rolled back.
     NoteWrite(WriteId),
-    /// Lets the cell serve this model under this name, and no other.
-    PermitModel(NamedModel),
+    /// Lets the cell serve this model under this name, and no other. While any of these cells serves, the name
+    /// stands for their model, and the cell takes only requests for `default`.
+    PermitModel(NamedModel, BTreeSet<CellId>),
     /// Keeps copies of other cells' claims for so long, in case one of those is lost together with the directory.
     KeepClaims(Vec<ClaimCopy>, Duration),
+    /// Notes whether the cell is drained only because another model has its model's name.
+    NoteWithheld(bool),
 }
 
 impl CellRequest {
@@ -126,7 +129,10 @@ impl CellUpdate {
             | Self::RaiseFloor(_)
             | Self::TakeOver(_)
             | Self::Leases(_) => 20,
-            Self::NoteWrite(_) | Self::PermitModel(_) | Self::KeepClaims(..) => 21,
+            Self::NoteWrite(_)
+            | Self::PermitModel(..)
+            | Self::NoteWithheld(_)
+            | Self::KeepClaims(..) => 21,
         }
     }
 }
@@ -153,7 +159,7 @@ pub enum CellReply {
     /// The first of those sheets, and the day for which the cell is now counting.
     Usage(Sheets, Day),
     /// The anchor's model.
-    Model(NamedModel, Permission),
+    Model(ModelReport),
     /// The latest write that this generation of the directory has had it note.
     LastWrite(WriteId),
     /// The cell has made no change, since its ledger's version is too early for that.
@@ -169,6 +175,26 @@ pub struct NamedModel {
     pub name: String,
     /// The model.
     pub fingerprint: Fingerprint,
+}
+
+impl NamedModel {
+    /// Whether the two are different models with one name.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        self.name == other.name && self.fingerprint != other.fingerprint
+    }
+}
+
+/// What an anchor says of its model. A new directory learns from it what the former one had decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ModelReport {
+    /// The model.
+    pub model: NamedModel,
+    /// Whether the cell may serve it.
+    pub permission: Permission,
+    /// As in [`CellUpdate::PermitModel`], if the cell has had one for this model.
+    pub rivals: Option<BTreeSet<CellId>>,
+    /// As in [`CellUpdate::NoteWithheld`].
+    pub is_withheld: bool,
 }
 
 /// Whether a cell has a directory's leave to serve its model.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use protocol::CellId;
-use protocol::cells::enrolment::{CopyStatus, NamedModel, Permission};
+use protocol::cells::enrolment::{CopyStatus, ModelReport, NamedModel, Permission};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
 use serde::{Deserialize, Serialize};
@@ -17,11 +17,36 @@ pub(super) struct Models {
     permitted: BTreeMap<CellId, NamedModel>,
     /// The cells that are drained only because another model has their model's name.
     withheld: BTreeSet<CellId>,
+    /// The cells whose models `draftmesh model` has replaced. A name stays with the former model until no cell
+    /// serves that.
+    replaced: BTreeSet<CellId>,
+}
+
+impl Models {
+    /// The cells to which this one must leave its model's name.
+    fn rivals(&self, cell: CellId) -> BTreeSet<CellId> {
+        let own = self.permitted.get(&cell).filter(|_| self.replaced.contains(&cell));
+        let rivals = self.permitted.iter().filter(|&(id, other)| {
+            own.is_some_and(|it| it.clashes_with(other))
+                && (*id < cell || !self.replaced.contains(id))
+        });
+        rivals.map(|(&id, _)| id).collect()
+    }
+
+    fn end_replacements(&mut self) {
+        self.replaced =
+            self.replaced.iter().copied().filter(|&it| !self.rivals(it).is_empty()).collect();
+    }
 }
 
 impl Directory {
-    pub(crate) fn permitted_model(&self, cell: CellId) -> Option<&NamedModel> {
-        self.models.verified().permitted.get(&cell)
+    pub(crate) fn permitted_model(&self, cell: CellId) -> Option<(NamedModel, BTreeSet<CellId>)> {
+        let models = self.models.verified();
+        Some((models.permitted.get(&cell)?.clone(), models.rivals(cell)))
+    }
+
+    pub(crate) fn withheld(&self) -> &BTreeSet<CellId> {
+        &self.models.verified().withheld
     }
 
     pub(in crate::state) fn add_with_model(
@@ -34,7 +59,7 @@ impl Directory {
         let (cluster, next) = (description.cluster, self.layout.next_cell);
         // A directory that is not whole may be given a cell that serves already.
         if self.is_whole() && self.layout.cell_of(cluster).is_none() {
-            self.check_name(&model)?;
+            self.check_name(&model, Permission::Lacking)?;
         }
         self.add(description, enrolled, version)?;
         if self.layout.stage(next) == Some(Stage::Joining) {
@@ -46,25 +71,32 @@ impl Directory {
     pub(in crate::state) fn name_model(
         &mut self,
         id: CellId,
-        model: NamedModel,
-        permission: Permission,
+        ModelReport { model, permission, is_withheld, .. }: ModelReport,
     ) -> Result<(), CellsError> {
         let stage = self.layout.stage(id).ok_or(CellsError::Unknown(id))?;
+        if is_withheld && self.unread().any(|it| it == id) {
+            self.edit_models(|it| it.withheld.insert(id));
+        }
+        let has_read_all = self.unread().next().is_none();
         // A cell that has yet to be read may have an earlier generation's leave to use the name.
-        if permission == Permission::Lacking && self.unread().next().is_some() {
+        if permission == Permission::Lacking && !has_read_all {
             return Err(CellsError::Importing);
         }
         self.edit_models(|it| it.permitted.remove(&id));
+        if has_read_all {
+            self.edit_models(Models::end_replacements);
+        }
         // A drained cell may have been asked first, as in an upgrade. It must not displace one that serves.
         while stage == Stage::Serving
-            && let Err(CellsError::NameTaken(rival)) = self.check_name(&model)
+            && let Err(CellsError::NameTaken(rival)) = self.check_name(&model, permission)
             && self.layout.stage(rival) == Some(Stage::Draining)
             && permission == Permission::Lacking
         {
             self.edit_models(|it| it.permitted.remove(&rival));
         }
-        let is_being_replaced = permission == Permission::Replaced && stage != Stage::Joining;
-        if !is_being_replaced && let Err(error) = self.check_name(&model) {
+        if permission == Permission::Replaced && stage != Stage::Joining {
+            self.edit_models(|it| it.replaced.insert(id));
+        } else if let Err(error) = self.check_name(&model, permission) {
             if stage == Stage::Serving {
                 self.edit_models(|it| it.withheld.insert(id));
                 self.set_stage(id, Stage::Draining);
@@ -72,7 +104,10 @@ impl Directory {
             return Err(error);
         }
         self.edit_models(|it| it.permitted.insert(id, model));
-        if self.edit_models(|it| it.withheld.remove(&id)) {
+        if has_read_all
+            && self.edit_models(|it| it.withheld.remove(&id))
+            && stage == Stage::Draining
+        {
             self.set_stage(id, Stage::Serving);
         }
         Ok(())
@@ -86,10 +121,11 @@ impl Directory {
         }
     }
 
-    fn check_name(&self, model: &NamedModel) -> Result<(), CellsError> {
-        let rival = self.models.verified().permitted.iter().find(|&(&id, other)| {
-            other.name == model.name
-                && other != model
+    fn check_name(&self, model: &NamedModel, permission: Permission) -> Result<(), CellsError> {
+        let models = self.models.verified();
+        let rival = models.permitted.iter().find(|&(&id, other)| {
+            model.clashes_with(other)
+                && !(permission == Permission::Granted && models.replaced.contains(&id))
                 && self.layout.stage(id) != Some(Stage::Leaving)
         });
         rival.map_or(Ok(()), |(&id, _)| Err(CellsError::NameTaken(id)))

@@ -1,7 +1,7 @@
 //! Which model has each name.
 
 use model::Fingerprint;
-use protocol::cells::enrolment::{NamedModel, Permission};
+use protocol::cells::enrolment::{ModelReport, NamedModel, Permission};
 
 use super::*;
 
@@ -16,7 +16,18 @@ impl Cluster {
     }
 
     fn hear_of_model(&mut self, cell: CellId, weights: u8) -> Result<(), CellsError> {
-        self.direct(DirectoryCommand::NameModel(cell, named(weights), Permission::Lacking))
+        self.hear_of(cell, weights, Permission::Lacking)
+    }
+
+    fn hear_of(
+        &mut self,
+        cell: CellId,
+        weights: u8,
+        permission: Permission,
+    ) -> Result<(), CellsError> {
+        let report =
+            ModelReport { model: named(weights), permission, rivals: None, is_withheld: false };
+        self.direct(DirectoryCommand::NameModel(cell, report))
     }
 
     /// Applies each of these commands, for the recorded log.
@@ -25,7 +36,15 @@ impl Cluster {
             _ = self.hear_of_model(cell, weights);
         }
         self.add_with(2, 2).unwrap_err();
-        self.apply(Command::UpdateCell(GENERATION, CellUpdate::PermitModel(named(1))));
+        for weights in [2, 1] {
+            _ = self.hear_of(SECOND_CELL, weights, Permission::Replaced);
+        }
+        for update in [CellUpdate::PermitModel(named(1), [].into()), CellUpdate::NoteWithheld(true)]
+        {
+            self.apply(Command::UpdateCell(GENERATION, update));
+        }
+        let outdated = DirectoryCommand::AtRevision(0, DirectoryCommand::Promote(FIRST).into());
+        self.direct(outdated).unwrap_err();
     }
 }
 
