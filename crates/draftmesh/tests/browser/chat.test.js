@@ -248,7 +248,7 @@ test("a key that was answered with an offer is erased, since a proxy may have se
   assert.equal(await patron.replay(copy), 410);
 });
 
-test("expected to fail: a chat is not called erased while a duplicate's cell cannot be reached", async (t) => {
+test("a chat is not called erased while a duplicate's cell cannot be reached", async (t) => {
   const patron = await arrive(t, 10);
   const copy = await askTwiceAndGetAnOffer(patron);
   let refusals = 0;
@@ -265,8 +265,8 @@ test("expected to fail: a chat is not called erased while a duplicate's cell can
   await until("the page has tried again", () => refusals > soFar + 1);
   assert.equal(await patron.replay(copy), 200);
   const notices = await patron.page.getByText("Your chat has been erased.").count();
-  const check = () => assert.equal(notices, 0, "a chat that can be read was called erased");
-  assert.throws(check, /a chat that can be read was called erased/);
+  assert.equal(notices, 0, "a chat that can be read was called erased");
+  await patron.sees("The library’s servers will erase it by themselves.");
 });
 
 test("a reply that ends with an error says so, and is not asked for again", async (t) => {

@@ -41,7 +41,7 @@ export const eraser = {
     unerased.write(waiting.length ? waiting : null);
   },
 
-  /** Resolves once those waiting are erased: to false if the gateway no longer took the credential. */
+  /** Resolves to true once those waiting are erased, or to false if the patron cannot wait for that. */
   async drain() {
     const outcomes = this.waiting.map((stream) => {
       if (!this.outcomes.has(stream)) {
@@ -59,7 +59,7 @@ export const eraser = {
   async persist(stream, report) {
     let status;
     while ((status = await erase(stream.credential, stream.key)) !== 204 && status !== 401) {
-      if (stream.wasRefused && status === 503) report(true);
+      if (stream.wasRefused && status === 503) report(false);
       await sleep(1000);
     }
     this.keep(this.waiting.filter((other) => other !== stream));
