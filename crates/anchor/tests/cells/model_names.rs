@@ -99,12 +99,18 @@ async fn cells_serving(model: &str) -> Vec<u16> {
 fn while_a_model_is_replaced_by_a_namesake_the_name_gives_the_old_one_until_none_serves_it() {
     let mut service = with_gateways(Service::with(Setup {
         restarts_with_other_weights: true,
-        adjust: Some(|_, settings| settings.ledger.changeable_model = true),
+        adjust: Some(|_, settings| {
+            settings.ledger.changeable_model = settings.ledger.seed >= 2 * SEEDS_PER_START
+        }),
         ..Setup::default()
     }));
     service.run(change(1, CellChange::Drain));
-    restart(&mut service, 1);
-    service.run(change(1, CellChange::Resume));
+    // The directory sees only the second start, which leaves the cell as `draftmesh model` would.
+    service.cut_power(nodes(DIRECTORY));
+    (0..2).for_each(|_| restart(&mut service, 1));
+    service.restart(nodes(DIRECTORY));
+    service.run(insist(DIRECTORY, CellsRequest::Change(CellId(1), CellChange::Resume)));
+    service.run(async { Request::chat(0).keyed("back").insist(0).await.cell() });
     assert_eq!(service.run(cells_serving("stand-in")), [0], "one name gave two models");
 
     service.replace_directory(1);

@@ -35,7 +35,7 @@ pub(crate) const SUCCESSOR: u16 = 3;
 /// This group is started only where two cells are too few.
 pub(crate) const THIRD_CELL: u16 = 4;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
-const SEEDS_PER_START: u64 = 10_000;
+pub(crate) const SEEDS_PER_START: u64 = 10_000;
 const POLL: Duration = Duration::from_millis(100);
 
 /// Changes the settings of an anchor of the cell that has this number.
