@@ -9,12 +9,13 @@ The gateway cannot know whether that cell began the stream, so it told the clien
 ## Fix
 A request with no `Idempotency-Key` is started once more in another cell, under a second id. Its client has seen nothing of the first, and would have done the same. A cell in which an anchor still waits for a quorum does not count as lost, or a request that crashes anchors would be taken to a second cell.
 
-Two things cannot change. A keyed request must still get 503, since a cell that is only cut off may be giving its reply to a repeat. And such a cell runs an unkeyed stream to its end, since no cancellation can reach it.
+Two things cannot change. A keyed request must still get 503, since a cell that is only cut off may be giving its reply to a repeat. And such a cell runs an unkeyed stream to its end, since no cancellation can reach it. It did so in version 0.2 too, while its client got 503 and tried again.
 
-**Responses are still open.** They were started again too, but an independent check found that deleting one then left its first attempt's text in the cell that returned. That is worse than a 503, so it was undone.
+A first fix for responses was undone, since an independent check found that deleting one left its first attempt's text in the cell that returned. The id of a second attempt now says which cell had the first, so any gateway erases both.
+Adding digits for that would have made gateways of version 0.2 answer 404, so it takes 32 of the id's 128 random bits.
 
 ## Cost
-The request waits 4 s first.
+The request waits 4 s first. Deleting such a response erases it at once, but gives 503 until its first cell has returned or is forgotten. A gateway that still runs version 0.2 erases only the second attempt.
 
 ## Test
-`a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another`. `a_response_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another` is expected to fail.
+`a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another`, `a_response_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another` and `deleting_a_response_that_was_started_again_erases_its_first_attempt_too`.

@@ -11,6 +11,7 @@ mod models;
 mod names;
 mod opening;
 mod randomness;
+mod second_attempts;
 mod twins;
 mod usage;
 
@@ -28,6 +29,7 @@ pub(crate) use self::cells::Cells;
 pub(crate) use self::locating::Holder;
 pub(crate) use self::names::{Location, StreamName, key_prefix, response_number};
 pub(crate) use self::opening::Opening;
+pub(crate) use self::second_attempts::{Spare, first_cell, first_number, second_number};
 
 use self::candidates::Budget;
 use self::catch_up::{CatchUps, Need};

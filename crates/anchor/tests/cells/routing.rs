@@ -155,13 +155,39 @@ fn a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another()
 }
 
 #[test]
-#[should_panic(expected = "a response was refused")]
 fn a_response_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another() {
     let mut service = serving();
     nodes(1).for_each(|node| service.sim.hold(host(node), gateway(0)));
     service.cut_power(nodes(1));
     let ask = async |number| Request::response(number).send(0).await.status;
     assert_eq!(service.run(join_all((0..12).map(ask))), [200; 12], "a response was refused");
+}
+
+#[test]
+fn deleting_a_response_that_was_started_again_erases_its_first_attempt_too() {
+    let mut service = serving();
+    // The second cell gets the requests, but its answers are lost.
+    nodes(1).for_each(|node| service.sim.partition_oneway(host(node), gateway(0)));
+    let ask = async |number| Request::response(number).send(0).await.id().await;
+    let ids = service.run(join_all((0..12).map(ask)));
+    service.run(async move {
+        let first_attempts = async || {
+            let status = operate(CellsRequest::List).await.unwrap().cells[&CellId(1)].clone();
+            status.map(|it| (it.kept_streams + it.running_streams) as usize).unwrap()
+        };
+        let send_all = async |method: &str, gateway| {
+            let requests =
+                ids.iter().map(|id| Request::new(&format!("{method} /v1/responses/{id}")));
+            join_all(requests.map(async |it| it.send(gateway).await.status)).await
+        };
+        let started_twice = first_attempts().await;
+        assert!(started_twice > 0);
+        assert_eq!(send_all("GET", 1).await, [200; 12]);
+        assert_eq!(send_all("DELETE", 1).await, [200; 12]);
+        assert_eq!(first_attempts().await, 0);
+        let unconfirmed = send_all("DELETE", 0).await.into_iter().filter(|&it| it == 503);
+        assert_eq!(unconfirmed.count(), started_twice);
+    });
 }
 
 #[test]

@@ -84,7 +84,7 @@ pub(crate) async fn create(
     };
     let (reply, head) = match started {
         Ok(reply) => {
-            let (name, opened) = (name.started_in(reply.cell), reply.opened.clone());
+            let (name, opened) = (name.started_as(&reply, caller.id), reply.opened.clone());
             (reply, ResponseHead { name, label, opened })
         }
         // If the request is a repeat, a response that it refers to may have been deleted since the
@@ -194,7 +194,8 @@ pub(crate) struct Deleted {
 #[utoipa::path(delete, path = "/v1/responses/{id}", params(("id" = String, Path)),
     responses((status = OK, body = Deleted)))]
 pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Deleted>, ApiError> {
-    stored.delete().await?;
+    let deleted = stored.delete().await;
+    stored.erase_first_attempt().await.and(deleted)?;
     Ok(Json(Deleted { id: stored.name.to_string(), object: "response", deleted: true }))
 }
 

@@ -2,6 +2,8 @@
 
 use protocol::{CallerId, CellId, StreamId};
 
+use super::Spare;
+
 /// An idempotency key that begins with this, a cell's number and a hyphen belongs to that cell.
 const KEY_PREFIX: &str = "draftmesh-cell-";
 
@@ -11,8 +13,8 @@ pub(crate) struct StreamName {
     pub(crate) location: Location,
     /// The id that the same idempotency key has on the other APIs. Only one of the two may have a stream.
     pub(crate) twin: Option<StreamId>,
-    /// For a request with no idempotency key, the id to start again under if its first cell is lost.
-    pub(crate) spare: Option<StreamId>,
+    /// For a request with no idempotency key, what to start again under if its first cell is lost.
+    pub(crate) spare: Option<Spare>,
 }
 
 /// How a stream's cell is found. A cluster on its own ignores this.
@@ -36,7 +38,7 @@ impl StreamName {
 
     /// The stream of a request with no idempotency key. Both ids must be new.
     pub(crate) fn unkeyed(id: StreamId, spare: StreamId) -> Self {
-        Self { id, location: Location::Any, twin: None, spare: Some(spare) }
+        Self { id, location: Location::Any, twin: None, spare: Some(Spare::Stream(spare)) }
     }
 
     /// The stream of the caller's response that has this number.

@@ -143,7 +143,7 @@ impl Service {
                     candidates.exclude(cell);
                     let has_other = matches!(candidates.best(&self.cells_now()), Some(Ok(_)));
                     let spare = attempt.opening.name.spare.take().filter(|_| has_other);
-                    attempt.opening.request.stream = spare.ok_or(Refusal::Unavailable)?;
+                    attempt.opening.request.stream = spare.ok_or(Refusal::Unavailable)?.after(cell);
                 }
                 Err(refusal) => candidates.leave(cell, refusal, &self.detours)?,
                 placed => return placed,

@@ -4,7 +4,10 @@ use std::fmt;
 
 use protocol::{CallerId, CellId, StreamId};
 
-use crate::service::{Location, Service, StreamName, response_number};
+use crate::service::{
+    Location, Service, Spare, StreamName, first_cell, first_number, response_number, second_number,
+};
+use crate::upstream::Reply;
 
 /// An id has this many hexadecimal digits. If it names its cell, four more follow.
 const DIGITS: usize = 32;
@@ -24,7 +27,11 @@ impl ResponseId {
     /// Makes a response's id. It is the same for every repeat of an idempotency key, and otherwise
     /// new.
     pub(super) fn new(service: &Service, caller: CallerId, idempotency_key: Option<&[u8]>) -> Self {
-        let fresh = || Self { number: service.fresh_id().0, location: Location::Any, twin: None };
+        let fresh = || Self {
+            number: first_number(service.fresh_id().0),
+            location: Location::Any,
+            twin: None,
+        };
         idempotency_key.map_or_else(fresh, |key| Self::keyed(caller, key))
     }
 
@@ -34,21 +41,31 @@ impl ResponseId {
     }
 
     /// The id to give the caller. If nothing else will lead to the response's cell, the id names it.
-    pub(super) fn started_in(self, cell: Option<CellId>) -> Self {
-        match (self.location, cell) {
-            (Location::Any, Some(cell)) => Self { location: Location::Cell(cell), ..self },
-            _ => self,
-        }
+    pub(super) fn started_as(self, reply: &Reply, caller: CallerId) -> Self {
+        let (Location::Any, Some(cell)) = (self.location, reply.cell) else { return self };
+        let seconds = (0..=u16::MAX).map(|lost| second_number(self.number, CellId(lost)));
+        let mut attempts = std::iter::once(self.number).chain(seconds).map(|number| Self {
+            number,
+            location: Location::Cell(cell),
+            twin: None,
+        });
+        attempts.find(|it| it.stream(caller).id == reply.stream).expect("one of them was started")
+    }
+
+    /// The stream that a lost cell may have begun, if the response was then started again in another.
+    pub(super) fn first_attempt(self, caller: CallerId) -> Option<StreamName> {
+        let location = Location::Cell(first_cell(self.number)?);
+        Some(StreamName::of_response(caller, first_number(self.number), location))
     }
 
     pub(super) fn parse(id: &str) -> Option<Self> {
         Self::from_digits(id.strip_prefix("resp_")?)
     }
 
-    /// It has no spare id, since deleting a response that was started again would miss its first attempt.
     pub(super) fn stream(self, caller: CallerId) -> StreamName {
         StreamName {
             twin: self.twin,
+            spare: (self.location == Location::Any).then_some(Spare::Response(caller, self.number)),
             ..StreamName::of_response(caller, self.number, self.location)
         }
     }

@@ -160,6 +160,16 @@ impl StoredResponse {
         Ok(self.gateway.service.erase(self.stream, self.caller).await?)
     }
 
+    /// Erases what a lost cell may have of a response that was started again in another.
+    pub(super) async fn erase_first_attempt(&self) -> Result<(), ApiError> {
+        let Some(first) = self.name.first_attempt(self.caller) else { return Ok(()) };
+        match self.gateway.service.erase(first, self.caller).await {
+            // There has never been such a cell, so the id has this form only by chance.
+            Err(Refusal::Invalid { .. }) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
     /// A reader from the first token, for an answer that holds the reply `whole_copies` times.
     pub(super) async fn reread(
         &self,
