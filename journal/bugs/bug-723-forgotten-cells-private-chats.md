@@ -13,4 +13,4 @@ Only a cell that was removed handed its records over. A forgotten one left them 
 The other cells take all of the directory's private chats, since it does not know where each ran. After the loss of both a cell and the directory, peers draft only first turns for a day.
 
 ## Test
-`a_forgotten_cells_keys_and_private_chats_outlast_the_directory` and `every_continued_chat_is_private_after_a_cell_and_the_directory_are_lost_together`.
+`a_forgotten_cells_keys_and_private_chats_outlast_the_directory` and `every_chat_is_private_after_a_cell_and_the_directory_are_lost_together`.

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use ledger::{DirectoryCommand, DirectoryView};
-use protocol::CellId;
 use protocol::cells::enrolment::{CellUpdate, Records};
 use protocol::cells::operating::{CellChange, CellsError};
-use protocol::cells::{CellDescription, Stage};
+use protocol::cells::{CellDescription, LostClaims, Stage};
 use protocol::usage::in_parts;
+use protocol::{AccountId, CellId};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
 use crate::{copies, spare_copies, usage};
@@ -45,6 +45,7 @@ pub(crate) async fn forget(
         let view = ledger.directory();
         if view.unread.contains(&id) {
             ledger.note_lost_chats(id).await?;
+            note(cells, id, LostClaims::Unknown).await?;
             takers.recover_claims(id, &view).await?;
         }
         if view.layout.stage(id).is_some_and(|stage| stage != Stage::Joining) {
@@ -62,6 +63,15 @@ pub(crate) async fn forget(
         copies::send(cells, taker).await?;
     }
     Ok(())
+}
+
+pub(crate) async fn note(
+    cells: &CellLinks,
+    id: CellId,
+    lost: LostClaims,
+) -> Result<(), CellsError> {
+    let record = Records::Streams(vec![(lost.of(id), AccountId::default())]);
+    cells.change(DirectoryCommand::ImportRecords(id, record)).await
 }
 
 /// Gives a new cell what is known of those before it, if all of them have been forgotten.

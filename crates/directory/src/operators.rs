@@ -5,11 +5,11 @@ use std::slice::from_ref;
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
-use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::{
     CellChange, CellsError, CellsRequest, SecretsOrigin, ServiceStatus,
 };
+use protocol::cells::{LostClaims, Stage};
 use protocol::{Address, CellId, ClusterId};
 
 use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
@@ -34,12 +34,17 @@ async fn answer(
     if !cells.ledger.has_joined() || cells.ledger.catch_up().await.is_err() {
         return Err(CellsError::Unavailable);
     }
-    let (mut added, is_change) = (None, matches!(request, CellsRequest::Change(..)));
+    let (mut added, is_change) =
+        (None, !matches!(request, CellsRequest::List | CellsRequest::Add(_)));
     match request {
         CellsRequest::List => {}
         _ if cells.ledger.directory().is_rolled_back => return Err(CellsError::RolledBack),
         CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
         CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
+        CellsRequest::ForgetAcceptingRepeats(cell) => {
+            hand_over::note(cells, cell, LostClaims::Accepted).await?;
+            change(cells, cell, CellChange::Forget).await?;
+        }
     }
     Ok(survey(cells, added, is_change).await)
 }

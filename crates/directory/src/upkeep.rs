@@ -13,7 +13,7 @@ use ledger::{DirectoryCommand, DirectoryView, Ledger};
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Layout, Stage};
-use protocol::holdings::LOST_CHATS;
+use protocol::holdings::LOST_CELL;
 use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
 
@@ -137,8 +137,7 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
         DirectoryCommand::FinishImport { cell: id, former_layout: former_layout.clone(), export };
     loop {
         let layout = cells.ledger.directory().layout;
-        // This record is made whenever a cell is forgotten unread.
-        if cells.ledger.private_chat(LOST_CHATS).is_some() {
+        if cells.ledger.private_chat(LOST_CELL).is_some() {
             let is_lost = |id| former_layout.iter().chain([&layout]).any(|it| it.has_forgotten(id));
             spare_copies::recover(cells, is_lost, cell).await?;
         }

@@ -12,6 +12,9 @@ use crate::{AccountId, CallerId, ChatId, Privacy, StreamId};
 /// imported and expired as they would have been.
 pub const LOST_CHATS: ChatId = ChatId(u64::MAX);
 
+/// The same for a cell that was forgotten unread. Even a first question may repeat one that was private there.
+pub const LOST_CELL: ChatId = ChatId(u64::MAX - 1);
+
 /// The level of each private chat, and the account that is charged for its record.
 pub type PrivateChats = BTreeMap<ChatId, (Privacy, AccountId)>;
 

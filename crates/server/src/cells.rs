@@ -61,6 +61,12 @@ enum Verb {
         /// Do not ask
         #[arg(long)]
         yes: bool,
+        // It ends half an hour of refusals, and is off because it can give one key two replies. See
+        // journal/bugs/bug-639-forgotten-cells-key-gets-a-second-reply.md.
+        /// If the directory was lost with the cell, take new idempotency keys at once. A repeat of one of the
+        /// cell's may then get a second reply
+        #[arg(long)]
+        accept_repeats: bool,
     },
     /// Have these cells, and no others, answer requests for the model `default`
     Default {
@@ -98,7 +104,9 @@ pub(crate) async fn run(Flags { verb, directory, secrets, wait }: Flags) -> Resu
         Verb::Drain { cell } => changes()?.drain(CellId(cell)).await,
         Verb::Resume { cell } => changes()?.resume(CellId(cell)).await,
         Verb::Remove { cell } => changes()?.remove(CellId(cell)).await,
-        Verb::Forget { cell, yes } => changes()?.forget(CellId(cell), yes).await,
+        Verb::Forget { cell, yes, accept_repeats } => {
+            changes()?.forget(CellId(cell), yes, accept_repeats).await
+        }
         Verb::Default { cells } => {
             changes()?.choose_defaults(&Vec::from_iter(cells.into_iter().map(CellId))).await
         }

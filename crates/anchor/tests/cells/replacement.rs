@@ -14,6 +14,7 @@ use crate::peers::Fleet;
 use crate::service::*;
 
 const FORGET: CellsRequest = CellsRequest::Change(CellId(1), CellChange::Forget);
+const ACCEPT_REPEATS: CellsRequest = CellsRequest::ForgetAcceptingRepeats(CellId(1));
 
 fn private_turn() -> Request {
     Request::chat(0).with(json!({"private": true})).keyed("once")
@@ -61,14 +62,14 @@ fn a_cell_is_not_forgotten_while_no_other_can_take_over_its_records() {
 }
 
 #[test]
-fn every_continued_chat_is_private_after_a_cell_and_the_directory_are_lost_together() {
+fn every_chat_is_private_after_a_cell_and_the_directory_are_lost_together() {
     let mut service = after_private_turn();
     service.cut_power(nodes(1));
     service.replace_directory(0);
     service.run(async {
-        insist(SUCCESSOR, FORGET).await;
-        assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.privacy(), "open");
-        assert_eq!(Request::chat(2).send(0).await.privacy(), "open");
+        insist(SUCCESSOR, ACCEPT_REPEATS).await;
+        assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.privacy(), "private");
+        assert_eq!(Request::chat(2).send(0).await.privacy(), "private");
         for turn in [second_turn(0), second_turn(0).keyed("next")] {
             assert_eq!(turn.send(0).await.privacy(), "private");
         }
@@ -219,18 +220,25 @@ fn after_losing_a_turn_that_no_second_cell_heard_of() -> Service {
 }
 
 #[test]
-#[should_panic(expected = "the key got a second reply")]
 fn a_key_gets_no_second_reply_after_a_double_loss_although_no_second_cell_took_its_copy() {
     let mut service = after_losing_a_turn_that_no_second_cell_heard_of();
-    let status = service.run(async { private_turn().insist(0).await.status });
-    assert_ne!(status, 200, "the key got a second reply");
-    assert_eq!(status, 410);
+    service.run(async {
+        // This is served only once the gateway has found the directory, which must record its level.
+        Request::chat(2).with(json!({"private": true})).insist(0).await.cell();
+        let refused = private_turn().send(0).await;
+        assert_eq!(refused.status, 503, "the key got a second reply");
+        let offered = Request::chat(1).keyed(format!("{}new", refused.headers[OFFER]));
+        assert_eq!(offered.send(0).await.status, 200);
+
+        insist(SUCCESSOR, ACCEPT_REPEATS).await;
+        assert_eq!(Request::chat(1).keyed("fresh").send(0).await.status, 200);
+    });
 }
 
 #[test]
-#[should_panic(expected = "the private question ran as open")]
 fn a_first_question_stays_private_after_a_double_loss_although_no_second_cell_took_its_record() {
     let mut service = after_losing_a_turn_that_no_second_cell_heard_of();
+    service.run(insist(SUCCESSOR, ACCEPT_REPEATS));
     let repeat = Request::chat(0).keyed("again");
     let privacy = service.run(async move { repeat.insist(0).await.privacy().to_owned() });
     assert_eq!(privacy, "private", "the private question ran as open");
@@ -278,7 +286,7 @@ fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_
     let mut service = with_a_third_cell_as_keeper();
     service.cut_power(nodes(THIRD_CELL));
     service.replace_directory(0);
-    service.run(insist(SUCCESSOR, FORGET));
+    service.run(insist(SUCCESSOR, ACCEPT_REPEATS));
     service.restart(nodes(THIRD_CELL));
     let status = service.run(async {
         assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.status, 200);

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use protocol::cells::enrolment::{NamedModel, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
-use protocol::holdings::LOST_CHATS;
+use protocol::holdings::{LOST_CELL, LOST_CHATS};
 use protocol::serving::Refusal;
 use protocol::usage::{Day, Sheet, SheetId};
 use protocol::{AccountId, CellId, ChatId, Privacy, StreamId, digest};
@@ -132,8 +132,9 @@ impl Ledger {
 
     /// Records that no one knows which chats were private in `cell`.
     pub async fn note_lost_chats(&self, cell: CellId) -> Result<(), CellsError> {
-        let chats =
-            Records::PrivateChats(vec![(LOST_CHATS, Privacy::Private, AccountId::default())]);
+        let chats = Records::PrivateChats(
+            [LOST_CHATS, LOST_CELL].map(|it| (it, Privacy::Private, AccountId::default())).into(),
+        );
         self.change_directory(DirectoryCommand::ImportRecords(cell, chats)).await
     }
 

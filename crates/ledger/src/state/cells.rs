@@ -6,7 +6,7 @@ use protocol::cells::enrolment::{CellUpdate, PrivateChat, Records};
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{Claim, ClaimRequest, Layout, RouteRequest, Routing, Stage};
 use protocol::export::Export;
-use protocol::holdings::LOST_CHATS;
+use protocol::holdings::{LOST_CELL, LOST_CHATS};
 use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::Refusal;
@@ -136,6 +136,9 @@ impl Parts {
             // The stream's cell was removed before this generation began.
             (None, _) if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
             (_, None) => Ok(None),
+            (None, _) if self.version() >= 21 && directory.may_lack_claims() => {
+                Err(Refusal::Unavailable)
+            }
             (_, Some(cell)) if directory.layout().stage(cell) == Some(Stage::Serving) => {
                 Ok(Some((stream, cell)))
             }
@@ -154,7 +157,9 @@ impl Parts {
 
     fn known_level_of(&self, turn: ChatTurn) -> Option<Privacy> {
         let level = self.settings.level_of(turn);
-        if self.version() < 21 || self.settings.private_chats().get(LOST_CHATS).is_none() {
+        // This is how a gateway says that the chat has had no reply yet.
+        let loss = if turn.former_chat == LOST_CHATS { LOST_CELL } else { LOST_CHATS };
+        if self.version() < 21 || self.settings.private_chats().get(loss).is_none() {
             return Some(level);
         }
         // The record that was lost may have been stricter than the one that is left.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use protocol::cells::enrolment::CopyStatus;
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
-use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
+use protocol::cells::{Cell, CellDescription, Claim, Layout, LostClaims, Stage};
 use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grant, Grants};
 use protocol::terminals::Sighting;
@@ -119,6 +119,14 @@ impl Directory {
     pub(super) fn claim_of(&self, stream: StreamId) -> Option<Claim> {
         let held = self.claims.get(stream)?;
         Some(Claim { generation: self.generation, number: held.number, cell: held.cell })
+    }
+
+    /// Whether a stream that has no claim may have run in a cell that was forgotten unread.
+    pub(super) fn may_lack_claims(&self) -> bool {
+        let has = |record: LostClaims, cell| self.claims.get(record.of(cell)).is_some();
+        let mut forgotten =
+            (0..self.layout.next_cell.0).map(CellId).filter(|&it| self.layout.has_forgotten(it));
+        forgotten.any(|cell| has(LostClaims::Unknown, cell) && !has(LostClaims::Accepted, cell))
     }
 
     pub(super) fn grant(&mut self, stream: StreamId, cell: CellId, account: AccountId) {

@@ -37,6 +37,9 @@ pub enum CellsRequest {
     Add(Vec<Address>),
     /// Change one cell.
     Change(CellId, CellChange),
+    /// Forget a cell, and take new idempotency keys at once although they may be repeats of that cell's.
+    /// From link version 15.
+    ForgetAcceptingRepeats(CellId),
 }
 
 /// An operator's change to a cell.

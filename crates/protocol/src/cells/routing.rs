@@ -21,6 +21,23 @@ pub struct Claim {
     pub cell: CellId,
 }
 
+/// A record about all the idempotency keys of a cell that was forgotten unread. It is kept as a claim on that
+/// cell, and so is handed over, imported and released as the cell's own claims would have been.
+#[derive(Clone, Copy, Debug)]
+pub enum LostClaims {
+    /// Some may have had no spare copy, so any key that has no claim may be a repeat.
+    Unknown,
+    /// An operator has accepted that such a repeat gets a new reply.
+    Accepted,
+}
+
+impl LostClaims {
+    /// The id under which this is recorded for `cell`.
+    pub fn of(self, cell: CellId) -> StreamId {
+        StreamId(u128::from(cell.0) << 1 | self as u128).handed_over()
+    }
+}
+
 /// A gateway's question to the directory. It can be repeated without harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteRequest {

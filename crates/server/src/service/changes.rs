@@ -95,7 +95,12 @@ impl Changes {
     }
 
     /// Says what would be lost, asks unless `yes`, and has the directory forget the cell.
-    pub(crate) async fn forget(&self, cell: CellId, yes: bool) -> Result<ServiceStatus> {
+    pub(crate) async fn forget(
+        &self,
+        cell: CellId,
+        yes: bool,
+        accepts_repeats: bool,
+    ) -> Result<ServiceStatus> {
         let status = self.directory.send(&CellsRequest::List).await?;
         if let Some(listed) = status.layout.cells.get(&cell) {
             ensure!(
@@ -111,9 +116,9 @@ impl Changes {
             );
             if status.awaited.contains(&cell) {
                 println!(
-                    "This directory has never read {cell}. A repeat of one of its idempotency keys would \
-                     get a new reply unless a cell that answers has a copy of that key, only a backup may have \
-                     its totals, and for a day no peer would draft a chat's later turns."
+                    "This directory has never read {cell}, so any idempotency key that it does not know may be \
+                     one of that cell's. For half an hour those would get 503, unless you add --accept-repeats, \
+                     now or later. Only a backup may have the cell's totals, and for a day no peer would draft."
                 );
             }
             let has_no_totals = self.directory.runs_earlier_release().await;
@@ -127,6 +132,9 @@ impl Changes {
             if has_no_totals && listed.stage != Stage::Joining {
                 usage_gaps::note(self.directory.links(), &status, cell).await?;
             }
+        }
+        if accepts_repeats && !self.directory.runs_earlier_release().await {
+            return self.directory.send(&CellsRequest::ForgetAcceptingRepeats(cell)).await;
         }
         self.order(cell, CellChange::Forget).await
     }
