@@ -77,6 +77,19 @@ fn every_chat_is_private_after_a_cell_and_the_directory_are_lost_together() {
 }
 
 #[test]
+fn only_continued_chats_are_private_after_a_cell_is_recovered_and_the_directory_is_replaced() {
+    let mut service = with_gateways(Service::apart());
+    service.recover(1, &service.disks[nodes(1).start as usize].copy());
+    service.run(until_linked(0, 4));
+    service.replace_directory(0);
+    service.run(async {
+        assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.privacy(), "open");
+        assert_eq!(Request::chat(2).send(0).await.privacy(), "open");
+        assert_eq!(second_turn(2).send(0).await.privacy(), "private");
+    });
+}
+
+#[test]
 fn a_forgotten_cells_totals_are_kept_and_the_report_says_which_day_may_be_short() {
     let mut service = after_private_turn();
     service.run(async { sleep(Duration::from_secs(30)).await });
@@ -198,7 +211,7 @@ fn a_private_chats_first_question_stays_private_after_its_cell_and_the_directory
     service.cut_power(nodes(1));
     service.replace_directory(0);
     service.run(async {
-        insist(SUCCESSOR, FORGET).await;
+        insist(SUCCESSOR, ACCEPT_REPEATS).await;
         assert_eq!(Request::chat(0).keyed("again").insist(0).await.privacy(), "private");
     });
 }

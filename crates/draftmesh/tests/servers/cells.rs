@@ -124,7 +124,10 @@ async fn a_model_is_changed_cell_by_cell_and_no_request_is_refused() {
     let change = format!("model {model}");
     let changing = async {
         let mut interrupted = first[1].command(&change).stdout(Stdio::null()).spawn().unwrap();
-        until(async || first[0].run("cells list").await.contains("drain")).await;
+        tokio::select! {
+            () = until(async || first[0].run("cells list").await.contains("drain")) => {}
+            status = interrupted.wait() => panic!("it ended before it was interrupted: {status:?}"),
+        }
         interrupted.kill().await.unwrap();
         directory[0].run(&change).await
     };
