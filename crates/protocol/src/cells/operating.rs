@@ -37,6 +37,9 @@ pub enum CellsRequest {
     Add(Vec<Address>),
     /// Change one cell.
     Change(CellId, CellChange),
+    /// Forget a cell, and take new idempotency keys at once although they may be repeats of that cell's.
+    /// From link version 15.
+    ForgetAcceptingRepeats(CellId),
 }
 
 /// An operator's change to a cell.
@@ -142,6 +145,12 @@ pub enum CellsError {
          the loss with `draftmesh anchors choose NUMBER --directory`"
     )]
     RolledBack,
+    /// This cell does not answer, and may have the only copies of a lost cell's claims.
+    #[error(
+        "{0} may have the only record of the lost cell's idempotency keys, and does not answer; start it, \
+         or forget it first"
+    )]
+    KeeperSilent(CellId),
 }
 
 impl CellsError {
@@ -154,6 +163,7 @@ impl CellsError {
             | Self::HasErasedReplies(_)
             | Self::NameTaken(_)
             | Self::RolledBack
+            | Self::KeeperSilent(_)
                 if version < 15 =>
             {
                 Self::Unreachable(self.to_string())
