@@ -5,11 +5,11 @@ use std::slice::from_ref;
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
-use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::{
     CellChange, CellsError, CellsRequest, SecretsOrigin, ServiceStatus,
 };
+use protocol::cells::{LostClaims, Stage};
 use protocol::{Address, CellId, ClusterId};
 
 use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
@@ -34,12 +34,17 @@ async fn answer(
     if !cells.ledger.has_joined() || cells.ledger.catch_up().await.is_err() {
         return Err(CellsError::Unavailable);
     }
-    let (mut added, is_change) = (None, matches!(request, CellsRequest::Change(..)));
+    let (mut added, is_change) =
+        (None, !matches!(request, CellsRequest::List | CellsRequest::Add(_)));
     match request {
         CellsRequest::List => {}
         _ if cells.ledger.directory().is_rolled_back => return Err(CellsError::RolledBack),
         CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
         CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
+        CellsRequest::ForgetAcceptingRepeats(cell) => {
+            hand_over::note(cells, cell, LostClaims::Accepted).await?;
+            change(cells, cell, CellChange::Forget).await?;
+        }
     }
     Ok(survey(cells, added, is_change).await)
 }
@@ -62,7 +67,12 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
     {
         return Err(error);
     }
-    cells.change(DirectoryCommand::Change(cell, change)).await
+    cells.change(DirectoryCommand::Change(cell, change)).await?;
+    // A later directory would otherwise resume the cell by itself. The leader tells it if this fails.
+    if let Some(listed) = view.layout.cells.get(&cell).filter(|_| view.withheld.contains(&cell)) {
+        _ = promptly(model_names::settle(cells, cell, &listed.description)).await;
+    }
+    Ok(())
 }
 
 /// The status of the cluster that `anchors` belong to. Those that answer must all be in the same one.
@@ -123,8 +133,8 @@ async fn add(
         }
     }
     let command = match promptly(model_names::model_of(cells, &description)).await {
-        Ok((model, _)) if cells.ledger.version() >= 21 => {
-            DirectoryCommand::AddWithModel(description, enrolled, model)
+        Ok(report) if cells.ledger.version() >= 21 => {
+            DirectoryCommand::AddWithModel(description, enrolled, report.model)
         }
         _ => DirectoryCommand::Add { description, enrolled },
     };

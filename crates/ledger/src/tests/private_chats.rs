@@ -203,7 +203,7 @@ fn a_later_turn_stays_private_although_an_anchor_of_the_previous_release_submits
 fn a_stream_keeps_the_services_level_for_any_owner_and_leaves_no_record_of_it() {
     let set_level = |cluster: &mut Cluster, level| {
         let choice = protocol::AccessChoice { privacy: Some(level), weights: None };
-        cluster.apply(Command::SetAnchorAccess(AnchorId(2), choice.into()));
+        cluster.apply(Command::SetAnchorAccess(AnchorId(2), choice.into(), Default::default()));
     };
     let levels = [Privacy::Open, Privacy::Trusted, Privacy::Private];
     for (service, chat) in levels.into_iter().flat_map(|it| levels.map(|chat| (it, chat))) {
