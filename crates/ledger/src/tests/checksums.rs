@@ -5,9 +5,9 @@ use imbl::Vector;
 use model::Logprobs;
 
 use super::*;
-use crate::OwnershipChanges;
 use crate::local::Local;
 use crate::metrics::Metrics;
+use crate::{OwnershipChange, OwnershipChanges};
 
 type Harm = fn(&mut [Token], &mut Vector<Logprobs>, &mut Bytes);
 
@@ -28,6 +28,11 @@ pub(super) fn detailed(positions: Range<u32>) -> Append {
 
 /// Whether the stream's owner would begin to run it.
 pub(super) fn is_taken(cluster: &Cluster) -> bool {
+    taken(cluster).is_some()
+}
+
+/// The stream as its owner would be given it.
+pub(super) fn taken(cluster: &Cluster) -> Option<protocol::OwnedStream> {
     let id = AnchorId(cluster.owner(1));
     let settings = Settings { id, ..cluster.settings.clone() };
     let metrics = Metrics::new(&mut Default::default());
@@ -35,7 +40,10 @@ pub(super) fn is_taken(cluster: &Cluster) -> bool {
     let mut changes = OwnershipChanges::new(local.clone());
     *local.state() = cluster.state.clone();
     local.begin_session(cluster.state.anchors().session(id).unwrap());
-    changes.try_recv().is_some()
+    let OwnershipChange::Take { owned, .. } = changes.try_recv()? else {
+        panic!("it held nothing before")
+    };
+    Some(owned)
 }
 
 /// Harms a stream at each step of its life, in turn. `is_read` must be true before the harm, and false
