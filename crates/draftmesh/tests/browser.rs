@@ -65,3 +65,8 @@ fn the_dashboard_shows_the_daily_totals_and_saves_them_as_csv() {
 fn the_chat_page_goes_on_while_the_directory_is_down() {
     run("directory.test.js");
 }
+
+#[test]
+fn stop_and_private_hold_in_every_copy_of_a_chat() {
+    run("duplicates.test.js");
+}

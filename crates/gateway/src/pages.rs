@@ -64,6 +64,7 @@ const ASSETS: &[(&str, &str)] = &ours![
     "chat/chat.js",
     "chat/clipboard.js",
     "chat/conversation.js",
+    "chat/decisions.js",
     "chat/eraser.js",
     "chat/idle.js",
     "chat/markdown.js",

@@ -42,15 +42,6 @@ async function notepad(test) {
   };
 }
 
-/** A window that a page opens gets a copy of its sessionStorage, as a duplicated tab does. */
-async function duplicate({ page }) {
-  const opened = page.waitForEvent("popup");
-  await page.evaluate(() => void open(location.href));
-  const tab = await opened;
-  await tab.getByText("A secret").waitFor();
-  return tab;
-}
-
 async function holdsNothing(page) {
   await page.getByText("What would you like to know?").waitFor();
   const box = page.getByLabel("Your question");
@@ -147,7 +138,10 @@ test("if the browser refuses, the clipboard cannot be pasted, and is emptied whe
 
 test("End chat in one tab ends the chat in its duplicate, and any other tab's", async (t) => {
   const patron = await chat(t);
-  const [twin, other] = [await duplicate(patron), await patron.page.context().newPage()];
+  const [twin, other] = [
+    await patron.duplicateTab("A secret"),
+    await patron.page.context().newPage(),
+  ];
   await twin.getByLabel("Your question").fill("An unsent secret");
   await other.goto(cluster.url);
   await other.getByLabel("Your question").fill("Another secret");
@@ -170,7 +164,10 @@ test("End chat in one tab ends the chat in its duplicate, and any other tab's", 
 
 test("a tab that was frozen or away at End chat erases its copy, and spares the next chat", async (t) => {
   const patron = await chat(t);
-  const [frozen, away] = [await duplicate(patron), await duplicate(patron)];
+  const [frozen, away] = [
+    await patron.duplicateTab("A secret"),
+    await patron.duplicateTab("A secret"),
+  ];
   const session = await frozen.context().newCDPSession(frozen);
   await session.send("Page.setWebLifecycleState", { state: "frozen" });
   // Like a discarded or a closed tab, this one has its storage and runs no script of the page's.
@@ -207,7 +204,10 @@ test("Back and Forward bring nothing back after End chat, not even a draft or an
 
 test("the idle time erases a duplicate and a saved draft, but not a tab that is in use", async (t) => {
   const patron = await chat(t, { clock: true });
-  const [twin, used] = [await duplicate(patron), await patron.page.context().newPage()];
+  const [twin, used] = [
+    await patron.duplicateTab("A secret"),
+    await patron.page.context().newPage(),
+  ];
   await twin.getByLabel("Your question").fill("An unsent secret");
   await twin.goto("about:blank");
   await patron.page.clock.fastForward(IDLE_MS / 2);

@@ -36,6 +36,15 @@ export class Patron {
     await this.page.keyboard.press("Enter");
   }
 
+  /** A window that a page opens gets a copy of its sessionStorage, as a duplicated tab does. */
+  async duplicateTab(shownText) {
+    const opened = this.page.waitForEvent("popup");
+    await this.page.evaluate(() => void open(location.href));
+    const tab = await opened;
+    await tab.getByText(shownText).waitFor();
+    return tab;
+  }
+
   press = (name) => this.page.getByRole("button", { name }).click();
   sees = (text) => this.page.getByText(text).first().waitFor();
   shown = () => this.page.locator(".reply").last().textContent();

@@ -3,6 +3,7 @@
 import { byId, element, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
 import { copy, emptyClipboardAt, rescheduleClipboard, watchClipboard } from "./clipboard.js";
 import { Conversation, endVisit } from "./conversation.js";
+import { privateChats, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
 import { watchForIdleness } from "./idle.js";
 import { accepts, follow } from "./service.js";
@@ -98,6 +99,7 @@ async function write(turn, { isNew = false } = {}) {
       body.privacy = turn.privacy;
       return key;
     },
+    beforeAttempt: heedOtherTabs,
     onTag: (tag) => (turn.tag = tag),
     onRepeatedToken: putOffErasure,
     onTrouble: (trouble) => setStatus({ trouble }),
@@ -145,7 +147,7 @@ function giveUp(turn, end) {
   turn.end = end;
   if (chat.replaced.length) return takeBack(end);
   // Hanging up is not enough: the stream would run to its end, waiting to be resumed.
-  eraser.add(chat.credential, [turn]);
+  chat.withdraw([turn]);
   finish(turn, end);
 }
 
@@ -264,6 +266,13 @@ function makePrivate() {
   keepingUp(drawControls);
 }
 
+/** End chat, Stop and Private hold in every copy of a chat, in whichever tab they were pressed. */
+function heedOtherTabs() {
+  if (chat.deadline === 0) eraseChat();
+  if (chat.unfinished && withdrawnTurns.has(chat.unfinished.id)) stop();
+  if (!chat.private && privateChats.has(chat.id)) makePrivate();
+}
+
 async function checkCredential() {
   if (!(await accepts(chat.credential))) askForKey();
 }
@@ -322,6 +331,7 @@ setInterval(async () => {
   await loadSettings(chat.credential);
   drawControls();
 }, SETTINGS_EVERY_MS);
+window.addEventListener("storage", heedOtherTabs);
 watchClipboard(noteCopy);
 watchForIdleness({ deadline: () => chat.deadline, onActivity: putOffErasure, erase: eraseChat });
 
@@ -330,3 +340,4 @@ draw();
 eraser.drain();
 checkCredential();
 if (chat.unfinished) write(chat.unfinished);
+else heedOtherTabs();

@@ -1,6 +1,7 @@
 // The conversation that this tab remembers. The terminal is shared, so it is kept only in
 // sessionStorage.
 
+import { privateChats, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
 import { settings } from "./settings.js";
 import { inEveryTab, inThisTab } from "./storage.js";
@@ -18,10 +19,16 @@ const secret = () => Array.from(random(4), (word) => word.toString(16).padStart(
 const isShared = (turn) => turn.privacy !== "private";
 
 /** Ends the chat in every tab of this browser. Each erases its own as soon as it runs. */
-export const endVisit = () => visit.write(null);
+export function endVisit() {
+  visit.write(null);
+  privateChats.clear();
+  withdrawnTurns.clear();
+}
 
 /** One chat: its own credential, its turns, and what has been typed and not sent. */
 export class Conversation {
+  /** Its copies in duplicated tabs have the same id, as do the copies of each turn. */
+  id = secret();
   credential = `patron-${secret()}`;
   private = false;
   turns = [];
@@ -68,6 +75,7 @@ export class Conversation {
     if (this.isEmpty && !this.private) return saved.write(null);
     if (!this.visit && !visit.read()) visit.write(secret());
     this.visit ??= visit.read();
+    if (this.private && !privateChats.has(this.id)) privateChats.add(this.id);
     saved.write(this);
   }
 
@@ -99,6 +107,7 @@ export class Conversation {
     const [seed] = random(1);
     const wasTrusted = this.turns.some((turn) => turn.privacy === "trusted");
     const turn = {
+      id: secret(),
       question,
       origin,
       privacy: privacy === "open" && wasTrusted ? "trusted" : privacy,
@@ -121,7 +130,13 @@ export class Conversation {
   dropReplaced() {
     if (!this.replaced.length) return;
     this.wasShared ||= this.replaced.some(isShared);
-    eraser.add(this.credential, this.replaced.splice(0));
+    this.withdraw(this.replaced.splice(0));
+  }
+
+  /** Erases the replies of `turns` from the servers, and keeps every tab from starting them again. */
+  withdraw(turns) {
+    for (const { id } of turns) withdrawnTurns.add(id);
+    eraser.add(this.credential, turns);
   }
 
   /** Undoes `ask`: the replaced turns come back, and a typed question returns to the box. */
@@ -133,7 +148,7 @@ export class Conversation {
     else if (turn.origin !== "button") this.draft = `${turn.question}\n\n${this.draft}`.trimEnd();
     // A peer may have been sent a question that was accepted and then stopped.
     this.wasShared ||= turn.end === "stopped" && isShared(turn);
-    eraser.add(this.credential, [turn]);
+    this.withdraw([turn]);
     this.save();
   }
 

@@ -56,7 +56,7 @@ export async function erase(credential, key) {
  * returns a new Idempotency-Key. `isRepeat` says that `key` came from it, and has not yet yielded a
  * token, and `isUnused` that it has never been sent. `onTrouble` hears "busy", "offline" or null.
  * `tag` names the reply that `key` has given, and `onTag` records it. `onRepeatedToken` hears of each
- * token with which a new stream catches up.
+ * token with which a new stream catches up. `beforeAttempt` runs before each request, and may abort.
  */
 export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }) {
   const { credential, body, shown, shownReasoning, newKey, onTrouble, signal } = options;
@@ -67,6 +67,8 @@ export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }
     [key, tag, resumeAfter, text, reasoning] = [newKey(offer), null, 0, "", ""];
   };
   for (let failures = 0, offers = 0; ; failures++, isUnused = false) {
+    options.beforeAttempt?.();
+    signal.throwIfAborted();
     let waitMs = Math.min(200 * 2 ** failures, 3000);
     try {
       const request = { credential, body, key, tag, resumeAfter, onTag, signal };
