@@ -21,3 +21,10 @@ async fn anthropics_tool_runner_goes_on_without_a_thread_and_sends_the_whole_con
     let prompt_tokens = ask_python("sdk_tool_runner.py").await;
     assert!(prompt_tokens[1].as_u64().unwrap() > prompt_tokens[0].as_u64().unwrap());
 }
+
+#[tokio::test]
+async fn anthropics_auto_resume_middleware_gets_the_reply_and_is_told_of_its_length_limit() {
+    let replies = ask_python("sdk_auto_resume.py").await;
+    assert_eq!(replies[1], replies[0]);
+    assert_eq!(replies[1][0][0], "max_tokens");
+}

@@ -80,7 +80,6 @@ pub(super) const IN_A_NEW_REQUEST: Fields = &[
     // The reply.
     ("verbosity text.verbosity", &[r#""medium""#]),
     ("num_ctx output_config.task_budget resumption.token", NEVER),
-    ("resumption.type", &[r#""disabled""#]),
     ("prompt_cache_options.prewarm", FALSE),
     // Reasoning.
     ("include_reasoning separate_reasoning", TRUE),
