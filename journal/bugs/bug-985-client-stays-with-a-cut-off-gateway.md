@@ -17,4 +17,4 @@ Replies of 300 tokens now ended 5 to 8 s after the cut. In an outage each waitin
 ## Test
 `only_a_client_that_can_fail_over_is_told_that_its_gateway_is_cut_off`, the cases with "cut off" in `scripted_gateways.json`, and "the page leaves a gateway that says that it is cut off from the anchors".
 
-A gateway that is stopping does not say that it is cut off. Its clients' health checks kept it waiting for its whole `--shutdown-delay`, which `every_client_raises_an_error_if_a_stopping_gateway_gives_up_on_its_reply` caught.
+At first a gateway that was stopping did not say that it was cut off, which was [bug 1042](bug-1042-stopping-gateway-hides-that-it-is-cut-off.md).

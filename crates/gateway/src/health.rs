@@ -24,6 +24,8 @@ pub(crate) struct Check {
     purpose: Option<Purpose>,
     /// In a service with several models, the one that must have that room.
     model: Option<String>,
+    /// With `client`, a gateway that is stopping does not take the asker for a load balancer to wait for.
+    by: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -42,10 +44,12 @@ pub(crate) async fn health(
     Extension(client): Extension<ClientConnection>,
     query: Result<Query<Check>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let Query(Check { purpose, model }) =
+    let Query(Check { purpose, model, by }) =
         query.map_err(|_| ApiError::invalid("for", "`for` must be `new`, or be left out"))?;
     let model = model.filter(|name| name != ANY_MODEL);
-    gateway.shutdown.record_health_check();
+    if by.as_deref() != Some("client") {
+        gateway.shutdown.record_health_check();
+    }
     match (gateway.service.anchors_known_to_serve().await, purpose) {
         _ if gateway.shutdown.has_begun() => {
             let message = "this gateway is stopping; use another";

@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::HttpBody;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, Version, header};
+use axum::http::{HeaderMap, Method, Request, StatusCode, Uri, Version, header};
 use axum::response::{IntoResponse, Redirect, Response};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -27,7 +27,7 @@ use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::limits::response_body::ChargedBody;
 use crate::openai::headers::API_KEY;
 use crate::openai::sse::Framing;
-use crate::shutdown::drain;
+use crate::shutdown::{ClosingNotice, drain};
 use crate::state::Gateway;
 use crate::{ApiError, Settings};
 
@@ -154,9 +154,6 @@ async fn use_https(method: Method, uri: Uri, headers: HeaderMap) -> Response {
 }
 
 /// Serves one connection's requests until the client leaves, or the port is `closed` and the last answer is sent.
-///
-/// A stream is never given `Connection: close`. Node's `fetch` takes the end of such a connection for the end of
-/// the body, even if the last chunk is missing, so a reply that was cut would look whole.
 async fn serve_http(
     io: impl Io,
     router: Router,
@@ -171,6 +168,7 @@ async fn serve_http(
         let shows_a_cut = request.version() >= Version::HTTP_11;
         request.extensions_mut().insert(Framing { shows_a_cut });
         request.extensions_mut().insert(client.clone());
+        let closing_notice = ClosingNotice::for_request(request.headers());
         let (guard, answer) = (client.begin_request(request.headers()), router.call(request));
         let held = answering.try_read();
         async move {
@@ -181,10 +179,8 @@ async fn serve_http(
             }
             guard.pace().await;
             // A client that kept its connection might send a request just as the gateway closes it.
-            if gateway.shutdown.has_begun() && response.body().size_hint().exact().is_some() {
-                response
-                    .headers_mut()
-                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            if gateway.shutdown.has_begun() {
+                closing_notice.add_to(&mut response);
             }
             drop(held);
             let pieces_taken = gateway.service.metrics().other_progress.clone();

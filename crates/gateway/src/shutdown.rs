@@ -5,6 +5,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::body::HttpBody;
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::response::Response;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::metrics::Metrics;
@@ -55,6 +58,38 @@ impl Shutdown {
             }
             sleep_until(until).await;
         }
+    }
+}
+
+/// Tells a client not to use its connection again, in a way that cannot hide a cut in the answer.
+///
+/// Node's HTTP client, undici, takes the end of a connection that had `Connection: close` for the end of
+/// the body, even if the last chunk is missing. It drops a connection after `Keep-Alive: timeout=0` too.
+pub(crate) struct ClosingNotice {
+    may_be_undici: bool,
+}
+
+impl ClosingNotice {
+    /// Words in the user agents of other libraries that send `Connection: keep-alive`.
+    const NOT_UNDICI: [&str; 2] = ["python", "okhttp"];
+
+    /// undici sends `Connection: keep-alive` under any user agent. A proxy does not pass that on.
+    pub(crate) fn for_request(headers: &HeaderMap) -> Self {
+        let mentions = |name, word| {
+            let mut values = headers.get_all(name).iter().filter_map(|it| it.to_str().ok());
+            values.any(|it| it.to_ascii_lowercase().contains(word))
+        };
+        let is_another = Self::NOT_UNDICI.into_iter().any(|it| mentions(header::USER_AGENT, it));
+        Self { may_be_undici: mentions(header::CONNECTION, "keep-alive") && !is_another }
+    }
+
+    pub(crate) fn add_to(self, response: &mut Response) {
+        let has_length = response.body().size_hint().exact().is_some();
+        let (name, value) = match self.may_be_undici && !has_length {
+            true => ("keep-alive", "timeout=0"),
+            false => ("connection", "close"),
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
 }
 

@@ -75,8 +75,6 @@ fn is_keep_alive(chunk: &[u8]) -> bool {
 impl Source {
     fn is_down(self, gateway: &Gateway) -> bool {
         match self {
-            // Its clients would ask for its health, and so pass for a load balancer that it must wait for.
-            _ if gateway.shutdown.has_begun() => false,
             Self::NoneYet => false,
             Self::LoneCluster => gateway.service.home().is_down(),
             Self::Cell(id) => (gateway.service.cells())

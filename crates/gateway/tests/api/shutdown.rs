@@ -35,7 +35,7 @@ async fn a_watched_gateway_fails_its_health_check_and_serves_on_until_the_delay_
     }
     check_health(&rig, 3, 3 * SECOND, 503).await;
     assert_eq!(rig.get("/v1/models").await.headers["connection"], "close");
-    let (stream, mut late) = rig.stream(&[]).await;
+    let (stream, mut late) = rig.stream(&[("connection", "keep-alive")]).await;
     assert_eq!(late.headers.get("connection"), None);
 
     sleep(2 * SECOND).await;
@@ -115,5 +115,53 @@ async fn a_stream_that_is_admitted_after_the_port_has_closed_is_not_marked_conne
     settle().await;
     rig.deliver(OWNER, asked.opening.stream, 0, &["a"], FINISHED);
     assert_eq!(response.events().await[1..], [Event::Done, Event::Closed]);
+    assert_eq!(seconds_to_stop(rig).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_tells_each_streaming_client_not_to_use_its_connection_again() {
+    let keep_alive = ("connection", "keep-alive");
+    let (node, python) = (("user-agent", "OpenAI/JS 6.49.0"), ("user-agent", "OpenAI/Python 3.77"));
+    for (headers, may_be_node) in [
+        (&[][..], false),
+        (&[keep_alive, python], false),
+        // A proxy passes the user agent on, but not the `Connection` header.
+        (&[node], false),
+        (&[keep_alive, node], true),
+        (&[keep_alive], true),
+    ] {
+        let mut rig = Rig::start().await;
+        check_health(&rig, 2, 2 * SECOND, 200).await;
+        rig.stop();
+        settle().await;
+        let (_, response) = rig.stream(headers).await;
+        let said = ["connection", "keep-alive"]
+            .map(|name| response.headers.get(name).map(|it| it.to_str().unwrap()));
+        let due = if may_be_node { [None, Some("timeout=0")] } else { [Some("close"), None] };
+        assert_eq!(said, due, "{headers:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_says_that_it_is_cut_off_before_and_after_its_port_closes() {
+    let mut rig = Rig::start().await;
+    check_health(&rig, 2, 5 * SECOND, 200).await;
+    let (_, mut response) = rig.stream(&[("x-draftmesh-fails-over", "1")]).await;
+    rig.stop();
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    assert_eq!(response.chunk().await.unwrap(), ": ping\n");
+    for is_port_open in [true, true, false, false] {
+        assert_eq!(response.chunk().await.unwrap(), ": cut off\n");
+        assert_eq!(rig.connect().await.is_ok(), is_port_open);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clients_health_checks_do_not_delay_a_stop() {
+    let rig = Rig::start().await;
+    for _ in 0..3 {
+        sleep(3 * SECOND).await;
+        assert_eq!(rig.get("/health?by=client").await.status, 200);
+    }
     assert_eq!(seconds_to_stop(rig).await, 0);
 }
