@@ -18,6 +18,8 @@ const LEAST_BYTES_PER_MS = 2;
 const FAILS_OVER = "x-draftmesh-fails-over";
 const CUT_OFF = /(^|\n): cut off\n$/;
 const HEALTH_MS = 2000;
+// A stopping gateway waits for whoever else checks its health.
+const NOT_A_BALANCER = "?by=client";
 // Accepting this type gets keep-alives before an answer that is not streamed.
 const KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive";
 const [NEWLINE, BRACE] = new TextEncoder().encode("\n{");
@@ -25,6 +27,8 @@ const [NEWLINE, BRACE] = new TextEncoder().encode("\n{");
 const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2000;
 const ATTEMPTS = 20;
+// So many cancellations can wait for the end of an outage.
+const MOST_CANCELLATIONS = 10_000;
 const RETRIED_STATUSES = [502, 503, 504];
 // A service of several cells may refuse a request, and offer the start of a key that it would take.
 const KEY_PREFIX = "x-draftmesh-key-prefix";
@@ -75,7 +79,7 @@ function afterKeepAlives(bytes) {
 
 /** It gives up when so many `attempts` in a row have failed. */
 export function resumingFetch(gateways, { attempts = ATTEMPTS, fetch = globalThis.fetch } = {}) {
-  const shared = { gateways: [...gateways], attempts, fetch };
+  const shared = { gateways: [...gateways], attempts, fetch, undelivered: new Undelivered() };
   return async (url, init = {}) => {
     init.signal?.throwIfAborted();
     const call = new Call(shared, new URL(url), init);
@@ -107,6 +111,26 @@ export function resumingFetch(gateways, { attempts = ATTEMPTS, fetch = globalThi
   };
 }
 
+/** Cancellations that no gateway has answered. They are sent in turn, for as long as the program runs. */
+class Undelivered {
+  waiting = [];
+  isSending = false;
+
+  async add(cancellation) {
+    cancellation.isInBackground = true;
+    this.waiting.unshift(cancellation);
+    this.waiting.splice(MOST_CANCELLATIONS);
+    if (this.isSending) return;
+    this.isSending = true;
+    for (let next; (next = this.waiting.shift());) {
+      if (await next.isAnswered()) continue;
+      this.waiting.push(next);
+      await next.pause();
+    }
+    this.isSending = false;
+  }
+}
+
 class Call {
   closed = new AbortController();
   // The failures since a gateway last served it.
@@ -124,6 +148,7 @@ class Call {
 
   constructor(shared, url, init) {
     Object.assign(this, { shared, url, init, headers: new Headers(init.headers) });
+    this.attempts = shared.attempts;
     // A caller that brings its own key may mean to come back for the reply.
     this.ownsKey = init.method?.toUpperCase() === "POST" && !this.headers.has("idempotency-key");
     if (this.ownsKey) this.headers.set("idempotency-key", crypto.randomUUID());
@@ -157,7 +182,7 @@ class Call {
     const prefix = this.ownsKey && !this.hasBegun && response.headers.get(KEY_PREFIX);
     // An attempt that went unanswered may have started a reply under the old key.
     if (prefix && this.failures > 0 && response.status === 503 && this.isOwnReply()) {
-      this.withSameKey("DELETE", this.url, this.shared).goOnInBackground(this.shared);
+      this.shared.undelivered.add(this.withSameKey("DELETE", this.url));
     }
     if (prefix) this.headers.set("idempotency-key", prefix + crypto.randomUUID());
     else if (response.status === 503 && this.excused) throw new Outage();
@@ -191,7 +216,9 @@ class Call {
     for (const gateway of others.length ? others : [this.gateway]) {
       const signal = AbortSignal.timeout(HEALTH_MS);
       const init = { ...this.init, method: "GET", headers: {}, body: undefined, signal };
-      const answer = await this.fetch(new URL(path, gateway), init).catch(() => null);
+      const answer = await this.fetch(new URL(path + NOT_A_BALANCER, gateway), init).catch(
+        () => null,
+      );
       answer?.arrayBuffer().catch(() => {});
       if (answer && !RETRIED_STATUSES.includes(answer.status)) throw new Outage();
     }
@@ -210,26 +237,23 @@ class Call {
     // A response that the caller could fetch keeps its text so far. Any other reply is erased.
     const [url, isKept] = [new URL(this.url), this.responseId && this.fields.store !== false];
     if (isKept) url.pathname += `/${this.responseId}/cancel`;
-    const shared = { ...this.shared, attempts: this.shared.gateways.length };
-    const cancellation = this.withSameKey(isKept ? "POST" : "DELETE", url, shared);
-    if (!(await cancellation.isAnswered())) cancellation.goOnInBackground(this.shared);
+    const cancellation = this.withSameKey(isKept ? "POST" : "DELETE", url);
+    if (!(await cancellation.isAnswered())) this.shared.undelivered.add(cancellation);
   }
 
   isOwnReply() {
     return this.ownsKey && /\/(completions|responses|messages)$/.test(this.url.pathname);
   }
 
-  withSameKey(method, url, shared) {
+  withSameKey(method, url) {
     const headers = [...this.headers].filter(([name]) => !name.startsWith("content-"));
     const init = { ...this.init, method, headers, body: undefined, signal: undefined };
-    return new Call(shared, url, init);
+    return new Call(this.shared, url, init);
   }
 
-  goOnInBackground(shared) {
-    Object.assign(this, { shared, isInBackground: true }).isAnswered();
-  }
-
+  /** Makes one attempt on each gateway, however many it has made before. */
   isAnswered() {
+    this.attempts = this.failures - this.excused + this.shared.gateways.length;
     return this.send().then(
       ({ status }) => !RETRIED_STATUSES.includes(status),
       () => false,
@@ -324,11 +348,15 @@ class Call {
     this.failures++;
     this.sharesLink = Boolean(error);
     if (error instanceof Outage) this.excused = this.failures;
-    if (this.failures - this.excused >= this.shared.attempts) return false;
-    await sleep(
+    if (this.failures - this.excused >= this.attempts) return false;
+    await this.pause();
+    return true;
+  }
+
+  pause() {
+    return sleep(
       Math.min(FIRST_PAUSE_MS * 2 ** (this.failures - 1), LONGEST_PAUSE_MS),
       this.isInBackground,
     );
-    return true;
   }
 }

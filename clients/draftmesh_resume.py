@@ -13,7 +13,10 @@ or stops waiting for a reply, the transport cancels it with a request of its own
 
 from __future__ import annotations
 
+import collections
 import contextlib
+import functools
+import importlib
 import json
 import math
 import re
@@ -38,6 +41,8 @@ LEAST_BYTES_PER_S = 2000
 # With this header, a gateway that cannot reach the reply's anchors sends CUT_OFF as its keep-alive.
 FAILS_OVER = "x-draftmesh-fails-over"
 CUT_OFF = b": cut off\n"
+# A stopping gateway waits for whoever else checks its health.
+NOT_A_BALANCER = {"by": "client"}
 KEEP_ALIVES = re.compile(rb"\A(\s|%b)*" % CUT_OFF)
 # Accepting this type gets keep-alives before an answer that is not streamed.
 KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive"
@@ -46,6 +51,8 @@ CONNECT_S = 2
 FIRST_PAUSE_S = 0.1
 LONGEST_PAUSE_S = 2
 ATTEMPTS = 20
+# So many cancellations can wait for the end of an outage.
+MOST_CANCELLATIONS = 10_000
 RETRIED_STATUSES = (502, 503, 504)
 # A service of several cells may refuse a request, and offer the start of a key that it would take.
 KEY_PREFIX = "x-draftmesh-key-prefix"
@@ -76,8 +83,9 @@ class _Call:
 
     def __init__(self, request: httpx.Request, gateways: list[httpx.URL], attempts: int) -> None:
         self.request, self.gateways, self.attempts = request, gateways, attempts
+        self.library = _Library(request)
         self.headers = {name: value for name, value in request.headers.items() if name != "host"}
-        self.url, self.fields = request.url, _fields(request)
+        self.url, self.fields = httpx.URL(str(request.url)), _fields(request)
         # A caller that brings its own key may mean to come back for the reply.
         self.owns_key = request.method == "POST" and "idempotency-key" not in self.headers
         if self.owns_key:
@@ -140,7 +148,7 @@ class _Call:
         if self.owns_key and not self.has_begun and (prefix := response.headers.get(KEY_PREFIX)):
             # An attempt that went unanswered may have started a reply under the old key.
             if self.is_repeat and response.status_code == 503 and self.is_own_reply():
-                self.erasures.append(self.with_same_key("DELETE", self.url, self.attempts))
+                self.erasures.append(self.with_same_key("DELETE", self.url))
             self.headers["idempotency-key"] = f"{prefix}{uuid.uuid4()}"
             return True
         if response.status_code == 503 and self.excused:
@@ -192,7 +200,7 @@ class _Call:
         for gateway in [it for it in self.gateways if it != self.gateway] or [self.gateway]:
             url = gateway.copy_with(path=self.url.path.rpartition("/v1/")[0] + "/health")
             timeout = httpx.Timeout(CONNECT_S).as_dict()
-            yield httpx.Request("GET", url, extensions={"timeout": timeout})
+            yield httpx.Request("GET", url, params=NOT_A_BALANCER, extensions={"timeout": timeout})
 
     def pause_s(self) -> float:
         return min(FIRST_PAUSE_S * 2 ** min(self.failures - 1, 16), LONGEST_PAUSE_S)
@@ -209,18 +217,22 @@ class _Call:
         method, url = "DELETE", self.url
         if self.response_id and self.fields.get("store") is not False:
             method, url = "POST", url.copy_with(path=f"{url.path}/{self.response_id}/cancel")
-        return self.with_same_key(method, url, len(self.gateways))
+        return self.with_same_key(method, url)
 
     def is_own_reply(self) -> bool:
         return self.owns_key and self.url.path.endswith(REPLY_PATHS)
 
-    def with_same_key(self, method: str, url: httpx.URL, attempts: int) -> _Call:
+    def with_same_key(self, method: str, url: httpx.URL) -> _Call:
         headers = {name: it for name, it in self.headers.items() if not name.startswith("content-")}
         timeout = {"read": SILENCE_S, "write": SILENCE_S}
         request = httpx.Request(method, url, headers=headers, extensions={"timeout": timeout})
-        cancellation = _Call(request, self.gateways, attempts)
+        cancellation = _Call(request, self.gateways, self.attempts)
         cancellation.is_repeat = True
         return cancellation
+
+    def allow_one_round(self) -> None:
+        """Leaves it one attempt on each gateway, however many it has made."""
+        self.attempts = self.failures - self.excused + len(self.gateways)
 
     def step_back(self) -> None:
         """A stream that starts after its last event is empty. Asking for one event more shows that."""
@@ -287,11 +299,41 @@ def _after_keep_alives(chunks: Iterable[bytes]) -> httpx.Response:
     return httpx.Response(head["status"], headers=head["headers"], content=body)
 
 
-def _with_events(response: httpx.Response, stream: _Events | _AsyncEvents) -> httpx.Response:
-    """The response for the caller, whose events have been decoded already."""
-    headers = response.headers.copy()
-    headers.pop("content-encoding", None)
-    return httpx.Response(200, headers=headers, stream=stream)
+class _Library:
+    """The caller's HTTP library, which knows only its own responses, streams and errors. One program
+    may have an SDK that uses httpx and another that uses httpx2."""
+
+    def __init__(self, request: object) -> None:
+        is_ours = isinstance(request, httpx.Request)
+        self.module: Any = httpx if is_ours else importlib.import_module("httpx")
+
+    def whole(self, response: httpx.Response) -> httpx.Response:
+        if self.module is httpx:
+            return response
+        return self.decoded(response, self.module.ByteStream(response.content))
+
+    def decoded(self, response: httpx.Response, stream: object) -> httpx.Response:
+        """The response for the caller, with a body that has been decoded already."""
+        headers = [it for it in response.headers.raw if it[0].lower() != b"content-encoding"]
+        answer: httpx.Response = self.module.Response(
+            response.status_code, headers=headers, stream=stream
+        )
+        return answer
+
+    @contextlib.contextmanager
+    def errors(self) -> Iterator[None]:
+        try:
+            yield
+        except httpx.RequestError as error:
+            if self.module is httpx:
+                raise
+            kind = getattr(self.module, type(error).__name__, self.module.TransportError)
+            raise kind(str(error)) from error
+
+
+@functools.cache
+def _with_base(kind: type, base: type) -> type:
+    return type(kind.__name__, (kind, base), {})
 
 
 def _cannot_resume(response: httpx.Response) -> httpx.ReadError:
@@ -309,19 +351,25 @@ class ResumingTransport(httpx.BaseTransport):
         self.pool = httpx.HTTPTransport(**{"limits": LIMITS, **options})
         self.repeat_pool = httpx.HTTPTransport(**{**options, "limits": REPEAT_LIMITS})
         self.streams: set[_Events] = set()
+        # Cancellations that no gateway has answered. One thread sends them in turn while there are any.
+        self.undelivered: collections.deque[_Call] = collections.deque(maxlen=MOST_CANCELLATIONS)
+        self.sender: threading.Thread | None = None
+        self.sender_lock = threading.RLock()
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         request.read()
         call = _Call(request, self.gateways, self.attempts)
         try:
-            response = self.send(call)
+            with call.library.errors():
+                response = self.send(call)
         except BaseException as error:
             if call.is_given_up_by_caller(error):
                 self.cancel(call)
             raise
         if not _is_events(response):
-            return response
-        return _with_events(response, _Events(self, call, response))
+            return call.library.whole(response)
+        events = _with_base(_Events, call.library.module.SyncByteStream)
+        return call.library.decoded(response, events(self, call, response))
 
     def send(self, call: _Call) -> httpx.Response:
         while True:
@@ -368,17 +416,32 @@ class ResumingTransport(httpx.BaseTransport):
             self.deliver(cancellation)
 
     def deliver(self, cancellation: _Call) -> None:
-        """Asks each gateway once. If none can cancel, a thread makes the remaining attempts."""
+        """Asks each gateway once. If none can cancel, a thread goes on asking until one does."""
         if not self.is_answered(cancellation):
-            cancellation.attempts = self.attempts
             self.deliver_later(cancellation)
 
     def deliver_later(self, cancellation: _Call) -> None:
-        # No thread can be started while the interpreter exits.
-        with contextlib.suppress(RuntimeError):
-            threading.Thread(target=self.is_answered, args=[cancellation], daemon=True).start()
+        with self.sender_lock:
+            self.undelivered.appendleft(cancellation)
+            if not (self.sender and self.sender.is_alive()):
+                self.sender = threading.Thread(target=self.deliver_all, daemon=True)
+                # No thread can be started while the interpreter exits.
+                with contextlib.suppress(RuntimeError):
+                    self.sender.start()
+
+    def deliver_all(self) -> None:
+        while True:
+            with self.sender_lock:
+                if not self.undelivered:
+                    self.sender = None
+                    return
+                cancellation = self.undelivered.popleft()
+            if not self.is_answered(cancellation):
+                self.undelivered.append(cancellation)
+                time.sleep(cancellation.pause_s())
 
     def is_answered(self, cancellation: _Call) -> bool:
+        cancellation.allow_one_round()
         try:
             return self.send(cancellation).status_code not in RETRIED_STATUSES
         except httpx.TransportError:
@@ -399,7 +462,7 @@ class _Events(httpx.SyncByteStream):
         transport.streams.add(self)
 
     def __iter__(self) -> Iterator[bytes]:
-        try:
+        with self.call.library.errors(), contextlib.closing(self):
             while _is_events(self.response):
                 try:
                     for chunk in self.transport.chunks(self.call, self.response):
@@ -415,8 +478,6 @@ class _Events(httpx.SyncByteStream):
                 time.sleep(self.call.pause_s())
                 self.response = self.transport.send(self.call)
             raise _cannot_resume(self.response)
-        finally:
-            self.close()
 
     def close(self) -> None:
         self.transport.streams.discard(self)
@@ -441,14 +502,16 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
         await request.aread()
         call = _Call(request, self.gateways, self.attempts)
         try:
-            response = await self.send(call)
+            with call.library.errors():
+                response = await self.send(call)
         except BaseException as error:
             if call.is_given_up_by_caller(error):
                 await self.cancel(call)
             raise
         if not _is_events(response):
-            return response
-        return _with_events(response, _AsyncEvents(self, call, response))
+            return call.library.whole(response)
+        events = _with_base(_AsyncEvents, call.library.module.AsyncByteStream)
+        return call.library.decoded(response, events(self, call, response))
 
     async def send(self, call: _Call) -> httpx.Response:
         while True:
@@ -520,21 +583,22 @@ class _AsyncEvents(httpx.AsyncByteStream):
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
-            while _is_events(self.response):
-                try:
-                    async for chunk in self.transport.chunks(self.call, self.response):
-                        yield self.call.new_events(chunk)
-                    raise httpx.ReadError("the stream was cut short")
-                except (httpx.TransportError, httpx.DecodingError) as error:
-                    await self.response.aclose()
-                    if self.call.has_ended:
-                        return
-                    if not self.call.may_retry(error):
-                        raise
-                self.call.step_back()
-                await anyio.sleep(self.call.pause_s())
-                self.response = await self.transport.send(self.call)
-            raise _cannot_resume(self.response)
+            with self.call.library.errors():
+                while _is_events(self.response):
+                    try:
+                        async for chunk in self.transport.chunks(self.call, self.response):
+                            yield self.call.new_events(chunk)
+                        raise httpx.ReadError("the stream was cut short")
+                    except (httpx.TransportError, httpx.DecodingError) as error:
+                        await self.response.aclose()
+                        if self.call.has_ended:
+                            return
+                        if not self.call.may_retry(error):
+                            raise
+                    self.call.step_back()
+                    await anyio.sleep(self.call.pause_s())
+                    self.response = await self.transport.send(self.call)
+                raise _cannot_resume(self.response)
         finally:
             await self.aclose()
 

@@ -14,8 +14,8 @@ Each is as strict about the new behaviour as it was about the old.
 | test | change | reason |
 |---|---|---|
 | the SDKs behind nginx, and the clients in `anchor/tests` | They use HTTP/1.1. A stream through nginx with its defaults used to be served, and must now be refused with advice. Two unit tests of resets went with `link/src/resets.rs`. | [728](bugs/bug-728-http-1-0-hides-a-cut.md) |
-| `gateway/tests/api/shutdown.rs` | A stream must lack `Connection: close`, and another answer must have it. | [726](bugs/bug-726-connection-close-hides-a-cut.md) |
-| `scripted_gateways.json` | Two cases required that a repeated deletion's 404 became a success. One case now forbids that. A cancellation is tried more often. | [908](bugs/bug-908-deletion-that-never-happened.md), [906](bugs/bug-906-cancellation-lost-in-an-outage.md) |
+| `gateway/tests/api/shutdown.rs` | A stream whose client may be Node must lack `Connection: close`, and any other answer must have it. | [726](bugs/bug-726-connection-close-hides-a-cut.md), [1040](bugs/bug-1040-orderly-stop-drops-the-next-request.md) |
+| `scripted_gateways.json` | Two cases required that a repeated deletion's 404 became a success. One case now forbids that. A cancellation is tried until it is answered. | [908](bugs/bug-908-deletion-that-never-happened.md), [906](bugs/bug-906-cancellation-lost-in-an-outage.md), [1043](bugs/bug-1043-cancellation-lost-in-a-long-outage.md) |
 | `scenarios/splits.rs` and `branches.rs` | A quorum that was left out had to go on serving, and must now stop within 5 s. Both disks are still checked, and restarts are still counted. | [674](bugs/bug-674-left-out-quorum-resumes.md) |
 | `scenarios/removals.rs` | Two removed anchors return under a new id. A new test requires that the old id stays out. | [725](bugs/bug-725-erased-anchor-joins-again.md) |
 | `membership/policy/tests.rs` | Two expected sets of voters gave one site a majority, and now give two sites equal votes. | [700](bugs/bug-700-one-site-commits-alone.md) |

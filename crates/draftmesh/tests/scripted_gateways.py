@@ -127,7 +127,8 @@ class Script:
         return httpx.Response(200, headers=headers, stream=Body(attempt, chunks))
 
     def all_cancellations(self):
-        while others := set(threading.enumerate()) - {threading.current_thread()}:
+        # The main thread and anyio's idle workers are of other classes.
+        while others := [it for it in threading.enumerate() if type(it) is threading.Thread]:
             others.pop().join()
         return self.cancellations
 

@@ -409,6 +409,13 @@ async fn a_task_that_is_cancelled_again_and_again_still_cancels_its_reply() {
 }
 
 #[tokio::test]
+async fn our_python_transports_answer_each_sdk_in_the_types_of_its_own_http_library() {
+    let got = run(PYTHON, "sdk_http_libraries.py", Path::new("unused"), &Value::Null).await;
+    let outcomes = ["whole", "data: [DONE]\n\n", "ConnectError", "ReadError"];
+    assert_eq!(got, json!({"httpx": [outcomes, outcomes], "httpx2": [outcomes, outcomes]}));
+}
+
+#[tokio::test]
 async fn our_fetch_sends_a_body_that_takes_longer_than_a_gateway_may_be_silent() {
     assert_eq!(run("node", "sdk_slow_upload.mjs", Path::new("unused"), &Value::Null).await, 200);
 }
