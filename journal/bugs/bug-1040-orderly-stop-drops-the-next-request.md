@@ -14,4 +14,4 @@ Another library that sends `Connection: keep-alive` and ignores `Keep-Alive` mus
 
 ## Tests
 `a_stopping_gateway_tells_each_streaming_client_not_to_use_its_connection_again`. `sdk/cuts.rs` still shows that every client sees a cut.
-The stream in `a_watched_gateway_fails_its_health_check_and_serves_on_until_the_delay_is_over`, which must lack `Connection: close`, now sends Node's header.
+Bug 726's two tests in `api/shutdown.rs`, whose streams must lack `Connection: close`, now send Node's header.

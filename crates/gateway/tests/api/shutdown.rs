@@ -7,6 +7,8 @@ use tokio::time::{Instant, sleep};
 use crate::rig::{Event, FINISHED, OWNER, Rig, opened, settle, tokens};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// Node's `fetch` sends this with every request.
+const FROM_NODE: (&str, &str) = ("connection", "keep-alive");
 
 /// Checks the gateway's health `times` times, and pauses for `gap` before each.
 async fn check_health(rig: &Rig, times: usize, gap: Duration, expected: u16) {
@@ -35,7 +37,7 @@ async fn a_watched_gateway_fails_its_health_check_and_serves_on_until_the_delay_
     }
     check_health(&rig, 3, 3 * SECOND, 503).await;
     assert_eq!(rig.get("/v1/models").await.headers["connection"], "close");
-    let (stream, mut late) = rig.stream(&[("connection", "keep-alive")]).await;
+    let (stream, mut late) = rig.stream(&[FROM_NODE]).await;
     assert_eq!(late.headers.get("connection"), None);
 
     sleep(2 * SECOND).await;
@@ -103,7 +105,7 @@ async fn a_stopping_gateway_gives_up_after_a_whole_period_with_no_token() {
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_is_admitted_after_the_port_has_closed_is_not_marked_connection_close() {
     let mut rig = Rig::start().await;
-    let response = rig.ask(&[], serde_json::json!({}));
+    let response = rig.ask(&[FROM_NODE], serde_json::json!({}));
     let asked = rig.hear_open().await;
     rig.stop();
     settle().await;
