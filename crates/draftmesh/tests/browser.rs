@@ -1,4 +1,4 @@
-//! The pages in headless Chromium, against `up`. The tests themselves are in `browser/`.
+//! The pages in headless Chromium and Firefox, against `up`. The tests themselves are in `browser/`.
 
 use std::path::Path;
 use std::process::Command;
@@ -69,4 +69,9 @@ fn the_chat_page_goes_on_while_the_directory_is_down() {
 #[test]
 fn stop_and_private_hold_in_every_copy_of_a_chat() {
     run("duplicates.test.js");
+}
+
+#[test]
+fn the_chat_page_serves_a_real_model_in_firefox() {
+    run("firefox.test.js");
 }

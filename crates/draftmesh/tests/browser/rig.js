@@ -16,7 +16,7 @@ import { chromium } from "playwright-core";
 
 const PROGRAM = process.env.DRAFTMESH ?? "draftmesh";
 /** Only a failure waits this long. */
-const TIMEOUT_MS = 90_000;
+export const TIMEOUT_MS = 90_000;
 
 export const inRepository = (path) =>
   fileURLToPath(new URL(`../../../../${path}`, import.meta.url));
@@ -158,10 +158,16 @@ export const draftmesh = (flags, input) =>
 export const oracle = (body) =>
   JSON.parse(draftmesh(["generate"], `${JSON.stringify(body)}\n`)).text;
 
+/** The path in the environment's `variable`, or else that of the program `name`. */
+export function findBrowser(name, variable) {
+  const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, name));
+  const executablePath = process.env[variable] ?? onPath.find(existsSync);
+  assert(executablePath, `install ${name}, or set ${variable} to a browser's path`);
+  return executablePath;
+}
+
 export function launch() {
-  const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
-  const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
-  assert(executablePath, "install chromium, or set CHROMIUM to a browser's path");
+  const executablePath = findBrowser("chromium", "CHROMIUM");
   return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }
 
