@@ -10,10 +10,13 @@ mod reach;
 mod slow_quorum;
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::mem::{replace, take};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, RaftMetrics};
 use protocol::AnchorId;
@@ -23,7 +26,7 @@ use tokio::time::{Instant, sleep};
 use self::reach::Reach;
 use self::slow_quorum::SlowQuorum;
 use crate::applier::Raft;
-use crate::membership::{description, policy, rejoin};
+use crate::membership::{description, policy, rejoin, silence};
 use crate::node::Node;
 use crate::raft::{LEASE, MAX_LAG, TICK, Types, last_held};
 use crate::rpc::dispatch::ask_member;
@@ -196,8 +199,9 @@ impl Leadership {
             |id: &AnchorId| *id == metrics.id || node.callers.last_ping(*id).is_some_and(is_recent);
         self.reach.observe(!is_recent(self.since) && !most(&calls), Instant::now());
         node.is_unreached.store(self.reach.is_unreached(), Ordering::Relaxed);
-        if most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id))
-            && (stuck || self.reach.take_silence(Instant::now()))
+        let others_follow = most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id));
+        if (others_follow && (stuck || self.reach.take_silence(Instant::now())))
+            || (stuck && node.is_dispensable.load(Ordering::Relaxed))
         {
             let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
             tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
@@ -205,6 +209,19 @@ impl Leadership {
             *self = Self { reach: take(&mut self.reach), ..Self::new() };
         }
         stalled
+    }
+}
+
+/// Keeps [`Node::is_dispensable`] up to date. A voter that this leader cannot reach may still reach the others.
+pub(crate) async fn consult_when_stalled(node: &Node) -> Infallible {
+    loop {
+        sleep(PING_EVERY).await;
+        let asked = node.stalled.load(Ordering::Relaxed).then(|| silence::other_voters(node));
+        let ask = |(id, _)| ask_member(node, id, Request::QuorumWithout(node.settings.id));
+        let answers = FuturesUnordered::from_iter(asked.into_iter().flatten().map(ask));
+        let agreeing = answers.any(|answer| ready(answer.is_some()));
+        let is_dispensable = node.delays().timeout(MAX_STALENESS, agreeing).await == Some(true);
+        node.is_dispensable.store(is_dispensable, Ordering::Relaxed);
     }
 }
 

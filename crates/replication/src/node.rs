@@ -73,6 +73,8 @@ pub(crate) struct Node {
     pub(crate) confirmed: Mutex<Option<Instant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
+    /// Whether it has stalled, and a voter has just said that it reaches a quorum without it.
+    pub(crate) is_dispensable: AtomicBool,
     /// Whether this replica is the leader and most voters have not called it lately.
     pub(crate) is_unreached: AtomicBool,
     /// Whether this replica is the leader and its commits keep waiting for one slow voter.

@@ -119,11 +119,14 @@ pub(super) fn is_fit(node: &Node) -> bool {
 
 /// Whether this replica is fit to lead, and it and a quorum can call one another.
 pub(crate) async fn could_lead(node: &Node) -> bool {
-    if !is_fit(node) || node.connections.is_muted() {
-        return false;
-    }
-    let others = other_voters(node);
+    is_fit(node) && !node.connections.is_muted() && reaches_quorum(node, None).await
+}
+
+/// Whether this replica and a quorum can call one another, not counting the voter that is `left_out`.
+pub(crate) async fn reaches_quorum(node: &Node, left_out: Option<AnchorId>) -> bool {
+    let mut others = other_voters(node);
     let needed = others.len().div_ceil(2);
+    others.retain(|id, _| Some(*id) != left_out);
     let calls = others.iter().map(|(id, member)| is_connected(node, *id, member));
     let connected = FuturesUnordered::from_iter(calls).filter(|it| ready(*it));
     connected.take(needed).count().await == needed

@@ -99,6 +99,9 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         Request::CouldLead => {
             handover::could_lead(node).boxed().await.then_some(Reply::Received)?
         }
+        Request::QuorumWithout(id) => {
+            handover::reaches_quorum(node, Some(id)).boxed().await.then_some(Reply::Received)?
+        }
         Request::Deputize(id, model) => {
             deputy::appoint(node, raft, id, model).then_some(Reply::Received)?
         }

@@ -98,6 +98,8 @@ pub(crate) enum Request {
     Fetch(Fetch),
     /// Supports the calls that follow it on this link. It gets no answer.
     Credentials(Box<Credentials>),
+    /// Is answered only by a voter that is connected to a quorum without this replica.
+    QuorumWithout(AnchorId),
 }
 
 impl Request {
@@ -106,7 +108,11 @@ impl Request {
         match self {
             // A replica of an earlier release can only show that it takes part.
             Self::CouldLead if version < 15 => Some(Self::Probe),
-            Self::Deputize(..) | Self::LogEnd | Self::Fetch(_) if version < 15 => None,
+            Self::Deputize(..) | Self::LogEnd | Self::Fetch(_) | Self::QuorumWithout(_)
+                if version < 15 =>
+            {
+                None
+            }
             request => Some(request),
         }
     }

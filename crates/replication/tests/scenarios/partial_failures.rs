@@ -99,3 +99,21 @@ fn a_leader_behind_a_congested_link_that_loses_packets_is_replaced_within_5_s() 
         assert!(cluster.status(follower).term > term, "it still leads");
     }
 }
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced_although_it_cannot_reach_one_voter() {
+    for (seed, (size, sync_ms)) in (0..).zip([(3, 50_000), (3, 3_000), (4, 50_000), (4, 3_000)]) {
+        let mut cluster = Cluster::new(size, seed);
+        (3..size).for_each(|witness| cluster.configure(witness, |it| it.model = None));
+        cluster.recovers();
+        cluster.run(ms(3_000));
+        let [leader, unreached] = cluster.roles();
+        cluster.cut(leader, unreached);
+        cluster.cut(unreached, leader);
+        cluster.run(ms(4_000));
+        cluster.disk(leader).set_delay(ms(sync_ms));
+        let others = Vec::from_iter(cluster.others(leader));
+        let pause = cluster.commits_through(&others);
+        assert!(pause < ms(5_000), "{pause:?}");
+    }
+}
