@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::cluster::Awaited;
-use protocol::holdings::lost_chats;
 use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,7 +18,7 @@ use crate::command::{
     Command, DirectoryCommand, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session,
 };
 use crate::local::{Local, Replica};
-use crate::{Role, Settings, peer_access, timelines};
+use crate::{Role, Settings, lost_chats, peer_access, timelines};
 
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
 const IDLE_INTERVAL: Duration = Duration::from_millis(75);
@@ -160,14 +159,18 @@ impl Heartbeater {
         self.replica.propose(Command::Join(Join { table, ..self.introduction() })).await
     }
 
-    /// A ledger that has just been recovered, or goes on in place of a rival, may lack records of private chats.
-    /// The anchor says so before it serves, since the operator's command would come too late, or be interrupted.
+    /// A ledger that goes on in place of another, whether that was recovered, lost or a rival, may lack records of private
+    /// chats. The anchor says so before it serves, since the operator's command would come too late, or be interrupted.
     async fn note_lost_chats(&mut self) -> Result<(), Unavailable> {
         let last_joined = self.local.state().anchors().generation;
         let is_recovered = self.replica.ledger().is_some_and(|it| it.generation != last_joined)
             && self.replica.replaced().contains(&last_joined);
-        if (is_recovered || self.has_met_rival) && self.local.state().version() >= 21 {
-            self.replica.propose(Command::KeepPrivate(lost_chats())).await?;
+        let follows_another = self.settings.is_restored
+            || self.settings.export.ledger.is_some_and(|it| Some(it) != self.replica.ledger());
+        let is_founded_again = follows_another && last_joined == 0;
+        if is_recovered || is_founded_again || self.has_met_rival {
+            let note = lost_chats::note(self.local.state().version());
+            self.replica.propose(note).await?;
         }
         self.has_met_rival = false;
         Ok(())
@@ -222,6 +225,10 @@ impl Heartbeater {
     async fn heartbeat(&mut self, session: Session) -> Result<Outcome, Unavailable> {
         // The version that records this may have come into force since the anchor joined.
         self.record_peer_access().await?;
+        let renewal = lost_chats::renewal(&self.local.state());
+        if let Some(renewal) = renewal {
+            self.replica.propose(renewal).await?;
+        }
         let heartbeat = self.next_heartbeat(session);
         let outcome = self.replica.propose(Command::Heartbeat(heartbeat.clone())).await;
         if outcome.is_err() {

@@ -1,9 +1,11 @@
 //! What `anchors choose` and `anchors recover` list, and what they keep in force.
 
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::restored_pilots::{WHOLE, grow, serving};
 use crate::rig::{Server, cluster, copy, pilot, sum, until};
@@ -24,6 +26,12 @@ async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
     })
     .await;
     status
+}
+
+/// How many writes the gateway that uses this machine's folder has recorded.
+pub(crate) fn recorded_writes(machine: &Server) -> Option<u64> {
+    let file = std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
+    serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
 }
 
 /// Restarts every anchor, and does `work` with each server meanwhile. The gateways keep running.
@@ -169,6 +177,29 @@ async fn a_choice_lists_the_replies_that_it_loses_and_repeats_the_revocations_an
 }
 
 #[tokio::test]
+async fn a_choice_waits_for_a_restarting_anchor_and_repeats_its_revocation() {
+    let mut pilot = pilot().await;
+    pilot.run("secrets add DIR api-key leaked").await;
+    let (image, mut others) = grow(&mut pilot).await;
+    restore_alone(&mut pilot, &image, &mut others).await;
+    pilot.run("secrets revoke DIR leaked").await;
+    pilot.stop().await;
+    others.iter_mut().for_each(Server::start);
+    for other in &others {
+        until(async || other.is_accepted_by(other).await).await;
+    }
+
+    let mut choosing = others[0].command("anchors choose 1 --yes");
+    let mut choosing = choosing.stderr(Stdio::piped()).spawn().unwrap();
+    let mut complaints = BufReader::new(choosing.stderr.take().unwrap()).lines();
+    let first = complaints.next_line().await.unwrap().unwrap_or_default();
+    assert!(first.contains("Still waiting"), "the command did not wait: {first}");
+    pilot.start();
+    assert!(choosing.wait().await.unwrap().success());
+    assert!(!others[0].run("secrets list DIR").await.contains("leaked"));
+}
+
+#[tokio::test]
 async fn a_choice_reaches_an_anchor_that_has_the_same_number_as_one_of_the_ledger_that_is_kept() {
     let (mut pilot, mut namesake) = (pilot().await, [Server::bare()]);
     let (image, mut others) = grow(&mut pilot).await;
@@ -228,7 +259,6 @@ async fn the_list_of_anchors_gives_up_after_its_wait_if_its_certificate_is_refus
 }
 
 #[tokio::test]
-#[should_panic(expected = "the revoked key is in force again")]
 async fn a_choice_repeats_a_revocation_that_only_a_restarted_gateways_folder_holds() {
     let mut servers = cluster("--stand-in").await;
     let leaked = servers[0].run("secrets add DIR api-key leaked").await;
@@ -244,21 +274,17 @@ async fn a_choice_repeats_a_revocation_that_only_a_restarted_gateways_folder_hol
     let machine = servers[0].copy_of_secrets();
     let start = format!("gateway --secrets {}", machine.path("/etc/draftmesh/secrets").display());
     let (mut gateway, folder) = (servers[0].command(&start).spawn().unwrap(), machine.secrets());
-    let recorded_writes = || {
-        let file =
-            std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
-        serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
-    };
     until(async || serving(&servers[0]).await == Some(3)).await;
     let mut before = None;
     until(async || {
-        before = recorded_writes();
+        before = recorded_writes(&machine);
         before > Some(0)
     })
     .await;
     servers[0].run("secrets revoke DIR leaked").await;
     let revocations = || folder.export_with_all_revocations().unwrap().revocations().keys;
-    until(async || recorded_writes() > before && !Vec::from(revocations()).is_empty()).await;
+    until(async || recorded_writes(&machine) > before && !Vec::from(revocations()).is_empty())
+        .await;
 
     gateway.kill().await.unwrap();
     while_anchors_are_off(&mut servers, |n, it| copy(WHOLE, images[n].path(), it.root.path()))

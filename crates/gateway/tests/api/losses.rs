@@ -135,7 +135,6 @@ async fn a_rollback_to_a_ledger_that_was_replaced_needs_a_new_acceptance() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the gateway serves the old copy")]
 async fn a_gateway_that_has_restarted_notices_a_pilots_rollback_to_before_the_upgrade() {
     let image = History::default();
     let health_after_seeing = async |ledger| {
