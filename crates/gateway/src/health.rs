@@ -57,7 +57,7 @@ pub(crate) async fn health(
             if model.is_some() {
                 gateway.model(model.as_deref()).await?;
             }
-            let message = "no anchor has room for even a short request";
+            let message = "no anchor has room for even a short request, or commits are too slow";
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "service_full", message))
         }
         (_, Some(Purpose::New)) if !client.has_memory() => {

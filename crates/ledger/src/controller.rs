@@ -5,6 +5,7 @@
 //! round also decides the requests that are logged ahead of it, so that they are committed together.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -43,7 +44,11 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica, today: fn() -> Toda
                 // leader.
                 let usage = planner.usage(&state);
                 local.metrics.observe(&state, usage);
-                announce(&local.full, serving && local.session().is_some() && !usage.has_room);
+                let has_no_room = serving && local.session().is_some() && !usage.has_room;
+                announce(
+                    &local.full,
+                    has_no_room || local.has_slow_commits.load(Ordering::Relaxed),
+                );
             }
             // These are read while the state is locked, so that none is decided from the state now
             // and then offered again in the next round.

@@ -114,7 +114,7 @@ impl Ledger {
     }
 
     /// Whether the cluster is full: even a short request from a caller who has nothing running
-    /// would be refused, because no anchor is available or none has room.
+    /// would be refused, because no anchor is available, none has room, or commits are too slow.
     pub fn full(&self) -> watch::Receiver<bool> {
         self.local.full.subscribe()
     }

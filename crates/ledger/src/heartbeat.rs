@@ -23,6 +23,8 @@ use crate::{Role, Settings, lost_chats, peer_access, timelines};
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
 const IDLE_INTERVAL: Duration = Duration::from_millis(75);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(10);
+/// A new request waits for up to three commits, and its gateway gives up after 4 s.
+const SLOW_COMMIT: Duration = Duration::from_millis(1_300);
 
 /// How far this anchor has got with leaving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,8 @@ pub(crate) struct Heartbeater {
     status: watch::Receiver<Status>,
     departure: watch::Sender<Departure>,
     last_heartbeat: Instant,
+    /// Whether the last heartbeat that was committed took longer than [`SLOW_COMMIT`].
+    was_slow: bool,
     /// The ledger has stopped for a rival since this anchor last joined it.
     has_met_rival: bool,
 }
@@ -52,7 +56,16 @@ impl Heartbeater {
         departure: watch::Sender<Departure>,
     ) -> Self {
         let (status, last_heartbeat) = (replica.status(), Instant::now());
-        Self { settings, local, replica, status, departure, last_heartbeat, has_met_rival: false }
+        Self {
+            settings,
+            local,
+            replica,
+            status,
+            departure,
+            last_heartbeat,
+            was_slow: false,
+            has_met_rival: false,
+        }
     }
 
     pub(crate) async fn run(mut self) {
@@ -235,6 +248,10 @@ impl Heartbeater {
             self.local.outbox.put_back(heartbeat);
             return outcome;
         }
+        // One slow commit may have been a stall that is now over.
+        let is_slow = self.last_heartbeat.elapsed() > SLOW_COMMIT;
+        let was_slow = std::mem::replace(&mut self.was_slow, is_slow);
+        self.local.has_slow_commits.store(was_slow && is_slow, Ordering::Relaxed);
         if !heartbeat.appends.is_empty() {
             self.local.metrics.committed(self.last_heartbeat.elapsed());
         }

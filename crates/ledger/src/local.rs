@@ -31,6 +31,8 @@ pub(crate) struct Local {
     pub other_model: watch::Sender<Option<ModelRefusal>>,
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
     pub is_stalled: AtomicBool,
+    /// Whether commits take so long that a new request would time out.
+    pub has_slow_commits: AtomicBool,
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
@@ -79,6 +81,7 @@ impl Local {
             },
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
+            has_slow_commits: AtomicBool::new(false),
             outbox,
             metrics,
             draining,

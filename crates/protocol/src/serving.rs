@@ -460,7 +460,7 @@ pub struct Status {
     pub cache_tokens: u64,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.
     pub serving: bool,
-    /// No anchor has room for even a short request from a caller who has nothing running.
+    /// No anchor has room or time for even a short request from a caller who has nothing running.
     pub full: bool,
     /// The ledger that it holds, if any.
     pub ledger: Option<LedgerId>,

@@ -382,6 +382,15 @@ impl Gateway {
         }
     }
 
+    /// Whether the next status says that even a short request would be refused.
+    pub(crate) async fn is_full(&mut self) -> bool {
+        loop {
+            if let ToGateway::Status(status) = self.receiver.recv().await.unwrap() {
+                return status.full;
+            }
+        }
+    }
+
     pub(crate) async fn until_all_end(&mut self) {
         let over = |reply: &Reply| reply.end.is_some() || reply.gone;
         self.until(|gateway| gateway.replies.values().all(over)).await;

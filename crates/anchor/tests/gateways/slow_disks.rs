@@ -96,3 +96,17 @@ fn no_anchor_is_evicted_because_its_own_disk_or_the_quorum_is_slow() {
         assert_eq!(cluster.evictions(), 0.0, "with delays of {delays_ms:?} ms");
     }
 }
+
+/// Bug 1038.
+#[test]
+fn an_anchor_says_that_it_takes_no_request_only_while_commits_are_too_slow_for_one() {
+    let mut cluster = Cluster::start();
+    for (delay_ms, is_too_slow) in [(300, false), (1_400, true), (2_000, true), (1, false)] {
+        cluster.run_on_slow_disks(15 * SECOND, &[(); 3].map(|()| delay_ms..delay_ms + 1));
+        for anchor in 0..3 {
+            let is_full =
+                cluster.run(async move { Gateway::linked_to(anchor).await.is_full().await });
+            assert_eq!(is_full, is_too_slow, "with syncs of {delay_ms} ms");
+        }
+    }
+}
