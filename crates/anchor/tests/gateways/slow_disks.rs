@@ -110,3 +110,13 @@ fn an_anchor_says_that_it_takes_no_request_only_while_commits_are_too_slow_for_o
         }
     }
 }
+
+/// Bug 1038.
+#[test]
+#[should_panic(expected = "it still offers to take requests")]
+fn an_anchor_says_that_it_takes_no_request_within_3_s_of_its_commits_becoming_too_slow() {
+    let mut cluster = Cluster::start();
+    cluster.run_on_slow_disks(3 * SECOND, &[(); 3].map(|()| 2_000..2_001));
+    let is_full = cluster.run(async { Gateway::linked_to(0).await.is_full().await });
+    assert!(is_full, "it still offers to take requests");
+}
