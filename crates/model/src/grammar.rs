@@ -26,6 +26,7 @@ mod session;
 mod slices;
 pub(crate) mod source;
 mod tagged_arguments;
+mod ties;
 mod trial;
 mod workers;
 
@@ -36,6 +37,7 @@ use self::account_queue::AccountQueue;
 pub(crate) use self::json_schema::is_enforced_format;
 pub use self::service::GrammarService;
 pub(crate) use self::service::Next;
+pub use self::ties::{tie_marker, tie_rounded_down};
 pub use self::trial::TrialError;
 pub use self::workers::GrammarWorkers;
 use self::workers::Reply;

@@ -37,7 +37,9 @@ pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use embedding::Embedding;
 pub use ending::Ending;
-pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};
+pub use grammar::{
+    Grammar, GrammarService, GrammarWorkers, TrialError, tie_marker, tie_rounded_down,
+};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};

@@ -3,13 +3,16 @@
 //! Parsing a body rounds them, and a reply that fits the rounded schema may not fit the one that was sent.
 //! So they are found in the body's text. A bound is rounded into its range. Any other is refused, or
 //! its keyword is made an annotation if it belongs to a tool that is not strict.
+//! Parsing also loses which of two equally near spellings a listed double had, so that is marked.
 
 use std::cell::LazyCell;
 use std::cmp::Ordering;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use axum::http::StatusCode;
 use model::json_text::{magnitude, token_length};
+use model::{tie_marker, tie_rounded_down};
 use serde_json::Value;
 
 use crate::ApiError;
@@ -42,11 +45,45 @@ struct Keyword {
     name: &'static str,
     /// Where its name begins in the body, after the quote.
     at: usize,
+    /// Where the members of its schema begin, after the brace.
+    schema_at: usize,
+}
+
+/// A number that must be exact, and differs from the spelling that a grammar gives its double.
+struct Inexact {
+    keyword: Keyword,
+    /// The index of its tool, if it belongs to one.
+    tool: usize,
+    /// Its double, if it is listed and is that double's other shortest spelling.
+    tie: Option<f64>,
+}
+
+/// The numbers that a request enforces, apart from the ties that it lists rounded down.
+#[derive(Default)]
+struct OtherNumbers {
+    bits: HashSet<u64>,
+    /// The most decimal places of any `multipleOf`.
+    step_places: usize,
+}
+
+impl OtherNumbers {
+    fn add(&mut self, number: &[u8], is_step: bool) {
+        let Some(double) = read_double(number) else { return };
+        self.bits.insert(double.to_bits());
+        if is_step {
+            self.step_places = self.step_places.max(decimal_places(double));
+        }
+    }
+
+    /// Whether one of them may allow only the usual spelling of `tie`. A grammar has one spelling for it.
+    fn depend_on(&self, tie: f64) -> bool {
+        self.bits.contains(&tie.to_bits()) || self.step_places >= decimal_places(tie)
+    }
 }
 
 impl Place {
-    fn member(self, key: &str, at: usize) -> Self {
-        let exact = |field, name| Self::Exact(Keyword { field, name, at });
+    fn member(self, key: &str, at: usize, schema_at: usize) -> Self {
+        let exact = |field, name| Self::Exact(Keyword { field, name, at, schema_at });
         match (self, key) {
             (Self::Body, "tools") => Self::Schema(("tools", "invalid_function_parameters")),
             (Self::Body, "response_format") => {
@@ -77,14 +114,18 @@ impl Place {
 pub(super) fn round_inward(body: &[u8]) -> Result<Option<Vec<u8>>, ApiError> {
     let (mut edits, mut inexact) = (Vec::new(), Vec::new());
     let (mut containers, mut place, mut string) = (Vec::new(), Place::Body, 0..0);
+    let (mut others, mut starts) = (OtherNumbers::default(), Vec::new());
     // The index of the item that is being read, in a member of the body such as `tools`.
     let (mut at, mut item) = (0, 0);
     while at < body.len() {
         let span = at..at + token_length(&body[at..]);
         let token = &body[span.clone()];
         match (token[0], containers.last().copied().unwrap_or(Place::Elsewhere)) {
-            (b'{' | b'[', _) => containers.push(place),
-            (b'}' | b']', _) => _ = containers.pop(),
+            (b'{' | b'[', _) => {
+                containers.push(place);
+                starts.push(span.end);
+            }
+            (b'}' | b']', _) => _ = (containers.pop(), starts.pop()),
             (b'"', _) => string = span,
             (b',', Place::Body) => (place, item) = (Place::Body, 0),
             (b',', container) => {
@@ -93,13 +134,22 @@ pub(super) fn round_inward(body: &[u8]) -> Result<Option<Vec<u8>>, ApiError> {
             (b':', Place::Elsewhere) => {}
             (b':', object) => {
                 let key: String = serde_json::from_slice(&body[string.clone()]).unwrap_or_default();
-                place = object.member(&key, string.start + 1);
+                place = object.member(&key, string.start + 1, starts[starts.len() - 1]);
             }
             (b'-' | b'0'..=b'9', _) => match place {
                 Place::Bound(inward) => {
+                    others.add(token, false);
                     edits.extend(round(token, inward).map(|bound| (span, format!("{bound:e}"))));
                 }
-                Place::Exact(keyword) if rounding(token).is_some() => inexact.push((keyword, item)),
+                Place::Exact(keyword) => {
+                    let (is_step, is_inexact) =
+                        (keyword.name == "multipleOf", rounding(token).is_some());
+                    let tie = if is_inexact && !is_step { as_tie(token) } else { None };
+                    if tie.is_none() {
+                        others.add(token, is_step);
+                    }
+                    inexact.extend(is_inexact.then_some(Inexact { keyword, tool: item, tie }));
+                }
                 _ => {}
             },
             _ => {}
@@ -109,26 +159,37 @@ pub(super) fn round_inward(body: &[u8]) -> Result<Option<Vec<u8>>, ApiError> {
             break;
         }
     }
-    check_may_be_dropped(body, &inexact)?;
-    edits.extend(inexact.iter().map(|(keyword, _)| (keyword.at..keyword.at, "x-".into())));
+    edits.extend(mark_or_drop(body, &inexact, &others)?);
     Ok((!edits.is_empty()).then(|| apply(body, edits)))
 }
 
-/// Refuses an `inexact` keyword unless the index beside it is that of a tool which is not strict.
-fn check_may_be_dropped(body: &[u8], inexact: &[(Keyword, usize)]) -> Result<(), ApiError> {
+/// The edits that drop each `inexact` number's keyword if its tool is not strict, or else mark it as a tie.
+fn mark_or_drop(
+    body: &[u8],
+    inexact: &[Inexact],
+    others: &OtherNumbers,
+) -> Result<Vec<(Range<usize>, String)>, ApiError> {
     let parsed = LazyCell::new(|| serde_json::from_slice::<Value>(body).unwrap_or_default());
     let is_strict = |tool: &Value| tool.get("function").unwrap_or(tool)["strict"] == true;
-    let is_needed = |(keyword, index): &&(Keyword, usize)| {
-        keyword.field.0 != "tools" || is_strict(&parsed["tools"][index])
-    };
-    let Some((Keyword { field: (field, code), name, .. }, _)) = inexact.iter().find(is_needed)
-    else {
-        return Ok(());
-    };
-    let message = format!(
-        "a number in `{name}` has more digits than a double holds; shorten it, or write it as a string"
-    );
-    Err(ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field))
+    let (mut edits, mut ties) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for &Inexact { keyword, tool, tie } in inexact {
+        let Keyword { field: (field, code), name, at, schema_at } = keyword;
+        if field == "tools" && !is_strict(&parsed["tools"][tool]) {
+            edits.push((at..at, "x-".into()));
+        } else if let Some(tie) = tie.filter(|it| !others.depend_on(*it)) {
+            ties.entry(schema_at).or_default().push(tie);
+        } else {
+            let fault = match tie {
+                Some(_) => "is too close to another that the request's schemas call for",
+                None => "has more digits than a double holds",
+            };
+            let message =
+                format!("a number in `{name}` {fault}; shorten it, or write it as a string");
+            return Err(ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field));
+        }
+    }
+    edits.extend(ties.into_iter().map(|(at, ties)| (at..at, tie_marker(&ties) + ",")));
+    Ok(edits)
 }
 
 /// `body` with each range replaced by its text.
@@ -152,10 +213,23 @@ fn round(bound: &[u8], inward: Ordering) -> Option<f64> {
 /// If a number differs from the shortest spelling of its double, which is what a grammar goes by: that
 /// double, and the side of it on which the number lies.
 fn rounding(number: &[u8]) -> Option<(f64, Ordering)> {
-    let number = str::from_utf8(number).ok()?;
-    let double = number.parse().ok().filter(|it: &f64| it.abs() < LARGE)?;
+    let (double, number) = (read_double(number)?, str::from_utf8(number).ok()?);
     let side = magnitude(number).cmp(&magnitude(&format!("{double:e}")));
     side.is_ne().then(|| (double, if number.starts_with('-') { side.reverse() } else { side }))
+}
+
+/// The double of a number that is a tie rounded down.
+fn as_tie(number: &[u8]) -> Option<f64> {
+    let (double, number) = (read_double(number)?, str::from_utf8(number).ok()?);
+    (magnitude(&tie_rounded_down(double)?) == magnitude(number)).then_some(double)
+}
+
+fn read_double(number: &[u8]) -> Option<f64> {
+    str::from_utf8(number).ok()?.parse().ok().filter(|it: &f64| it.abs() < LARGE)
+}
+
+fn decimal_places(double: f64) -> usize {
+    double.to_string().split_once('.').map_or(0, |(_, fraction)| fraction.len())
 }
 
 #[cfg(test)]
@@ -209,11 +283,34 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a double's shortest spelling is refused")]
     fn a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near() {
         // Both stand for 659.71734619140625. Python and JavaScript print the second.
         read(r#"{"const": 659.7173461914063}"#).unwrap();
         read(r#"{"const": 659.7173461914062}"#).expect("a double's shortest spelling is refused");
+    }
+
+    #[test]
+    fn a_schema_gets_one_marker_for_all_the_ties_that_it_rounds_down() {
+        let listed = r#""enum": [{"a": 659.7173461914062}, 1.5, 600.0000610351563], "const": -659.7173461914062"#;
+        let tie = 659.717_346_191_406_3;
+        let marked = format!(r#"{{"items": {{{}, {listed}}}}}"#, model::tie_marker(&[tie, -tie]));
+        let schema = read(&format!(r#"{{"items": {{{listed}}}}}"#)).unwrap();
+        assert_eq!(schema, serde_json::from_str::<Value>(&marked).unwrap());
+    }
+
+    /// Bug 658. Until a grammar can have both spellings, each of these must be refused.
+    #[test]
+    #[should_panic(expected = "3 of 3 were refused")]
+    fn a_tie_is_accepted_beside_a_number_that_depends_on_its_other_spelling() {
+        let others = [
+            r#""const": 659.7173461914063"#,
+            r#""minimum": 659.7173461914063"#,
+            r#""multipleOf": 3e-13"#,
+        ];
+        let schemas = others
+            .map(|it| format!(r#"{{"prefixItems": [{{"const": 659.7173461914062}}, {{{it}}}]}}"#));
+        let refused = schemas.iter().filter(|it| read(it).is_err()).count();
+        assert!(refused == 0, "{refused} of 3 were refused");
     }
 
     #[test]

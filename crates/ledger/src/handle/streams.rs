@@ -75,6 +75,12 @@ impl Ledger {
             Standing::Repeat(choices) => Ok(choices),
             Standing::Pending => self.await_decision(lookup).await,
             Standing::Declined => Err(self.decline(lookup).await),
+            // An anchor of release 0.2 could take the stream over, and would write another digit.
+            Standing::New if self.version() < 21 && request.generation.rounds_a_tie_down() => {
+                let message = "a number in `const` or `enum` cannot be written as it is spelt until \
+                               every server has been upgraded; shorten it, or write it as a string";
+                Err(Refusal::Invalid { field: "response_format".into(), message: message.into() })
+            }
             Standing::New => match self.replica.propose(command(request)).await {
                 Ok(Outcome::Found(answer)) => answer,
                 Ok(_) => self.await_decision(lookup).await,

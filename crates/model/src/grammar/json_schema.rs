@@ -9,13 +9,14 @@ mod relaxing;
 mod strings;
 mod subschemas;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 pub(crate) use self::equivalents::is_enforced_format;
 pub(super) use self::relaxing::{COSTLY_KINDS, CostlyKind, Keywords};
+use super::ties;
 
 /// The white space that may come between two tokens of JSON. A model that is denied the white space
 /// that it wants writes junk, and one that is allowed any amount may never stop. This allows a few
@@ -37,6 +38,8 @@ pub struct JsonSchema {
     text: String,
     /// Every keyword must be enforced. Otherwise those that cannot be are left out.
     pub(super) is_strict: bool,
+    /// The spellings of the [`ties`] that it rounds down.
+    ties: BTreeSet<String>,
 }
 
 /// A keyword that llguidance would accept and yet not enforce.
@@ -56,6 +59,10 @@ impl JsonSchema {
     pub(super) fn new(schema: Map<String, Value>, is_strict: bool) -> serde_json::Result<Self> {
         let mut root = Value::Object(schema);
         subschemas::rebase_references(&mut root);
+        let mut ties = BTreeSet::new();
+        subschemas::change_all(&mut root, |it| {
+            ties.extend(ties::take_marker(it).unwrap_or_default())
+        });
         equivalents::rewrite(&mut root);
         // This comes first, since a keyword that is left out may be the reason to leave an object open.
         close_objects(&mut root);
@@ -65,7 +72,7 @@ impl JsonSchema {
         }
         let text = root.to_string();
         serde_json::from_str::<Value>(&text)?;
-        Ok(Self { text, is_strict })
+        Ok(Self { text, is_strict, ties })
     }
 
     fn root(&self) -> Value {
@@ -103,7 +110,7 @@ impl JsonSchema {
             schema.retain(|keyword, _| keyword != "discriminator" && keyword != "deprecated");
         });
         root["x-guidance"] = style;
-        format!("%json {root}")
+        format!("%json {root}{}", ties::comments(&self.ties))
     }
 
     /// The keywords that must be left out for a grammar of this schema to be one that `works`.
@@ -123,7 +130,11 @@ impl JsonSchema {
     }
 
     pub(super) fn without(&self, keywords: &Keywords) -> Self {
-        Self { text: relaxing::without(&self.root(), keywords).to_string(), ..*self }
+        Self {
+            text: relaxing::without(&self.root(), keywords).to_string(),
+            ties: self.ties.clone(),
+            ..*self
+        }
     }
 }
 

@@ -1,9 +1,11 @@
-//! What runs inside a worker process. This is the only file that has llguidance compile or run a grammar.
+//! What runs inside a worker process. This is the only module that has llguidance compile or run a grammar.
+
+mod respelling;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use llguidance::api::{ParserLimits, TopLevelGrammar};
+use llguidance::api::ParserLimits;
 use llguidance::earley::{BiasComputer, ParserRecognizer};
 use llguidance::toktrie::{SimpleVob, TokEnv, TokRxInfo, TokTrie, TokenId, TokenizerEnv};
 use llguidance::{Matcher, ParserFactory};
@@ -201,7 +203,7 @@ impl sandbox::Service for GrammarService {
 impl GrammarService {
     /// Compiles a grammar. Any error, now or in a later step, is kept in the matcher.
     fn compile(&self, source: &str) -> Matcher {
-        let mut parser = self.factory.create_parser(TopLevelGrammar::from_lark(source.into()));
+        let mut parser = respelling::create_parser(&self.factory, source);
         // Until its first mask, the lexer has only the fuel that compiling has left. A replay computes no
         // mask, so it would run out where the reply's first worker did not. llguidance does not cache
         // a mask that follows a prefix, so this one does nothing but refill the fuel.

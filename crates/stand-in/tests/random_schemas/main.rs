@@ -3,6 +3,7 @@
 
 mod dictionaries;
 mod schemas;
+mod ties;
 mod tools;
 mod white_space;
 
