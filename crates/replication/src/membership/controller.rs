@@ -3,15 +3,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::future::pending;
 use std::time::Duration;
 
+use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
 use openraft::{
     ChangeMembers, EntryPayload, Instant as _, LogIdOptionExt, Membership, RaftMetrics,
 };
 use protocol::AnchorId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
 use crate::membership::handover;
@@ -19,9 +21,11 @@ use crate::membership::policy::{Change, Health, Member, MemberState, next_change
 use crate::membership::removals::unlist;
 use crate::membership::silence::absent_voters;
 use crate::node::Node;
-use crate::raft::{LEASE, Members, TICK, Types};
+use crate::raft::{LEASE, Members, TICK, Types, last_held};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
+/// How long a demotion waits for the disks of the remaining voters, before the next change is chosen afresh.
+const AWAIT_DISKS_FOR: Duration = Duration::from_secs(10);
 
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
@@ -48,8 +52,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
                 break;
             }
             tracing::info!(?change, "changed the membership");
-            // While a dead voter is unlocked, a restart would wait for it. So its demotion follows at once.
-            if change != Change::Unlock {
+            // While a dead voter is unlocked and consulted, a restart would wait for it. So the next step
+            // follows at once.
+            if !matches!(change, Change::Unlock | Change::Demote(_)) {
                 break;
             }
             sleep(TICK).await;
@@ -105,7 +110,12 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
             return set_member(raft, members, id, member).await;
         }
         Change::Promote(id) => _ = voters.insert(id),
-        Change::Demote(id) => _ = voters.remove(&id),
+        Change::Demote(id) => {
+            voters.remove(&id);
+            if !can_commit_without(node, raft, &voters, id).await {
+                return false;
+            }
+        }
         Change::Lock | Change::Unlock => {
             for (id, member) in &mut nodes {
                 member.locked = change == Change::Lock && voters.contains(id);
@@ -121,6 +131,39 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
     }
     let next = Membership::new(vec![voters], nodes).expect("every voter is a member");
     raft.append_membership(next, EntryPayload::Blank, unchanged(members)).await.is_ok()
+}
+
+/// Whether most of the `remaining` voters store a new entry. A demotion takes effect as soon as it is logged,
+/// so if they could not commit it, nothing could undo it either. Only a new entry shows that they can: a voter
+/// whose disk hangs still answers heartbeats, and in an idle cluster it has every entry.
+///
+/// It is also false if the `demoted` voter comes back meanwhile, since the reason for its demotion may be gone.
+async fn can_commit_without(
+    node: &Node,
+    raft: &Raft,
+    remaining: &BTreeSet<AnchorId>,
+    demoted: AnchorId,
+) -> bool {
+    let metrics = raft.metrics();
+    let follows = || node.is_followed_by(&metrics.borrow_watched(), demoted);
+    let (followed, last_index) = (follows(), metrics.borrow_watched().last_log_index);
+    let has_stored =
+        |id: &&AnchorId| last_held(&metrics.borrow_watched(), **id).index() > last_index;
+    let have_most_stored = || 2 * remaining.iter().filter(has_stored).count() > remaining.len();
+    let has_returned = || !followed && follows();
+    let waiting = async {
+        while node.leads() && !have_most_stored() && !has_returned() {
+            sleep(TICK).await;
+        }
+    };
+    // The entry's commit is not awaited, since that may need a slow voter which the remaining quorum does not.
+    let writing = raft.write_blank().then(|_| pending());
+    tokio::select! {
+        biased;
+        () = writing => {}
+        _ = timeout(AWAIT_DISKS_FOR, waiting) => {}
+    }
+    have_most_stored() && !has_returned()
 }
 
 pub(super) async fn set_member(

@@ -9,6 +9,7 @@ mod divergence;
 mod elections;
 mod erasure;
 mod founding;
+mod hung_disks;
 mod inheritance;
 mod liveness;
 mod lone_anchors;

@@ -270,10 +270,12 @@ fn a_leader_can_lose_its_disk_while_a_removal_has_reached_no_other_voter() {
         let mut cluster = Cluster::serving(3, seed);
         cluster.run(ms(500 + 13 * seed));
         let [leader, leaver, other] = cluster.roles();
-        cluster.cut(leader, other);
+        // The slow link lets the cut come after the demotion is logged, and before it arrives.
+        cluster.set_round_trip(other, ms(60));
         cluster.tell(leader, Action::Remove(leaver));
         cluster.until(|cluster| cluster.members(leader)[1] == [leaver]);
-        cluster.run(ms(100));
+        cluster.cut(leader, other);
+        cluster.always(ms(100), |cluster| cluster.members(other)[0].len() == 3);
         cluster.restart_after(leader, MemoryDisk::wipe);
         cluster.heal();
         cluster.recovers_on(&[leader, other]);

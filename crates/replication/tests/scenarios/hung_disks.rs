@@ -1,0 +1,54 @@
+//! A voter whose disk hangs still answers heartbeats, but can commit nothing.
+
+use draftmesh_replication::MemoryDisk;
+
+use crate::cluster::{Cluster, ms};
+
+/// The disk of one of three voters hangs, and `hung_for` ms later another voter is down for `down_for` ms.
+/// Both are given by their roles, of which 0 is the leader.
+fn restart_beside_a_hung_disk(
+    roles: [usize; 2],
+    [hung_for, down_for]: [u64; 2],
+    is_idle: bool,
+    harm: fn(&MemoryDisk),
+) {
+    println!("roles {roles:?}, hung for {hung_for}, down for {down_for}, idle: {is_idle}");
+    let mut cluster = Cluster::serving(3, hung_for + down_for);
+    let [hung, restarted] = roles.map(|role| cluster.roles::<3>()[role]);
+    cluster.set_idle(is_idle);
+    cluster.run(ms(1_000));
+    cluster.disk(hung).set_delay(ms(3_600_000));
+    cluster.run(ms(hung_for));
+    cluster.kill(restarted);
+    harm(&cluster.disk(restarted));
+    cluster.run(ms(down_for));
+    cluster.start(restarted);
+    cluster.set_idle(false);
+    cluster.recovers_on(&Vec::from_iter(cluster.others(hung)));
+}
+
+const ROLES: [[usize; 2]; 3] = [[1, 2], [0, 1], [1, 0]];
+
+#[test]
+fn two_of_three_serve_after_one_has_restarted_beside_the_hung_disk_of_the_third() {
+    for roles in ROLES {
+        for times in [[0, 3_000], [3_000, 3_000], [500, 14_000]] {
+            restart_beside_a_hung_disk(roles, times, false, |_| {});
+        }
+    }
+}
+
+/// The hung disk has every entry, so only a new one can show that it hangs.
+#[test]
+fn a_restart_beside_a_hung_disk_does_not_stop_an_idle_cluster() {
+    for roles in ROLES {
+        restart_beside_a_hung_disk(roles, [1_000, 3_000], true, |_| {});
+    }
+}
+
+#[test]
+fn a_voter_can_come_back_empty_beside_a_hung_disk() {
+    for roles in ROLES {
+        restart_beside_a_hung_disk(roles, [500, 3_000], false, MemoryDisk::wipe);
+    }
+}
