@@ -11,6 +11,7 @@ mod usage;
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -298,7 +299,10 @@ impl Folder {
 
     fn read(&self, name: &str) -> Result<String, Error> {
         let path = self.0.join(name);
-        text_file::read(&path).map_err(|reason| Error::Read(path, reason))
+        text_file::read(&path).map_err(|reason| match reason.kind() {
+            ErrorKind::InvalidData => self.damaged(name, reason),
+            _ => Error::Read(path, reason),
+        })
     }
 
     /// A gateway runs as another user than the anchor, so that it cannot read the anchor's key. It
