@@ -75,8 +75,8 @@ impl Gateway {
     /// Fails at once, with the reason, while this gateway waits for an operator to accept a loss. In a service
     /// of several cells, the others may still take the request.
     pub(crate) fn check_no_loss(&self) -> Result<(), ApiError> {
-        let is_waiting =
-            self.service.anchors_serving() == 0 && self.service.awaited() == Some(Awaited::Loss);
+        let is_waiting = self.service.anchors_serving() == 0
+            && matches!(self.service.awaited(), Some(Awaited::Loss | Awaited::ForgottenHistory));
         if is_waiting { Err(self.unavailable()) } else { Ok(()) }
     }
 

@@ -92,6 +92,9 @@ pub enum Awaited {
     /// A gateway has seen writes that its ledger lacks, so an operator must accept their loss. Only that
     /// gateway says this of an anchor.
     Loss,
+    /// Its ledger's history no longer reaches back to the writes that a gateway has seen. Only that gateway
+    /// says this of an anchor.
+    ForgottenHistory,
 }
 
 impl Awaited {
@@ -160,6 +163,11 @@ impl fmt::Display for Awaited {
                 the ledger lacks, so the ledger is an old copy; run `draftmesh anchors recover`, \
                 which brings them back, as `draftmesh anchors choose` does if another anchor serves, \
                 or give them up by deleting keys.json there and restarting the anchor"
+                .into(),
+            Self::ForgottenHistory => "this gateway has missed too many elections and starts of \
+                anchors, and cannot tell whether the ledger still has the writes that it has seen; \
+                if no anchor was restored from an old copy meanwhile, restart this gateway, and \
+                otherwise bring back the later copy or run `draftmesh anchors choose`"
                 .into(),
             Self::Loss => "the ledger lacks confirmed writes that this gateway has seen, so it is \
                 an old copy; bring back the later one, or accept the loss by running `draftmesh \

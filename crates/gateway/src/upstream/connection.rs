@@ -52,8 +52,9 @@ pub(super) struct AnchorConnection {
     pub(super) is_removed: bool,
     /// The ledger's history, as its anchor has it.
     pub(super) history: Option<History>,
-    /// Its anchor says that it serves, but from a ledger that lacks writes which this gateway has seen.
-    pub(super) has_lost_writes: bool,
+    /// Its anchor says that it serves, but from a ledger that lacks, or may lack, writes which this gateway
+    /// has seen. This is what to tell the operator.
+    pub(super) loss: Option<Awaited>,
     /// No write had been counted when its anchor told of that history, so it may only be slow to count them.
     pub(super) predates_writes: bool,
     /// The revocations that its anchor was last told that it lacks.
@@ -65,14 +66,14 @@ impl AnchorConnection {
     pub(super) fn serving(&self) -> Option<AnchorId> {
         self.status
             .as_ref()
-            .filter(|status| status.serving && !self.is_removed && !self.has_lost_writes)
+            .filter(|status| status.serving && !self.is_removed && self.loss.is_none())
             .map(|status| status.anchor)
     }
 
     /// Why the anchor at the other end does not serve, if that is known.
     pub(super) fn awaited(&self) -> Option<Awaited> {
         let said = || self.status.as_ref()?.awaited.clone();
-        self.has_lost_writes.then_some(Awaited::Loss).or_else(said)
+        self.loss.clone().or_else(said)
     }
 
     pub(super) fn site(&self) -> Option<&Site> {

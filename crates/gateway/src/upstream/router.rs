@@ -209,7 +209,7 @@ impl AnchorRouter {
             }
             // The request was sent before the loss showed.
             ToGateway::Opened { request_id, .. } | ToGateway::Answer { request_id, .. }
-                if self.connections[connection.0].has_lost_writes =>
+                if self.connections[connection.0].loss.is_some() =>
             {
                 self.answer(request_id, Err(Refusal::Unavailable))
             }
@@ -287,8 +287,8 @@ impl AnchorRouter {
             }
             ToGateway::Report { request_id, mut report } => {
                 std::mem::take(&mut self.connections[connection.0].supplement).add_to(&mut report);
-                if self.connections[connection.0].has_lost_writes {
-                    (report.serving, report.ledger.awaited) = (false, Some(Awaited::Loss));
+                if let Some(loss) = self.connections[connection.0].loss.clone() {
+                    (report.serving, report.ledger.awaited) = (false, Some(loss));
                 }
                 let is_ours = self.connections[connection.0].is_ours();
                 if let Some((_, reports)) = self.surveys.remove(&request_id).filter(|_| is_ours) {
@@ -296,7 +296,7 @@ impl AnchorRouter {
                 }
             }
             _ if !self.connections[connection.0].is_ours() => {}
-            _ if self.connections[connection.0].has_lost_writes => {}
+            _ if self.connections[connection.0].loss.is_some() => {}
             ToGateway::Deliveries(deliveries) => {
                 for delivery in deliveries {
                     self.follows.deliver(delivery, &mut self.connections);

@@ -147,3 +147,26 @@ async fn a_gateway_that_has_restarted_notices_a_pilots_rollback_to_before_the_up
     let former_id = LedgerId { generation: 1, ..LedgerId::default() };
     assert_eq!(health_after_seeing(former_id).await, 503, "the gateway serves the old copy");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_missed_too_many_timelines_says_that_it_cannot_tell_and_what_to_do() {
+    let seen = continued(&History::default(), 1, 5);
+    for writes in [0, 1] {
+        let histories = tokio::sync::watch::Sender::default();
+        let rig = Rig::with(|settings| settings.histories = histories.clone()).await;
+        assert_eq!(serve_from(&rig, &seen).await, 200);
+        let mut later = (0..1_024).fold(seen.clone(), |history, _| continued(&history, 2, writes));
+        assert_eq!(serve_from(&rig, &later).await, 503);
+        for path in ["/health", "/v1/models", "/v1/responses/resp_1"] {
+            let message = rig.get(path).await.json().await.to_string();
+            assert!(message.contains("cannot tell"), "{message}");
+            assert!(message.contains("restart this gateway"), "{message}");
+        }
+
+        let recorded = tokio::sync::watch::Sender::new(histories.borrow().clone());
+        let restarted = Rig::with(|settings| settings.histories = recorded.clone()).await;
+        assert_eq!(serve_from(&restarted, &later).await, 200);
+        later.begin_timeline(2, true);
+        assert_eq!(serve_from(&rig, &later).await, 200);
+    }
+}

@@ -81,12 +81,15 @@ impl AnchorRouter {
         let mut has_changed = false;
         for connection in &mut self.connections {
             let lost = self.seen.judge(connection).filter(|it| it.0 == Comparison::Lost);
-            let anchor = lost.map(|(_, status, _)| status.anchor);
-            if std::mem::replace(&mut connection.has_lost_writes, anchor.is_some())
-                != anchor.is_some()
-            {
-                has_changed = true;
-                anchor.inspect(|anchor| tracing::warn!(%anchor, "{}", Awaited::Loss));
+            let loss = lost.map(|(.., history)| match history.has_forgotten(&self.seen.history) {
+                true => Awaited::ForgottenHistory,
+                false => Awaited::Loss,
+            });
+            if connection.loss != loss {
+                if let Some(((_, status, _), loss)) = lost.zip(loss.as_ref()) {
+                    tracing::warn!(anchor = %status.anchor, "{loss}");
+                }
+                (connection.loss, has_changed) = (loss, true);
             }
         }
         has_changed
