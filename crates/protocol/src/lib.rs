@@ -35,6 +35,7 @@ pub use load::{LoadReport, MeanPass, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream, StandbyStream};
 pub use privacy::{
     AccessChoice, CellChoices, ChatTurn, PeerAccess, Privacy, RevisedChoice, SavedAccess,
+    StreamPrivacy,
 };
 pub use site::{BadSiteName, Site, vital_sites};
 

@@ -236,7 +236,7 @@ async fn pump(
                 upstream.router().handle(connection, answer);
                 continue;
             }
-            let message = if is_release_0_2 { message.without_twin().0 } else { message };
+            let message = if is_release_0_2 { message.for_version_14() } else { message };
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process.filter(|_| !is_release_0_2)

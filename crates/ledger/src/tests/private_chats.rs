@@ -46,11 +46,14 @@ fn a_later_turn_is_private_whatever_its_instructions_and_its_gateway_is_told_so(
     let mut cluster = Cluster::new();
     cluster.open(&private(under("Be brief.", opening(0)))).unwrap();
     for later in [under("Be kind.", next_turn(0, 1)), next_turn(0, 2)] {
-        assert_eq!(cluster.open(&later).unwrap().privacy, Privacy::Private);
+        assert_eq!(cluster.open(&later).unwrap().privacy.applied(), Privacy::Private);
     }
     cluster.finish(1);
-    assert_eq!(cluster.act(1, StreamAction::Find).unwrap().privacy, Privacy::Private);
-    assert_eq!(cluster.open(&under("Be brief.", opening(3))).unwrap().privacy, Privacy::Open);
+    assert_eq!(cluster.act(1, StreamAction::Find).unwrap().privacy.applied(), Privacy::Private);
+    assert_eq!(
+        cluster.open(&under("Be brief.", opening(3))).unwrap().privacy.applied(),
+        Privacy::Open
+    );
 }
 
 /// A chat that the assistant opened, up to its question of this `number`. Number 0 asks for the greeting.
@@ -67,7 +70,7 @@ fn level_when_submitted(cluster: &mut Cluster, opening: &OpenStream) -> Privacy 
     let mut request = request(opening);
     cluster.state.settings().allow_for_third_id(&mut request);
     assert_eq!(cluster.submit_all(std::iter::once(request)), 1);
-    cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy
+    cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy.applied()
 }
 
 #[test]
@@ -104,7 +107,7 @@ fn a_flood_of_private_chats_is_refused_and_makes_no_chat_open() {
         let admitted = cluster.flood(greedy, 100..1300);
 
         let later = cluster.open(&by(victim, next_turn(0, 1))).unwrap();
-        assert_eq!(later.privacy, Privacy::Private);
+        assert_eq!(later.privacy.applied(), Privacy::Private);
         assert!((RECORDS * 3 / 4..RECORDS).contains(&admitted), "{admitted}");
         let refused = cluster.open(&by(greedy, private(opening(2))));
         assert!(matches!(refused, Err(Refusal::Full { .. })));
@@ -137,7 +140,7 @@ fn level(cluster: &mut Cluster, opening: &OpenStream) -> Privacy {
     let mut request = request(opening);
     lost_chats::allow_for(&cluster.state, &mut request);
     assert_eq!(cluster.submit_all(std::iter::once(request)), 1);
-    cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy
+    cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy.applied()
 }
 
 #[test]
@@ -192,6 +195,24 @@ fn a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_i
 fn a_later_turn_stays_private_although_an_anchor_of_the_previous_release_submits_it() {
     let mut cluster = recovered_under_version_20();
     cluster.open(&next_turn(0, 1)).unwrap();
-    let privacy = cluster.act(1, StreamAction::Find).unwrap().privacy;
+    let privacy = cluster.act(1, StreamAction::Find).unwrap().privacy.applied();
     assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
+}
+
+#[test]
+fn a_stream_keeps_the_services_level_for_any_owner_and_leaves_no_record_of_it() {
+    let set_level = |cluster: &mut Cluster, level| {
+        let choice = protocol::AccessChoice { privacy: Some(level), weights: None };
+        cluster.apply(Command::SetAnchorAccess(AnchorId(2), choice.into(), Default::default()));
+    };
+    let levels = [Privacy::Open, Privacy::Trusted, Privacy::Private];
+    for (service, chat) in levels.into_iter().flat_map(|it| levels.map(|chat| (it, chat))) {
+        let mut cluster = Cluster::new();
+        set_level(&mut cluster, service);
+        let told = cluster.open(&OpenStream { privacy: chat, ..opening(1) }).unwrap().privacy;
+        assert_eq!((told.applied(), told.of_chat()), (service.max(chat), chat));
+        set_level(&mut cluster, Privacy::Open);
+        assert_eq!(super::checksums::taken(&cluster).unwrap().privacy, told.applied());
+        assert_eq!(cluster.open(&next_turn(1, 2)).unwrap().privacy.applied(), chat);
+    }
 }

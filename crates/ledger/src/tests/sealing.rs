@@ -157,3 +157,21 @@ fn ciphertext_that_has_gone_bad_is_withheld_and_is_not_taken_for_a_wrong_key() {
         assert!(!cluster.state.streams().get(STREAM).unwrap().is_closed_to(Some(KEY)));
     }
 }
+
+#[test]
+fn its_tombstone_says_that_it_was_sealed_from_version_21_on_however_often_it_is_erased() {
+    for (version, opening, expected) in
+        [(21, unstored(), true), (21, opening(1), false), (20, unstored(), false)]
+    {
+        let mut cluster = Cluster::with(|cluster| cluster.settings.retention = SECOND);
+        cluster.state.set_version(version);
+        cluster.open(&opening).unwrap();
+        cluster.finish(1);
+        cluster.run(5 * SECOND, &[0, 1, 2]);
+        for _ in 0..2 {
+            assert_eq!(cluster.act(1, StreamAction::Find), Err(Refusal::Erased));
+            assert_eq!(cluster.state.streams().is_sealed(STREAM), expected);
+            _ = cluster.act(1, StreamAction::Erase);
+        }
+    }
+}
