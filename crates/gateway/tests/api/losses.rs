@@ -164,7 +164,7 @@ async fn a_gateway_that_has_missed_too_many_timelines_says_that_it_cannot_tell_a
         }
 
         let recorded = tokio::sync::watch::Sender::new(histories.borrow().clone());
-        let restarted = Rig::with(|settings| settings.histories = recorded.clone()).await;
+        let restarted = Rig::with_history(Some(&later), |it| it.histories = recorded).await;
         assert_eq!(serve_from(&restarted, &later).await, 200);
         later.begin_timeline(2, true);
         assert_eq!(serve_from(&rig, &later).await, 200);

@@ -13,6 +13,7 @@ use hyper::Request;
 use link::{Identity, Incoming, Io, Links, Network};
 use model::{Finish, Token};
 use prometheus_client::registry::Registry;
+use protocol::history::History;
 use protocol::serving::{
     Delivery, DraftCounts, End, FromGateway, OpenStream, Opened, Piece, Refusal, Status, ToGateway,
     Traces,
@@ -63,6 +64,14 @@ impl Rig {
     }
 
     pub(crate) async fn with(adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::with_history(None, adjust).await
+    }
+
+    /// The anchors tell of this `history` before they first say that they serve.
+    pub(crate) async fn with_history(
+        history: Option<&History>,
+        adjust: impl FnOnce(&mut Settings),
+    ) -> Self {
         let (network, identity) = (Arc::new(Memory::default()), Identity::unchecked());
         let links = Links::new(network.clone(), identity.clone());
         let (received, heard) = mpsc::unbounded_channel();
@@ -73,6 +82,7 @@ impl Rig {
             let incoming = links.listen(&address(anchor)).await.unwrap();
             tokio::spawn(play_anchor(
                 anchor,
+                history.cloned(),
                 incoming,
                 script,
                 received.clone(),
@@ -318,6 +328,7 @@ pub(crate) fn status(anchor: usize, serving: bool) -> Status {
 
 async fn play_anchor(
     anchor: usize,
+    history: Option<History>,
     mut incoming: Incoming,
     mut script: mpsc::UnboundedReceiver<ToGateway>,
     received: mpsc::UnboundedSender<(usize, FromGateway)>,
@@ -326,6 +337,9 @@ async fn play_anchor(
 ) {
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
+        if let Some(history) = history.clone() {
+            sender.send(&ToGateway::History(history)).await.ok();
+        }
         sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
         loop {
             tokio::select! {
