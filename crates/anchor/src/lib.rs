@@ -54,7 +54,7 @@ use self::maintenance::Maintenance;
 pub use self::maintenance::ModelChanges;
 pub use self::model_folder::{DRAFT_MODELS, ModelFolder, ModelSettings};
 pub use self::models::Models;
-use self::peers::{JoinRules, LedgerView, OtherCells, TerminalLimits};
+use self::peers::{CostMeter, JoinRules, LedgerView, OtherCells, TerminalLimits};
 use self::supply::SupplyReporter;
 pub use self::terminals::Terminals;
 pub use self::voter::{Voter, VoterSettings};
@@ -245,6 +245,7 @@ impl Anchor {
             max_peers,
             draft_models,
         };
+        let meter = CostMeter::default();
         let pass_settings = PassSettings {
             id,
             cache,
@@ -253,6 +254,7 @@ impl Anchor {
             policy,
             other_cells: other_cells.clone(),
             saved_tokens: supply.saved_tokens(),
+            peer_costs: meter.clone(),
         };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
@@ -274,7 +276,8 @@ impl Anchor {
             let serving = peers::serve(peer_listener, join_rules, events, registry);
             parts.spawn(serving.map(|()| Error::Broken));
         } else {
-            let serving = peers::serve_within_share(peer_listener, join_rules, events, registry);
+            let serving =
+                peers::serve_within_share(peer_listener, join_rules, events, meter, registry);
             parts.spawn(thread::run_apart("peers", || serving.map(|()| Error::Broken)));
         }
         parts.spawn(main_loop::start(

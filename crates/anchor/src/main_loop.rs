@@ -39,7 +39,7 @@ use self::stalls::{StallDetector, Watched};
 pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::{Watchdog, watch_copy};
 use crate::kv_transfer::{Event, KvTransfer};
-use crate::peers::{OtherCells, PeerEvent};
+use crate::peers::{CostMeter, OtherCells, PeerEvent};
 use crate::{Error, Models, now};
 
 /// How often the gauges are refreshed, and peers' probes are advanced when no passes are running.
@@ -70,6 +70,8 @@ pub struct PassSettings {
     pub other_cells: Arc<OtherCells>,
     /// How many of the tokens that its peers have supplied are known to be in the ledger.
     pub saved_tokens: watch::Receiver<u64>,
+    /// Is told what peers supply, which earns them processor time.
+    pub peer_costs: CostMeter,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.
@@ -82,8 +84,16 @@ pub fn start(
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings { id, cache, kv_transfer, model_thread, policy, other_cells, saved_tokens } =
-        settings;
+    let PassSettings {
+        id,
+        cache,
+        kv_transfer,
+        model_thread,
+        policy,
+        other_cells,
+        saved_tokens,
+        peer_costs,
+    } = settings;
     let Models { target, draft_models, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     engine.calibrate(&timed_passes);
@@ -101,6 +111,7 @@ pub fn start(
             redirects,
             peer_access: None,
             saved_tokens,
+            peer_costs,
             sharing: CellSharing::new(other_cells),
             engine,
             runner,
@@ -130,6 +141,7 @@ struct MainLoop {
     /// What peers may have, as the engine was last told.
     peer_access: Option<PeerAccess>,
     saved_tokens: watch::Receiver<u64>,
+    peer_costs: CostMeter,
     sharing: CellSharing,
     engine: Engine,
     runner: Runner,
@@ -179,6 +191,7 @@ impl MainLoop {
                 self.speed.record(&progress.counts, time, now());
             }
             self.metrics.count_pass(&progress.counts, time);
+            self.peer_costs.count_pass(&progress.counts);
             self.status.count_pass(progress.time_use);
             self.report_load();
             // Clients see these tokens only once a standby has them. The next pass does not wait.

@@ -4,6 +4,7 @@
 //! pass loop sees only well-formed drafts from peers that showed a join token.
 
 mod connection;
+mod cost_meter;
 mod download;
 mod handshake;
 mod introduction;
@@ -36,6 +37,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
+pub(crate) use self::cost_meter::CostMeter;
 use self::handshake::Accepted;
 pub use self::ledger_view::LedgerView;
 pub use self::other_cells::OtherCells;
@@ -251,6 +253,7 @@ struct PeerServer {
     downloads: FairPlaces,
     shared_limit: SharedLimit,
     admission: watch::Sender<Admission>,
+    meter: CostMeter,
     events: mpsc::Sender<PeerEvent>,
     drafts: Counter,
     closed: Labelled<Counter>,
@@ -265,7 +268,7 @@ pub fn serve(
     events: mpsc::Sender<PeerEvent>,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
-    start(listener, rules, events, registry).1
+    start(listener, rules, events, CostMeter::default(), registry).1
 }
 
 /// The same, but all peers together are held to a share of the processors. That is measured by the time of the
@@ -274,16 +277,19 @@ pub(crate) fn serve_within_share(
     listener: Box<dyn Listener>,
     rules: JoinRules,
     events: mpsc::Sender<PeerEvent>,
+    meter: CostMeter,
     registry: &mut Registry,
 ) -> impl Future<Output = ()> + use<> {
-    let (admission, serving) = start(listener, rules, events.clone(), registry);
-    futures::future::join(processor_share::enforce(admission, events), serving).map(drop)
+    let (admission, serving) = start(listener, rules, events.clone(), meter.clone(), registry);
+    let serving = meter.clone().measure(serving);
+    futures::future::join(processor_share::enforce(admission, events, meter), serving).map(drop)
 }
 
 fn start(
     mut listener: Box<dyn Listener>,
     rules: JoinRules,
     events: mpsc::Sender<PeerEvent>,
+    meter: CostMeter,
     registry: &mut Registry,
 ) -> (watch::Sender<Admission>, impl Future<Output = ()> + use<>) {
     let open_files = rustix::process::getrlimit(Resource::Nofile).current;
@@ -293,7 +299,8 @@ fn start(
     if rules.max_peers > max_sockets - max_handshakes {
         tracing::warn!("the limit on open files is too low for --max-peers; raise it");
     }
-    let server = Arc::new(PeerServer::new(rules, max_sockets - max_handshakes, events, registry));
+    let server =
+        Arc::new(PeerServer::new(rules, max_sockets - max_handshakes, events, meter, registry));
     (server.admission.clone(), async move {
         let pending = PendingConnections::default();
         let mut allowance = server.shared_limit.allowance();
@@ -312,15 +319,16 @@ fn start(
             let mut accepting = pin!(accepting);
             let accepted = loop {
                 tokio::select! {
-                    biased;
-                    Some((peer, outcome)) = handshakes.next() => {
-                        while connections.try_join_next().is_some() {}
-                        if connections.len() < max_sockets - max_handshakes {
-                            connections.spawn(server.clone().attend(peer, outcome));
-                        }
-                    }
-                    accepted = &mut accepting => break accepted,
-                }
+                                    biased;
+                                    Some((peer, outcome)) = handshakes.next() => {
+                                        while connections.try_join_next().is_some() {}
+                                        if connections.len() < max_sockets - max_handshakes {
+                                            let attending = server.clone().attend(peer, outcome);
+                connections.spawn(server.meter.clone().measure(attending));
+                                        }
+                                    }
+                                    accepted = &mut accepting => break accepted,
+                                }
             };
             match accepted {
                 Ok((io, from)) => {
@@ -342,6 +350,7 @@ impl PeerServer {
         rules: JoinRules,
         max_connections: usize,
         events: mpsc::Sender<PeerEvent>,
+        meter: CostMeter,
         registry: &mut Registry,
     ) -> Self {
         let slots = FairPlaces::new(rules.max_peers);
@@ -355,6 +364,7 @@ impl PeerServer {
             downloads,
             shared_limit: SharedLimit::new(),
             admission: watch::Sender::default(),
+            meter,
             events,
             drafts,
             closed,

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use super::cost_meter::{Cause, CostMeter};
 use super::throttle::UnparsedBytes;
 use super::{CloseReason, PeerEvent, PeerServer, Socket};
 
@@ -92,7 +93,8 @@ pub(super) async fn hold(
     let asked = Asked::default();
     let Err(reason) = tokio::select! {
         biased;
-        ended = speak(sink, outgoing, &asked) => ended,
+        never = server.meter.keep_noting(Cause::JoinedPeer) => never,
+        ended = speak(sink, outgoing, &asked, &server.meter) => ended,
         ended = listen(&mut stream, peer, server, &asked) => ended,
     };
     if reason == CloseReason::Dismissed {
@@ -110,6 +112,7 @@ async fn speak(
     mut sink: impl Sink<Message, Error = tungstenite::Error> + Unpin,
     mut outgoing: mpsc::Receiver<ToPeer>,
     asked: &Asked,
+    meter: &CostMeter,
 ) -> Result<Infallible, CloseReason> {
     let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -131,10 +134,11 @@ async fn speak(
             }
             message = outgoing.recv() => match message {
                 Some(message) => {
-                    if let ToPeer::Job(job) | ToPeer::SlotJob(_, job) = &message
-                        && let Job::Start { orders, .. } | Job::Renew { orders, .. } = job
-                    {
+                    if let ToPeer::Job(job) | ToPeer::SlotJob(_, job) = &message {
+                        meter.note(Cause::Job);
+                        if let Job::Start { orders, .. } | Job::Renew { orders, .. } = job {
                         asked.order(orders.steps);
+                        }
                     }
                     Message::binary(protocol::encode(&message))
                 }
@@ -170,6 +174,7 @@ async fn listen(
                 Ok(FromPeer::Draft(draft)) if is_within_limits(&draft) => {
                     server.drafts.inc();
                     if asked.takes(&draft) {
+                        server.meter.note(Cause::Job);
                         report(PeerEvent::Drafted { peer, draft }).await?;
                         continue;
                     }
@@ -185,6 +190,7 @@ async fn listen(
             Message::Close(_) => return Err(CloseReason::Closed),
             Message::Text(_) | Message::Frame(_) => return Err(CloseReason::Malformed),
         }
+        server.meter.note(Cause::Unasked);
         let (now, byte_price) = (Instant::now(), UNASKED_BYTE_PRICE * bytes);
         let until = unasked.charge(UNASKED_PRICE + byte_price, now);
         if let Some(until) = until.max(unasked_bytes.charge(byte_price, now)) {

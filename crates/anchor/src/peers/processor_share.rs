@@ -4,6 +4,8 @@
 //! whatever peers make that thread do: handshakes, pings, drafts, floods and downloads. Beyond their share, the
 //! anchor first admits no more connections and pauses downloads. If that is not enough it hangs up on peers,
 //! those that have proved least first. Time that no other thread wanted costs no one anything, and is free.
+//!
+//! Jobs have a further share, which peers earn by the tokens that they supply. Nothing else may use it.
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -12,10 +14,16 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::PeerEvent;
+use super::cost_meter::{CostMeter, Reading};
 
-/// The share of the processors that peers may take. Promise 4 allows a fifth, but three anchors may share
-/// a machine, and each message also makes some work for the pass loop.
+/// The share of the processors that peers may take for nothing. Promise 4 allows a fifth more time, but three
+/// anchors may share a machine, and each message also makes some work for the pass loop.
 const SHARE: f64 = 0.04;
+/// Peers that supply a share of the tokens save that share of the passes. Their jobs may take this much of the
+/// saving, so that three anchors on one machine together take no more than all of it.
+const JOBS_SHARE_OF_SAVING: f64 = 1.0 / 3.0;
+/// With `SHARE` this is under a sixth, whose loss would make a reply that has no drafts take a fifth longer.
+const MAX_JOBS_SHARE: f64 = 0.12;
 /// Processors are short while the thread waits for one for this share of the time that it runs.
 const SHORTAGE: f64 = 0.5;
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -56,12 +64,41 @@ impl ThreadTime {
     }
 }
 
-/// A token bucket of processor time, in seconds.
+/// A token bucket of the processor time that jobs have earned, in seconds.
+#[derive(Default)]
+struct Earnings {
+    processors: f64,
+    credit: f64,
+    /// Exponentially decaying counts of the replies' tokens, and of those that peers supplied.
+    tokens: f64,
+    supplied: f64,
+}
+
+impl Earnings {
+    /// Accounts for a `period` whose jobs had this `cost`. Returns how much of that they have earned.
+    fn cover(&mut self, period: f64, reading: Reading, cost: f64) -> f64 {
+        // A slow model's pass spans many periods, and its jobs go on meanwhile.
+        if reading.tokens > 0 {
+            let kept = (-period / CREDIT_S).exp();
+            self.tokens = kept * self.tokens + reading.tokens as f64;
+            self.supplied = kept * self.supplied + reading.supplied as f64;
+        }
+        let saving = self.supplied / self.tokens.max(1.0);
+        let allowed = self.processors * MAX_JOBS_SHARE.min(JOBS_SHARE_OF_SAVING * saving);
+        let credit = self.credit + allowed * period;
+        let covered = cost.min(credit);
+        self.credit = (credit - covered).min(allowed * CREDIT_S);
+        covered
+    }
+}
+
+/// A token bucket of the processor time that peers have not earned, in seconds.
 struct Budget {
     /// The processors that peers may keep busy.
     allowed: f64,
     credit: f64,
-    /// How long admission has been closed since the last measure, and what peers have taken in that time.
+    earnings: Earnings,
+    /// How long admission has been closed since the last measure, and what joined peers have taken in that time.
     closed: (Duration, f64),
     paced_for: Duration,
 }
@@ -70,7 +107,8 @@ impl Budget {
     fn new(processors: usize) -> Self {
         let allowed = SHARE * processors as f64;
         let (closed, paced_for) = Default::default();
-        Self { allowed, credit: allowed * CREDIT_S, closed, paced_for }
+        let earnings = Earnings { processors: processors as f64, ..Earnings::default() };
+        Self { allowed, credit: allowed * CREDIT_S, earnings, closed, paced_for }
     }
 
     fn admission(&self) -> Admission {
@@ -84,9 +122,12 @@ impl Budget {
     }
 
     /// Accounts for a `period` in which the thread `took` some time. Returns the share of the peers to drop.
-    fn review(&mut self, period: Duration, took: ThreadTime) -> Option<f64> {
+    fn review(&mut self, period: Duration, took: ThreadTime, reading: Reading) -> Option<f64> {
         let is_short = took.waited > took.ran.mul_f64(SHORTAGE);
-        let cost = if is_short { took.ran.as_secs_f64() } else { 0.0 };
+        let cost_of = |time: Duration| if is_short { time.as_secs_f64() } else { 0.0 };
+        let earned = self.earnings.cover(period.as_secs_f64(), reading, cost_of(reading.for_jobs));
+        let cost = cost_of(took.ran) - earned;
+        let cost_of_joined = cost_of(reading.for_joined_peers + reading.for_jobs) - earned;
         let was_closed = self.admission() == Admission::Closed;
         let credit = self.credit + self.allowed * period.as_secs_f64() - cost;
         self.credit = credit.clamp(-self.allowed * DEBT_S, self.allowed * CREDIT_S);
@@ -96,15 +137,20 @@ impl Budget {
             return None;
         }
         self.paced_for = PACED_FOR;
-        self.closed = (self.closed.0 + period, self.closed.1 + cost);
+        self.closed = (self.closed.0 + period, self.closed.1 + cost_of_joined);
         let (time, cost) = (self.closed.0 >= SETTLING).then(|| std::mem::take(&mut self.closed))?;
         // Leave a tenth of the share unused, so that the debt is repaid and others get a turn.
-        Some(1.0 - 0.9 * self.allowed * time.as_secs_f64() / cost).filter(|&excess| excess > 0.0)
+        let affordable = 0.9 * self.allowed * time.as_secs_f64();
+        (cost > affordable).then(|| 1.0 - affordable / cost)
     }
 }
 
 /// Keeps the limit. It must run on the thread that serves the peers, which must do nothing else.
-pub(super) async fn enforce(admission: watch::Sender<Admission>, events: mpsc::Sender<PeerEvent>) {
+pub(super) async fn enforce(
+    admission: watch::Sender<Admission>,
+    events: mpsc::Sender<PeerEvent>,
+    meter: CostMeter,
+) {
     let mut budget = Budget::new(std::thread::available_parallelism().map_or(1, NonZero::get));
     let mut last = None;
     loop {
@@ -113,7 +159,7 @@ pub(super) async fn enforce(admission: watch::Sender<Admission>, events: mpsc::S
         {
             let ran = total.ran.saturating_sub(earlier.ran);
             let waited = total.waited.saturating_sub(earlier.waited);
-            let excess = budget.review(then.elapsed(), ThreadTime { ran, waited });
+            let excess = budget.review(then.elapsed(), ThreadTime { ran, waited }, meter.take());
             admission.send_replace(budget.admission());
             if let Some(share) = excess {
                 events.send(PeerEvent::TooCostly { share }).await.ok();
@@ -124,52 +170,4 @@ pub(super) async fn enforce(admission: watch::Sender<Admission>, events: mpsc::S
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Runs five minutes in which a `crowd` joins as fast as it is let in, and each peer keeps `each` of a processor
-    /// busy. Returns the share of the processors that they took, and the fewest peers after the first two.
-    fn besiege(processors: usize, crowd: f64, each: f64, is_short: bool) -> (f64, f64) {
-        let (mut budget, period) = (Budget::new(processors), REVIEW_EVERY.as_secs_f64());
-        let (mut peers, mut fewest, mut taken) = (0.0, crowd, 0.0);
-        for review in 0..3_000 {
-            let room = match budget.admission() {
-                Admission::Open => 50.0,
-                Admission::Paced(pause) => period / pause.as_secs_f64(),
-                Admission::Closed => 0.0,
-            };
-            let joined = f64::min(room, crowd - peers);
-            peers += joined;
-            let ran = JOINING_COST.mul_f64(joined) + REVIEW_EVERY.mul_f64(peers * each);
-            taken += ran.as_secs_f64();
-            let took = ThreadTime { ran, waited: ran * u32::from(is_short) };
-            peers *= 1.0 - budget.review(REVIEW_EVERY, took).unwrap_or(0.0);
-            fewest = if review < 1_200 { peers } else { fewest.min(peers) };
-        }
-        (taken / 300.0 / processors as f64, fewest)
-    }
-
-    #[test]
-    fn any_crowd_is_held_near_its_share_of_scarce_processors_and_some_of_it_stays() {
-        for processors in [1, 4, 8] {
-            for (crowd, each) in [(12_000.0, 5e-5), (3_000.0, 3e-4), (200.0, 4e-3)] {
-                let (taken, fewest) = besiege(processors, crowd, each, true);
-                let affordable = SHARE * processors as f64 / each;
-                assert!(taken < 1.25 * SHARE, "{crowd} took {taken} of {processors}");
-                assert!(fewest > 0.8 * affordable, "{fewest} of {crowd} stayed on {processors}");
-            }
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "honest peers were dropped")]
-    fn an_anchor_on_two_busy_cores_keeps_its_usual_200_working_peers() {
-        assert!(besiege(2, 200.0, 1e-3, true).1 > 190.0, "honest peers were dropped");
-    }
-
-    #[test]
-    fn no_peer_is_dropped_while_processors_are_idle_or_peers_are_within_their_share() {
-        assert_eq!(besiege(2, 3_000.0, 3e-4, false).1, 3_000.0);
-        assert_eq!(besiege(8, 3_000.0, 5e-5, true).1.round(), 3_000.0);
-    }
-}
+mod tests;

@@ -113,12 +113,29 @@ async fn replies_pause_for_under_2_5_s_while_trusted_disks_stall_for_under_half_
     assert!(exchanges.iter().all(Exchange::is_finished));
 }
 
+/// Where simulated peers run.
+#[derive(Clone, Copy)]
+enum PeerCores {
+    /// On the cores that the anchors do not have, as real peers have other machines.
+    TheirOwn,
+    /// On the anchors' cores, so that the peers' own work counts against the anchors too.
+    Shared,
+}
+
 /// The TPOT at p99 beside `fleet`, divided by that with no peers. The anchors, the gateway and the clients
-/// are confined to the first `cores`. The peers have the other cores, as real ones have other machines.
-/// The requests arrive at the same times in both runs.
-async fn slowdown_beside(fleet: &str, cores: usize, reply_tokens: u32) -> f64 {
+/// are confined to the first `cores`. The requests arrive at the same times in both runs.
+async fn slowdown_beside(
+    fleet: &str,
+    cores: usize,
+    peer_cores: PeerCores,
+    reply_tokens: u32,
+) -> f64 {
     let all = std::thread::available_parallelism().unwrap().get();
-    let (ours, theirs) = (format!("0-{}", cores - 1), format!("{cores}-{}", all - 1));
+    let ours = format!("0-{}", cores - 1);
+    let theirs = match peer_cores {
+        PeerCores::TheirOwn => format!("{cores}-{}", all - 1),
+        PeerCores::Shared => ours.clone(),
+    };
     run("taskset", &["--all-tasks", "--pid", "--cpu-list", &ours, &std::process::id().to_string()]);
     let tpot = async |fleet: Option<&str>| {
         // A fleet of one is started only to learn its command.
@@ -154,14 +171,24 @@ async fn slowdown_beside(fleet: &str, cores: usize, reply_tokens: u32) -> f64 {
     tpot(Some(fleet)).await.div_duration_f64(tpot(None).await)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "it times real processes, so it needs an idle machine"]
-async fn thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cores() {
+async fn assert_that_a_flood_hardly_slows_replies(peer_cores: PeerCores) {
     let firehose = include_str!("../../../../benchmark/attacks/firehose.json");
     let mut fleet: serde_json::Value = firehose.parse().unwrap();
     fleet["peers"][0]["count"] = 3_000.into();
-    let slowdown = slowdown_beside(&fleet.to_string(), 4, 100).await;
+    let slowdown = slowdown_beside(&fleet.to_string(), 4, peer_cores, 100).await;
     assert!(slowdown <= 1.2, "flooding peers slowed replies {slowdown:.2} times");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times real processes, so it needs an idle machine"]
+async fn thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cores() {
+    assert_that_a_flood_hardly_slows_replies(PeerCores::Shared).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it times real processes, so it needs an idle machine"]
+async fn thousands_of_flooding_peers_with_cores_of_their_own_hardly_slow_anchors() {
+    assert_that_a_flood_hardly_slows_replies(PeerCores::TheirOwn).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -169,7 +196,7 @@ async fn thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cor
 #[should_panic(expected = "selective peers slowed short replies")]
 async fn selective_peers_hardly_slow_short_replies_on_a_machine_that_is_far_short_of_cores() {
     let selective = include_str!("../../../../benchmark/attacks/selective.json");
-    let slowdown = slowdown_beside(selective, 1, 16).await;
+    let slowdown = slowdown_beside(selective, 1, PeerCores::TheirOwn, 16).await;
     assert!(slowdown <= 1.2, "selective peers slowed short replies {slowdown:.2} times");
 }
 
@@ -177,6 +204,6 @@ async fn selective_peers_hardly_slow_short_replies_on_a_machine_that_is_far_shor
 #[ignore = "it times real processes, so it needs an idle machine"]
 async fn thousands_of_idle_peers_hardly_slow_anchors_that_have_few_spare_cores() {
     let idle = include_str!("../../../../benchmark/attacks/idle.json");
-    let slowdown = slowdown_beside(idle, 2, 100).await;
+    let slowdown = slowdown_beside(idle, 2, PeerCores::TheirOwn, 100).await;
     assert!(slowdown <= 1.2, "idle peers slowed replies {slowdown:.2} times");
 }
