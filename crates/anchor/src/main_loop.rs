@@ -71,7 +71,7 @@ pub struct PassSettings {
     /// How many of the tokens that its peers have supplied are known to be in the ledger.
     pub saved_tokens: watch::Receiver<u64>,
     /// Is told what peers supply, which earns them processor time.
-    pub peer_costs: CostMeter,
+    pub(crate) peer_costs: CostMeter,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.

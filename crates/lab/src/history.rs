@@ -304,6 +304,8 @@ pub enum Observation {
     Violation(Violation),
     /// Something that a rule of the driver was applied to, and how often.
     Counted { what: String, times: u64 },
+    /// One cluster had all these cell numbers in turn. If it is removed while it joins, it keeps its streams.
+    Renumbered { cells: Vec<u32> },
     /// An anchor held this much memory.
     Resident { at: Millis, node: String, bytes: u64 },
     /// The result of searching the disks for text: how many pieces were found `before` erasure was

@@ -31,7 +31,7 @@ use stand_in::Target;
 
 use self::monitor::{Monitor, Seen};
 pub use self::nodes::{CHANGING_KEY_SEEDS, SITE_SEEDS, WITNESS_SEEDS};
-pub use self::parts::{CELL_SEEDS, LONG_OUTAGE_SEEDS};
+pub use self::parts::{CELL_SEEDS, LONG_OUTAGE_SEEDS, SPLIT_DIRECTORY_SEEDS};
 pub use self::scenario::{ABSENT_GATEWAY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS};
 use crate::check::{Evidence, Rule, Violation, check};
 use crate::history::{Chat, History, Reply};
@@ -66,6 +66,7 @@ fn run(seed: u64) -> Outcome {
     if let Some(panic) = panics::first() {
         monitor.fail(Rule::Recovers, panic);
     }
+    monitor.record_renumbered_cells();
     let Seen { records, mut evidence, .. } = std::mem::take(&mut *monitor.seen());
     let lines = records.iter().map(|record| record.to_line()).collect();
     let history = History::of(records).expect("the users record the setup");

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use draftmesh_lab::simulation::{
     ABSENT_GATEWAY_SEEDS, CELL_SEEDS, CHANGING_KEY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS,
-    LONG_OUTAGE_SEEDS, Outcome, SITE_SEEDS, WITNESS_SEEDS, run_all,
+    LONG_OUTAGE_SEEDS, Outcome, SITE_SEEDS, SPLIT_DIRECTORY_SEEDS, WITNESS_SEEDS, run_all,
 };
 
 fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
@@ -137,6 +137,22 @@ fn every_promise_holds_across_cells() {
         "times that a limited key ran in two cells",
         "resumes served without another cell",
         "revoked keys refused",
+    ] {
+        assert!(outcomes.iter().any(|it| it.evidence.get(evidence) > Some(&0)), "no {evidence}");
+    }
+}
+
+#[test]
+fn every_promise_holds_when_the_directory_splits_and_either_side_is_kept() {
+    let first = SPLIT_DIRECTORY_SEEDS.start;
+    let outcomes = outcomes(first..first + 12, std::thread::available_parallelism().unwrap());
+    for outcome in &outcomes {
+        assert!(outcome.violation.is_none(), "{outcome}");
+    }
+    for evidence in [
+        "splits in which both directories served",
+        "choices of the directory that was recovered",
+        "choices of the directory that was left out",
     ] {
         assert!(outcomes.iter().any(|it| it.evidence.get(evidence) > Some(&0)), "no {evidence}");
     }

@@ -14,6 +14,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
         match *observation {
             Observation::Violation(ref violation) => report.violations.push(violation.clone()),
             Observation::Counted { ref what, times } => report.count(what, times as usize),
+            Observation::Renumbered { .. } => report.count("cells added under a second number", 1),
             Observation::Resident { at, ref node, bytes } => {
                 most_resident = most_resident.max(bytes);
                 if bytes >= MOST_RESIDENT_BYTES {

@@ -241,6 +241,21 @@ fn with_no_quorum_a_request_gets_503_and_a_time_to_retry() {
 }
 
 #[test]
+fn a_lost_gateway_excuses_a_429_only_while_a_stream_that_it_left_may_still_run() {
+    let refused_at = |sent| {
+        let ending = Ending::Broken(String::new());
+        let earlier = Attempt { gateway: 1, ending, sent: 50, ended: 150, ..Attempt::default() };
+        let refused = Chat { number: 1, ..chat(Behaviour::Stock, [answered(sent, None, 429)]) };
+        let faults = [fault(Harm::Gateway(1), 100, 30_000)];
+        broken_in(&history([chat(Behaviour::Stock, [earlier]), refused], &faults))
+    };
+    assert_eq!(refused_at(5_000), []);
+    assert_eq!(refused_at(35_000), [Rule::Available]);
+    let unused = [fault(Harm::Gateway(1), 100, 1_000)];
+    assert_eq!(broken(Behaviour::Stock, [answered(5_000, None, 429)], &unused), [Rule::Available]);
+}
+
+#[test]
 fn the_loss_of_one_anchor_excuses_no_refusal() {
     let loss = [fault(Harm::OneAnchor, 100, 8_000)];
     assert_eq!(broken(Behaviour::Stock, [answered(200, None, 503)], &loss), [Rule::Available]);

@@ -87,6 +87,18 @@ impl Monitor {
         seen.delivered.values().copied().filter(|it| part_of(it.cell) == part).collect()
     }
 
+    /// Tells the checker which numbers were those of one cluster, which no client can see.
+    pub(super) fn record_renumbered_cells(&self) {
+        // A cluster on its own counts as cell 0, even if it is removed before it learns of that number.
+        let mut numbers = BTreeMap::from([(Part::Cell(0), vec![0])]);
+        for (cell, part) in self.seen().parts.range(CellId(1)..) {
+            numbers.entry(*part).or_default().push(cell.0.into());
+        }
+        for cells in numbers.into_values().filter(|cells| cells.len() > 1) {
+            self.record(Record::Observation(Observation::Renumbered { cells }));
+        }
+    }
+
     /// Ends the run, at its next tick.
     pub(super) fn fail(&self, rule: Rule, seen: String) {
         tracing::error!(?rule, "{seen}");

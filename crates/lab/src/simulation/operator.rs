@@ -7,8 +7,10 @@ use link::{Identity, Links, Purpose, Simulated};
 use protocol::Address;
 use protocol::maintenance::{Reply, Request};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
-use replication::operator::{plan_recovery, recover};
+use replication::operator::{choose, plan_choice, plan_recovery, recover};
 use tokio::time::{sleep, timeout};
+
+use super::parts::anchor_id;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
@@ -24,6 +26,19 @@ pub(super) async fn force_recovery(anchors: Vec<Address>, most_missing: usize, w
         && plan.missing.len() <= most_missing
     {
         _ = recover(&links, &anchors, &plan, wait).await;
+    }
+}
+
+/// Gives up every ledger but that of the machine `keeper`, and tries until no other is left.
+pub(super) async fn keep_ledger_of(keeper: u32, anchors: Vec<Address>) {
+    let links = links();
+    loop {
+        if let Ok(choice) = plan_choice(&links, &anchors, anchor_id(keeper)).await
+            && choose(&links, &anchors, &choice, TIMEOUT).await.is_ok()
+        {
+            return;
+        }
+        sleep(RETRY).await;
     }
 }
 

@@ -12,9 +12,11 @@ use crate::faults::{DIRECTORY_NODES, FIRST_DIRECTORY_NODE, Part};
 use crate::history::Setup;
 
 /// The seeds whose clusters become the first of two or three cells. In odd seeds each cell spans three sites.
-pub const CELL_SEEDS: Range<u64> = 11_000_000..13_000_000;
+pub const CELL_SEEDS: Range<u64> = 11_000_000..14_000_000;
 /// Those of them in which the directory is lost for five minutes.
 pub const LONG_OUTAGE_SEEDS: Range<u64> = 12_000_000..13_000_000;
+/// Those of them in which a forced recovery splits the directory.
+pub const SPLIT_DIRECTORY_SEEDS: Range<u64> = 13_000_000..14_000_000;
 /// Every cell begins with the first of these.
 pub(super) const MODELS: [&str; 2] = ["stand-in", "other"];
 /// Each ledger has this many numbers for its machines, which leaves room for anchors that are added.

@@ -9,6 +9,7 @@ mod changing_keys;
 mod delays;
 mod late_readers;
 mod sites;
+mod split_directory;
 mod witness;
 
 use std::mem::ManuallyDrop;

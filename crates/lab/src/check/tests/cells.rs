@@ -15,6 +15,23 @@ fn equal_replies_from_two_cells_are_still_two_replies() {
 }
 
 #[test]
+fn a_cluster_that_is_added_again_is_the_same_cell_under_its_new_number() {
+    let judged = |attempts: &[Attempt], faults: &[Fault]| {
+        let observations = vec![Observation::Renumbered { cells: vec![0, 2] }];
+        broken_in(&History {
+            observations,
+            ..history([chat(Behaviour::Resuming, attempts)], faults)
+        })
+    };
+    assert_eq!(judged(&[whole(0), in_cell(2, whole(100))], &[]), []);
+    assert_eq!(judged(&[whole(0), in_cell(1, whole(100))], &[]), [Rule::OneStream]);
+    let without =
+        |cell| judged(&[paced([10, 20, 2_000, 2_010])], &[fault(Harm::Cell(cell), 15, 3_000)]);
+    assert_eq!(without(2), []);
+    assert_eq!(without(1), [Rule::ShortGaps]);
+}
+
+#[test]
 fn only_the_loss_of_its_own_cell_excuses_a_pause_in_a_reply() {
     for load in [Load::Quiet, Load::Peak] {
         let during = |harm| {

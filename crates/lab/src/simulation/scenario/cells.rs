@@ -11,7 +11,7 @@ use super::{CALM, Scenario, Stopped, now};
 use crate::faults::{CellFault, Kind, Part, Plan, Step};
 use crate::history::{Behaviour, Harm};
 use crate::simulation::nodes::has_sites;
-use crate::simulation::parts::LONG_OUTAGE_SEEDS;
+use crate::simulation::parts::{LONG_OUTAGE_SEEDS, SPLIT_DIRECTORY_SEEDS};
 
 const SINGLE_FAULTS: usize = 3;
 
@@ -28,6 +28,9 @@ impl Scenario {
         self.become_a_service()?;
         if has_long_outage {
             self.after_a_calm(Self::do_without_the_directory)?;
+        } else if SPLIT_DIRECTORY_SEEDS.contains(&self.cluster.setup.seed) {
+            self.after_a_calm(Self::split_the_directory)?;
+            self.after_a_calm(Self::inflict_one)?;
         } else {
             (0..SINGLE_FAULTS).try_for_each(|_| self.after_a_calm(Self::inflict_one))?;
             self.burst()?;
