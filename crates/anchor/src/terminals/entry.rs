@@ -12,13 +12,22 @@ pub(super) const MAX_PROMPT_WRITES: u8 = 6;
 /// A peer gives notice on another connection, so that may come this long before or after it hangs up.
 const NOTICE_MS: u64 = 2_000;
 
+/// One open connection. Two at once show that two terminals have one name.
+pub(super) struct Connection {
+    pub(super) id: PeerId,
+    pub(super) version: String,
+    pub(super) drafter: String,
+    /// Its figures, if it is in the pool.
+    pub(super) stats: Option<PeerStats>,
+}
+
 pub(super) struct Entry {
     /// Its tokens are only those that the ledger has not been sent.
     pub(super) terminal: Terminal,
     pub(super) max_names: u32,
     pub(super) gives_notice: bool,
-    /// The open connections that have its name, each with its figures if it is in the pool.
-    pub(super) connections: Vec<(PeerId, Option<PeerStats>)>,
+    /// The open connections that have its name.
+    pub(super) connections: Vec<Connection>,
     /// When the ledger was last sent its row, or else when the entry was made.
     pub(super) written_ms: u64,
     prompt_writes: u8,
@@ -40,7 +49,7 @@ impl Entry {
     }
 
     pub(super) fn presence(&self, now_ms: u64) -> Presence {
-        let in_pool = self.connections.iter().filter_map(|&(_, stats)| stats);
+        let in_pool = self.connections.iter().filter_map(|connection| connection.stats);
         let is_expected = self.silence_ms(now_ms) < patience_ms(self.terminal.absence);
         match in_pool.clone().min_by_key(|stats| stats.status) {
             Some(stats) => Presence::Joined(in_pool.count() as u32, stats),
@@ -49,13 +58,26 @@ impl Entry {
         }
     }
 
-    /// The row for a gateway.
-    pub(super) fn to_row(&self, id: TerminalId, now_ms: u64) -> ListRow {
+    /// The rows for a gateway: one for each peer in the pool, and at least one. The first has all the tokens.
+    pub(super) fn to_rows(&self, id: TerminalId, now_ms: u64) -> Vec<ListRow> {
         let (presence, mut terminal) = (self.presence(now_ms), self.terminal.clone());
         if presence == Presence::Gone {
             terminal.absence = self.lasting_absence();
         }
-        ListRow { id, terminal, presence }
+        let Presence::Joined(2.., _) = presence else {
+            return vec![ListRow { id, terminal, presence }];
+        };
+        let to_row = |Connection { version, drafter, stats, .. }: &Connection| {
+            let presence = Presence::Joined(1, (*stats)?);
+            let tokens = std::mem::take(&mut terminal.tokens);
+            let (version, drafter) = (version.clone(), drafter.clone());
+            Some(ListRow {
+                id,
+                terminal: Terminal { version, drafter, tokens, ..terminal.clone() },
+                presence,
+            })
+        };
+        self.connections.iter().filter_map(to_row).collect()
     }
 
     pub(super) fn has_just_given_notice(&self, now_ms: u64) -> bool {

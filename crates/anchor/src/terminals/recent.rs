@@ -14,7 +14,7 @@ use protocol::terminals::{
 };
 use speculation::PeerId;
 
-use super::entry::{Entry, REFRESH_MS};
+use super::entry::{Connection, Entry, REFRESH_MS};
 
 /// Peers leave an anchor that has been silent for this long.
 const STALL_MS: u64 = 3_000;
@@ -79,13 +79,14 @@ impl Recent {
         self.terminal_of.insert(connection, peer.id);
         let entry = self.enter(peer, now_ms);
         entry.terminal.absence = Absence::Connecting;
-        entry.connections.push((connection, None));
+        let (version, drafter) = (entry.terminal.version.clone(), String::new());
+        entry.connections.push(Connection { id: connection, version, drafter, stats: None });
     }
 
     pub(super) fn leave(&mut self, connection: PeerId, absence: Absence, now_ms: u64) {
         let (id, has_stalled) = (self.terminal_of[&connection], self.has_just_stalled(now_ms));
         let entry = self.entries.get_mut(&id).expect("an entry outlives its connections");
-        entry.connections.retain(|&(other, _)| other != connection);
+        entry.connections.retain(|other| other.id != connection);
         if has_stalled {
             entry.terminal.absence = Absence::Unknown;
         } else if !entry.has_just_given_notice(now_ms) {
@@ -125,12 +126,13 @@ impl Recent {
             let Some(entry) = self.entries.get_mut(id) else { return false };
             entry.terminal.tokens += sample.accepted_tokens.get(connection).unwrap_or(&0);
             let stats = pool.get(connection).copied();
-            let Some(open) = entry.connections.iter_mut().find(|it| it.0 == *connection) else {
+            let Some(open) = entry.connections.iter_mut().find(|it| it.id == *connection) else {
                 return self.pooled_ms.contains_key(connection);
             };
-            open.1 = stats;
+            open.stats = stats;
             if let Some(drafter) = stats.and_then(|it| it.drafter) {
-                entry.terminal.drafter = name_of(drafter);
+                open.drafter = name_of(drafter);
+                entry.terminal.drafter.clone_from(&open.drafter);
             }
             if !has_stalled {
                 entry.terminal.last_seen_ms = now_ms;
@@ -193,12 +195,15 @@ impl Recent {
 
     pub(super) fn page(&self, after: Option<TerminalId>, now_ms: u64) -> Vec<ListRow> {
         let entries = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded));
-        let heard = entries.take(PAGE_ROWS).map(|(&id, entry)| entry.to_row(id, now_ms));
+        let heard = entries.take(PAGE_ROWS).flat_map(|(&id, entry)| entry.to_rows(id, now_ms));
         let mut rows = Vec::from_iter(heard);
         if self.first_sampled_ms.is_none_or(|ms| now_ms.abs_diff(ms) < CHECK_IN_MS) {
             rows.extend(self.awaited(after, now_ms).take(PAGE_ROWS));
             rows.sort_by_key(|row| row.id);
-            rows.truncate(PAGE_ROWS);
+        }
+        // The next page begins after the last name, so this one must have all of that name's rows.
+        if let Some(last) = rows.get(PAGE_ROWS - 1).map(|row| row.id) {
+            rows.retain(|row| row.id <= last);
         }
         rows
     }

@@ -2,7 +2,9 @@ use std::time::Duration;
 
 use ledger::TerminalList;
 use protocol::report::{PeerState, PeerStats};
-use protocol::terminals::{Notice, Presence, Retirement, Sighting, Terminal, TerminalId};
+use protocol::terminals::{
+    Notice, PAGE_ROWS, Presence, Retirement, Sighting, Terminal, TerminalId,
+};
 use protocol::{JoinTokenId, Privacy};
 
 use super::entry::{MAX_PROMPT_WRITES, REFRESH_MS};
@@ -254,11 +256,53 @@ fn tokens_that_a_slow_pass_accepts_after_their_terminal_has_left_are_counted() {
 }
 
 #[test]
-#[should_panic(expected = "two terminals share a row")]
 fn terminals_with_one_join_token_and_name_are_listed_apart() {
     let mut recent = Recent::default();
     (0..2).for_each(|connection| recent.join(PeerId(connection), peer(1, "desk"), 0));
+    let peers = vec![(PeerId(0), READY), (PeerId(1), READY)];
+    recent.take_sample(PoolSample { peers, ..PoolSample::default() }, |_| String::new(), 0);
     assert_eq!(recent.page(None, 0).len(), 2, "two terminals share a row");
+}
+
+#[test]
+fn every_terminal_of_a_shared_name_has_its_own_version_wherever_a_page_ends() {
+    for sharing in [2, 3, 700, 1_500] {
+        let (mut recent, connections) = (Recent::default(), 0..3_000);
+        for number in connections.clone() {
+            let named = peer(1, &(number / sharing).to_string());
+            recent.join(PeerId(number), Introduction { version: number.to_string(), ..named }, 0);
+        }
+        let peers = connections.clone().map(|it| (PeerId(it), READY)).collect();
+        let accepted_tokens = connections.clone().map(|it| (PeerId(it), 1)).collect();
+        recent.take_sample(PoolSample { peers, accepted_tokens }, |_| String::new(), 0);
+        let mut rows = recent.page(None, 0);
+        let mut latest = rows.len();
+        while latest >= PAGE_ROWS {
+            let page = recent.page(rows.last().map(|row| row.id), 0);
+            latest = page.len();
+            rows.extend(page);
+        }
+        let mut versions: Vec<u64> =
+            rows.iter().map(|it| it.terminal.version.parse().unwrap()).collect();
+        versions.sort();
+        assert_eq!(rows.iter().map(|it| it.terminal.tokens).sum::<u64>(), connections.end);
+        assert!(connections.eq(versions), "with {sharing} to a name");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the missing terminal has no row")]
+fn a_terminal_is_listed_as_missing_although_another_has_its_name() {
+    let cluster = &mut Cluster::default();
+    (0..2).for_each(|it| cluster.anchors[0].join(PeerId(it), peer(1, "desk"), 0));
+    cluster.run(60);
+    cluster.anchors[0].leave(PeerId(1), Absence::LostConnection, cluster.now_ms);
+    cluster.run(60);
+    let rows = cluster.anchors[0].page(None, cluster.now_ms);
+    assert!(
+        rows.iter().any(|row| row.presence == Presence::Gone),
+        "the missing terminal has no row"
+    );
 }
 
 #[test]

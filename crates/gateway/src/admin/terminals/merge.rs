@@ -36,6 +36,8 @@ struct News {
     anchor: Option<AnchorId>,
     /// The terminal's ids under earlier join tokens that had the same name.
     other_ids: Vec<TerminalId>,
+    /// The other peers that have joined under its name. Their tokens are counted here.
+    namesakes: Vec<Self>,
 }
 
 /// Every terminal of the service, each with what would take it off the ledgers' lists.
@@ -57,7 +59,8 @@ impl Merger {
             if anchor.is_none() {
                 *self.saved_names.entry(row.id.token).or_default().entry(cell).or_default() += 1;
             }
-            let (id, news) = (row.id, News { row, cell, anchor, other_ids: Vec::new() });
+            let (id, news) =
+                (row.id, News { row, cell, anchor, other_ids: Vec::new(), namesakes: Vec::new() });
             self.known.extend((!news.is_only_awaited()).then_some(id));
             news.merge_into(self.news.entry(id), now_ms);
         }
@@ -92,9 +95,9 @@ impl Merger {
         }
         let mut branches = Vec::from_iter(by_branch.keys().map(|&(branch, _)| branch));
         branches.dedup();
-        let mut rows = Vec::from_iter(by_branch.into_iter().map(|((branch, _), news)| {
+        let mut rows = Vec::from_iter(by_branch.into_iter().flat_map(|((branch, _), news)| {
             let is_revoked = grants.get(&news.row.id.token).is_some_and(|it| !it.is_in_force());
-            news.into_row(branch, is_revoked)
+            news.into_rows(branch, is_revoked)
         }));
         rows.sort_by(|(one, _), (other, _)| sort_key(one).cmp(&sort_key(other)));
         self.warnings.sort();
@@ -138,18 +141,20 @@ impl News {
         if self.outranks(kept, now_ms) {
             std::mem::swap(kept, &mut self);
         }
+        kept.row.terminal = std::mem::take(&mut kept.row.terminal).following(&self.row.terminal);
+        kept.other_ids.append(&mut self.other_ids);
+        kept.other_ids.extend(Some(self.row.id).filter(|&id| id != kept.row.id));
         if let (Presence::Joined(peers, _), Presence::Joined(more, _)) =
             (&mut kept.row.presence, self.row.presence)
         {
             *peers += more;
+            kept.namesakes.append(&mut self.namesakes);
+            kept.namesakes.push(self);
         }
-        kept.row.terminal = std::mem::take(&mut kept.row.terminal).following(&self.row.terminal);
-        kept.other_ids.extend(self.other_ids);
-        kept.other_ids.extend(Some(self.row.id).filter(|&id| id != kept.row.id));
     }
 
     /// An open connection outranks any other news, whatever the anchors' clocks say. Of two peers with one
-    /// name the less trusted is shown, so that it cannot hide behind the other.
+    /// name the less trusted comes first.
     fn outranks(&self, other: &Self, now_ms: u64) -> bool {
         let (own, others) = (&self.row.terminal, &other.row.terminal);
         match (self.row.presence, other.row.presence) {
@@ -169,6 +174,16 @@ impl News {
 
     fn is_only_awaited(&self) -> bool {
         (self.row.presence, self.row.terminal.absence) == (Presence::Waiting, Absence::Unknown)
+    }
+
+    fn into_rows(mut self, branch: &str, is_revoked: bool) -> Vec<(Terminal, Vec<Retirement>)> {
+        let namesakes = std::mem::take(&mut self.namesakes).into_iter().map(|namesake| {
+            let (terminal, _) = namesake.into_row(branch, is_revoked);
+            let reason =
+                terminal.reason + " (its tokens are counted in the first row with its name)";
+            (Terminal { reason, tokens_supplied: 0, ..terminal }, Vec::new())
+        });
+        std::iter::once(self.into_row(branch, is_revoked)).chain(namesakes).collect()
     }
 
     fn into_row(self, branch: &str, is_revoked: bool) -> (Terminal, Vec<Retirement>) {

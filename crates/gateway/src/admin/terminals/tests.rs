@@ -61,6 +61,22 @@ fn a_terminal_that_several_cells_know_is_one_row_with_the_latest_news_and_all_it
 }
 
 #[test]
+fn peers_that_have_joined_under_one_name_each_have_a_row_and_their_tokens_count_once() {
+    let grants = [token("east")];
+    let saved = gone(&grants[0], "desk", 1);
+    let states = [PeerState::Drafting, PeerState::Inaccurate, PeerState::Ready];
+    let mut rows = Vec::from(states.map(|state| joined(saved.clone(), state)));
+    rows.push(saved);
+    for _ in 0..rows.len() {
+        rows.rotate_left(1);
+        let list = merge(rows.clone(), &grants).select(&Filter::default());
+        let each_once = [State::Drafting, State::Idle, State::Quarantined].map(|it| (it, 1));
+        assert_eq!(list.counts, each_once.into());
+        assert_eq!(Vec::from_iter(list.terminals.iter().map(|it| it.tokens_supplied)), [4, 0, 0]);
+    }
+}
+
+#[test]
 fn a_revoked_tokens_terminal_says_so_until_it_returns_with_the_branchs_new_token() {
     let old = Grant::new("east", Kind::JoinToken, KeyLimits::default(), "stolen").revoked();
     let rows =
