@@ -3,22 +3,34 @@
 use protocol::Privacy;
 
 use super::{Report, Rule};
-use crate::history::{Attempt, Behaviour, Chat, Fault, Harm, History, Millis};
+use crate::history::{Attempt, Behaviour, Chat, Fault, Harm, History, Millis, Observation};
 
 /// After a cell has been lost for this long, no gateway may send it a new request.
 const NOTICING: Millis = 2_000;
 
+impl History {
+    /// Every number that the cluster of `cell` has had. The rules are about clusters, whatever their numbers.
+    pub(super) fn numbers_of(&self, cell: u32) -> Vec<u32> {
+        let renumbered = self.observations.iter().find_map(|it| match it {
+            Observation::Renumbered { cells } if cells.contains(&cell) => Some(cells.clone()),
+            _ => None,
+        });
+        renumbered.unwrap_or_else(|| vec![cell])
+    }
+}
+
 pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
     let Some(cell) = chat.cell() else { return };
     let due = chat.named_cell.unwrap_or(cell);
-    if let Some(other) = chat.accepted().find(|attempt| attempt.cell() != due) {
+    let numbers = history.numbers_of(due);
+    if let Some(other) = chat.accepted().find(|attempt| !numbers.contains(&attempt.cell())) {
         let seen =
             format!("chat {} is of cell {due}, and cell {} answered", chat.number, other.cell());
         report.broken(Rule::OneStream, other.sent, seen);
     }
     let level = chat.accepted().filter_map(|attempt| attempt.head?.privacy).min();
     if let Some((first, level)) = chat.private_in.zip(level) {
-        report.count("private chats continued in another cell", (first != cell).into());
+        report.count("private chats continued in another cell", (!numbers.contains(&first)).into());
         if level < Privacy::Private {
             let seen = format!("chat {} continues a private chat, and was {level}", chat.number);
             report.broken(Rule::StaysPrivate, chat.sent(), seen);
@@ -32,7 +44,7 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
     for fault in &history.faults {
         let missing = match fault.harm {
             Harm::Directory => "the directory",
-            Harm::Cell(lost) if lost != cell => "another cell",
+            Harm::Cell(lost) if !numbers.contains(&lost) => "another cell",
             _ => continue,
         };
         let is_during =
@@ -55,10 +67,10 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
 /// claim, or to record that it is private. It also needs any cell that it can have been sent to.
 pub(super) fn needs_of(history: &History, chat: &Chat, since: Millis) -> Vec<Harm> {
     if let Some(attempt) = chat.accepted().find(|it| it.head.is_some_and(|head| head.at <= since)) {
-        return vec![Harm::Cell(attempt.cell())];
+        return history.numbers_of(attempt.cell()).into_iter().map(Harm::Cell).collect();
     }
     let is_needed = |fault: &&Fault| match (fault.harm, chat.named_cell) {
-        (Harm::Cell(cell), Some(named)) => cell == named,
+        (Harm::Cell(cell), Some(named)) => history.numbers_of(named).contains(&cell),
         (Harm::Cell(_), None) => {
             !(fault.from + fault.onset + NOTICING..fault.until).contains(&chat.sent())
         }

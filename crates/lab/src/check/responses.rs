@@ -171,10 +171,26 @@ impl Case<'_> {
         report.count("requests turned away with 429", 1);
         let lately = attempt.sent.saturating_sub(CROWDED_BY_ORPHANS)..=attempt.ended;
         let orphans = history.faults.iter().any(|fault| {
-            matches!(
-                fault.harm,
-                Harm::Quorum | Harm::Restart | Harm::Gateway(_) | Harm::GatewayStall(_)
-            ) && fault.touches(&lately)
+            fault.touches(&lately)
+                && match fault.harm {
+                    Harm::Quorum | Harm::Restart => true,
+                    Harm::Gateway(lost) | Harm::GatewayStall(lost) => {
+                        let mut attempts = history.chats.iter().flat_map(|chat| &chat.attempts);
+                        attempts.any(|it| {
+                            let is_unfinished =
+                                !matches!(it.ending, Ending::Done | Ending::Refused(_));
+                            // A gateway that was paused may pass a request on long after its client has left.
+                            let may_run = fault.harm == Harm::GatewayStall(lost)
+                                || it.ended >= *lately.start();
+                            it.gateway == lost
+                                && it.sent <= attempt.ended
+                                && is_unfinished
+                                && may_run
+                                && fault.touches(&(it.sent..=it.ended))
+                        })
+                    }
+                    _ => false,
+                }
         });
         let is_excused =
             || orphans || real_model::had_a_backlog(history, self.chat.caller, attempt);

@@ -119,7 +119,7 @@ fn gap_limit(history: &History, chat: &Chat, gap: &RangeInclusive<Millis>) -> Mi
     }
     let span = gap.start().saturating_sub(SETTLING - AFTERMATH)..=*gap.end();
     let concerns_it = |fault: &&Fault| match fault.harm {
-        Harm::Cell(cell) => chat.cell() == Some(cell),
+        Harm::Cell(cell) => chat.cell().is_some_and(|own| history.numbers_of(own).contains(&cell)),
         Harm::Directory | Harm::Layout => false,
         _ => true,
     };
