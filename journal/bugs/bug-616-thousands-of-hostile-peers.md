@@ -6,6 +6,7 @@
 Much of the measured harm was not the anchors' doing, though. Under the flood they took 0.8 of a core, and the simulated peers beside them 2.3. So the tests now give the peers other cores.
 
 **Fix.** One thread serves all peers. While it has to wait for processors, it may use 4% of them (`peers/processor_share.rs`). Beyond that the anchor admits no one, and then drops its least proven peers.
+Since [bug 1005](bug-1005-honest-peers-are-dropped-on-two-cores.md), jobs that supply tokens have a further share, which a flood cannot use.
 
 These are TPOTs divided by those with no peers, in three alternated runs on an idle machine, with three anchors and development builds. The two builds also differ in the fix of bug 614.
 
@@ -19,3 +20,7 @@ So with its peers elsewhere, that flood kept promise 4 even before. A flood besi
 **Cost.** An anchor that is short of processors keeps fewer peers, honest ones included. While a crowd keeps reconnecting to it, honest peers are slow to get in.
 
 **Test.** `any_crowd_is_held_near_its_share_of_scarce_processors_and_some_of_it_stays`, and with `--run-ignored`, `thousands_of_idle_peers_hardly_slow_anchors_that_have_few_spare_cores`. That failed in one of the three runs without the fix.
+`a_flood_beside_honest_peers_is_held_to_its_share_and_displaces_none_of_them` runs the budget against a model of both crowds, with no sockets.
+The timed flood had been made easier by giving its peers other cores. `thousands_of_flooding_peers_hardly_slow_anchors_that_have_few_spare_cores` has them on the anchors' cores again, and the easier one has another name.
+
+**Still open.** The stricter test needs an idle machine, and has not been run since. No flood beside honest peers has been timed, and the limit needs Linux.

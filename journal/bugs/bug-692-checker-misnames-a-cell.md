@@ -1,14 +1,12 @@
-# Bug 692: the simulation's seed 11000038 fails (open)
+# Bug 692: the simulation's seed 11000038 failed
 
-## How it showed
-It was a known issue of version 0.2. `scripts/simulate 11000038` reports "chat 22 is of cell 0, and cell 1 answered". It depends on the build: the seed passed on the commit that recorded the issue.
+**How it showed.** It was a known issue of version 0.2. On some builds, `scripts/simulate 11000038` reported "chat 22 is of cell 0, and cell 1 answered".
 
-## Cause
-Not confirmed. In a run of that seed on that commit, the first cell is ordered to be removed 2.4 s in, shortly before the time of the failure. A cell that is removed while it joins is added again
-under the next number, with the streams that it had as a cluster on its own. The checker compares numbers, and not clusters, so it would take one reply for two.
+**Cause.** In that seed the first cell is removed while it joins. It is added again under the next number, with the streams that it had as a cluster on its own.
+The checker compared cell numbers, so it took one reply for two. The failing build was not run again, so this cause is shown by a history of that shape, and not by the seed.
 
-## What was tried
-No fix was made. The checker needs to know which numbers one cluster has had, as the simulation's audit of the replicas already does.
+**Fix.** The simulation records which numbers each cluster has had, as it read them from the replicas. The checker's rules about cells now compare clusters. The audit of the replicas still fails any stream that two clusters hold.
 
-## Test
-None but the seed, and the bug is open. The seed fails only on some builds, so it cannot have a test that is marked as expected to fail: that test would itself fail on every build on which the seed passes.
+**Cost.** None.
+
+**Test.** `a_cluster_that_is_added_again_is_the_same_cell_under_its_new_number` broke the rule `OneStream` before the fix.

@@ -12,4 +12,7 @@ An independent check has judged each entry of that list against today's promises
 | A 429 is excused for 10 s after a lost gateway, and not for 1 s. | Looser for absent gateways, and stricter elsewhere. It would hide room that is wrongly held for up to 10 s. The former limit cannot hold, since an unread stream now runs to its end. |
 | A third of the independent check's background responses became sealed ones. | The same rules hold over a third fewer cases, and sealed responses are checked too. It hides nothing known. |
 
-No test was put back for this entry.
+A lost gateway now excuses a 429 only if it left a request unfinished, and for 10 s from then, however long it stays away. A stalled one must also have left such a request.
+`a_lost_gateway_excuses_a_429_only_while_a_stream_that_it_left_may_still_run` failed before that change.
+
+**Still open.** The restored pilot and the erased text keep their tests that are expected to fail. No fix of those has been tried.
