@@ -17,4 +17,5 @@ An independent check has now read each difference beside the code that it tests.
 
 The operator now restores the default cells only in a run that has ordered a change of model.
 
-**Still open.** The simulation does not split a directory.
+The seeds from 13000000 split a directory again, and on purpose. One node is recovered by force, the other two resume out of its reach, and the operator keeps one side.
+`every_promise_holds_when_the_directory_splits_and_the_recovered_side_is_kept` runs them. Keeping the other side showed [bug 1030](bug-1030-cells-obey-a-directory-that-was-given-up.md).

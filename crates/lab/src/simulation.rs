@@ -31,7 +31,9 @@ use stand_in::Target;
 
 use self::monitor::{Monitor, Seen};
 pub use self::nodes::{CHANGING_KEY_SEEDS, SITE_SEEDS, WITNESS_SEEDS};
-pub use self::parts::{CELL_SEEDS, LONG_OUTAGE_SEEDS, SPLIT_DIRECTORY_SEEDS};
+pub use self::parts::{
+    CELL_SEEDS, LONG_OUTAGE_SEEDS, SPLIT_DIRECTORY_SEEDS, UNDONE_RECOVERY_SEEDS,
+};
 pub use self::scenario::{ABSENT_GATEWAY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS};
 use crate::check::{Evidence, Rule, Violation, check};
 use crate::history::{Chat, History, Reply};

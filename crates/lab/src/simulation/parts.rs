@@ -17,6 +17,8 @@ pub const CELL_SEEDS: Range<u64> = 11_000_000..14_000_000;
 pub const LONG_OUTAGE_SEEDS: Range<u64> = 12_000_000..13_000_000;
 /// Those of them in which a forced recovery splits the directory.
 pub const SPLIT_DIRECTORY_SEEDS: Range<u64> = 13_000_000..14_000_000;
+/// Those of them in which the operator then keeps the directory that the recovery left out.
+pub const UNDONE_RECOVERY_SEEDS: Range<u64> = 13_500_000..14_000_000;
 /// Every cell begins with the first of these.
 pub(super) const MODELS: [&str; 2] = ["stand-in", "other"];
 /// Each ledger has this many numbers for its machines, which leaves room for anchors that are added.

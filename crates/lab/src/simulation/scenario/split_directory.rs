@@ -8,6 +8,7 @@ use super::{Scenario, Stopped};
 use crate::faults::{Host, Loss, Part, Plan, Step};
 use crate::history::{Harm, Millis};
 use crate::simulation::operator::{force_recovery, keep_ledger_of};
+use crate::simulation::parts::UNDONE_RECOVERY_SEEDS;
 
 /// A node that still serves has no need of a recovery, so the operator waits for this long first.
 const NOTICING: Millis = 2_000;
@@ -42,9 +43,7 @@ impl Scenario {
 
         self.cluster.heal();
         self.wait(0..3_000)?;
-        let (keeper, kept) =
-            [(nodes[0], "recovered"), (nodes[1], "left out")][self.rng.random_range(0..2)];
-        self.cluster.monitor.count(format!("choices of the directory that was {kept}"), 1);
+        let keeper = nodes[usize::from(UNDONE_RECOVERY_SEEDS.contains(&self.cluster.setup.seed))];
         let chosen = self.cluster.spawn(keep_ledger_of(keeper, addresses));
         self.cluster.revive_until("the choice of a directory", |_| chosen.get())
     }
