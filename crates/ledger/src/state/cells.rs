@@ -6,7 +6,7 @@ use protocol::cells::enrolment::{CellUpdate, PrivateChat, Records};
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{Claim, ClaimRequest, Layout, RouteRequest, Routing, Stage};
 use protocol::export::Export;
-use protocol::holdings::LOST_CHATS;
+use protocol::holdings::{LOST_CELL, LOST_CHATS};
 use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::Refusal;
@@ -79,8 +79,12 @@ impl Parts {
                 self.enrolment.as_mut().filter(is_own)?;
                 self.take_over(records);
             }
-            CellUpdate::PermitModel(model) => {
-                *self.enrolment.as_mut().filter(is_own)?.permitted_model = Some(model);
+            CellUpdate::PermitModel(model, rivals) => {
+                let enrolment = self.enrolment.as_mut().filter(is_own)?;
+                (*enrolment.permitted_model, *enrolment.rivals) = (Some(model), rivals);
+            }
+            CellUpdate::NoteWithheld(is_withheld) => {
+                *self.enrolment.as_mut().filter(is_own)?.is_withheld = is_withheld;
             }
             CellUpdate::KeepClaims(claims, life) => {
                 let copies = &mut self.enrolment.as_mut().filter(is_own)?.claim_copies;
@@ -132,6 +136,9 @@ impl Parts {
             // The stream's cell was removed before this generation began.
             (None, _) if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
             (_, None) => Ok(None),
+            (None, _) if self.version() >= 21 && directory.may_lack_claims() => {
+                Err(Refusal::Unavailable)
+            }
             (_, Some(cell)) if directory.layout().stage(cell) == Some(Stage::Serving) => {
                 Ok(Some((stream, cell)))
             }
@@ -150,7 +157,9 @@ impl Parts {
 
     fn known_level_of(&self, turn: ChatTurn) -> Option<Privacy> {
         let level = self.settings.level_of(turn);
-        if self.version() < 21 || self.settings.private_chats().get(LOST_CHATS).is_none() {
+        // This is how a gateway says that the chat has had no reply yet.
+        let loss = if turn.former_chat == LOST_CHATS { LOST_CELL } else { LOST_CHATS };
+        if self.version() < 21 || self.settings.private_chats().get(loss).is_none() {
             return Some(level);
         }
         // The record that was lost may have been stricter than the one that is left.
@@ -176,7 +185,14 @@ impl Parts {
             DirectoryCommand::Under(generation, _) if generation != directory.generation() => {
                 return Outcome::CellsChanged(Err(CellsError::Importing));
             }
-            DirectoryCommand::Under(_, command) => return self.change_directory(*command),
+            DirectoryCommand::AtRevision(revision, _)
+                if revision != directory.layout().revision =>
+            {
+                return Outcome::CellsChanged(Err(CellsError::Importing));
+            }
+            DirectoryCommand::Under(_, command) | DirectoryCommand::AtRevision(_, command) => {
+                return self.change_directory(*command);
+            }
             DirectoryCommand::Begin { ledger, replaced } => {
                 directory.begin(ledger, replaced, version)
             }
@@ -194,8 +210,8 @@ impl Parts {
                 let added = directory.add_with_model(description, enrolled, model, version);
                 return Outcome::CellsChanged(added);
             }
-            DirectoryCommand::NameModel(cell, model, permission) => {
-                return Outcome::CellsChanged(directory.name_model(cell, model, permission));
+            DirectoryCommand::NameModel(cell, report) => {
+                return Outcome::CellsChanged(directory.name_model(cell, report));
             }
             // A cell that has yet to be read may know of later orders, which would undo this one.
             DirectoryCommand::Change(_, change)
