@@ -2,8 +2,6 @@
 //! directory from one node, although the other two are not gone for good. They come back out of its reach, so that
 //! cells and gateways can reach two directories. When those meet, the operator keeps either.
 
-use rand::RngExt;
-
 use super::{Scenario, Stopped};
 use crate::faults::{Host, Loss, Part, Plan, Step};
 use crate::history::{Harm, Millis};
