@@ -319,16 +319,16 @@ fn start(
             let mut accepting = pin!(accepting);
             let accepted = loop {
                 tokio::select! {
-                                    biased;
-                                    Some((peer, outcome)) = handshakes.next() => {
-                                        while connections.try_join_next().is_some() {}
-                                        if connections.len() < max_sockets - max_handshakes {
-                                            let attending = server.clone().attend(peer, outcome);
-                connections.spawn(server.meter.clone().measure(attending));
-                                        }
-                                    }
-                                    accepted = &mut accepting => break accepted,
-                                }
+                    biased;
+                    Some((peer, outcome)) = handshakes.next() => {
+                        while connections.try_join_next().is_some() {}
+                        if connections.len() < max_sockets - max_handshakes {
+                            let attending = server.clone().attend(peer, outcome);
+                            connections.spawn(server.meter.clone().measure(attending));
+                        }
+                    }
+                    accepted = &mut accepting => break accepted,
+                }
             };
             match accepted {
                 Ok((io, from)) => {

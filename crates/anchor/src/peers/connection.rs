@@ -137,7 +137,7 @@ async fn speak(
                     if let ToPeer::Job(job) | ToPeer::SlotJob(_, job) = &message {
                         meter.note(Cause::Job);
                         if let Job::Start { orders, .. } | Job::Renew { orders, .. } = job {
-                        asked.order(orders.steps);
+                            asked.order(orders.steps);
                         }
                     }
                     Message::binary(protocol::encode(&message))
