@@ -9,7 +9,7 @@ A directory ignored the command's note that records might be lost, since it woul
 ## Fix
 A directory now takes the note as any ledger does, since it cannot tell whether its cells were rolled back too. It costs peers' drafts of later turns for a day, even if they were not.
 
-A directory that is recovered or replaced gets no such note. If the cells that it then reads are old copies whose loss has yet to be accepted, the same leak remains. Choosing the cells first avoids it.
+A directory that was recovered or replaced got no such note, and had the same leak. So a directory now makes the note itself, whenever it reads a cell that has served. Reading the cell again after its `choose` would have cost less, but the other cells serve open turns until then.
 
 ## Test
-`a_rolled_back_directory_that_is_chosen_lists_every_key_that_works_and_opens_no_chat`
+`a_rolled_back_directory_that_is_chosen_lists_every_key_that_works_and_opens_no_chat` and `a_chat_stays_private_if_a_new_directory_reads_cells_that_were_rolled_back`.

@@ -120,7 +120,8 @@ fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_cha
     });
     service.run(async move {
         let routing = route(1, 0, None).await;
-        assert_eq!((cell_of(routing), routing.chat_privacy), (1, Some(Privacy::Trusted)));
+        // With no record it would give no level. A stricter record than this one may have been lost.
+        assert_eq!((cell_of(routing), routing.chat_privacy), (1, Some(Privacy::Private)));
         assert_eq!(open(1, opening(2, Some(late))).await, Err(Refusal::Unavailable));
     });
 }
@@ -137,5 +138,5 @@ fn a_chat_keeps_its_level_although_its_cell_is_removed_and_the_directory_then_fo
         })
         .await;
     });
-    assert_eq!(service.run(route(2, 0, None)).chat_privacy, Some(Privacy::Trusted));
+    assert_eq!(service.run(route(2, 0, None)).chat_privacy, Some(Privacy::Private));
 }

@@ -45,7 +45,8 @@ fn a_forgotten_cells_keys_and_private_chats_outlast_the_directory() {
     service.run(operate(FORGET)).unwrap();
     service.replace_directory(0);
     service.run(async {
-        assert_eq!(second_turn(1).keyed("fresh").insist(0).await.privacy(), "open");
+        assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.privacy(), "open");
+        assert_eq!(Request::chat(0).send(0).await.privacy(), "private");
         assert_eq!(second_turn(0).send(0).await.privacy(), "private");
         assert_eq!(private_turn().send(0).await.status, 410);
     });

@@ -84,3 +84,19 @@ fn a_rolled_back_directory_waits_for_the_operator_even_if_no_gateway_can_tell() 
         assert_is_remembered(0).await;
     });
 }
+
+#[test]
+fn a_chat_stays_private_if_a_new_directory_reads_cells_that_were_rolled_back() {
+    let mut service = with_gateways(Service::apart());
+    let cells = 0..nodes(DIRECTORY).start;
+    let images = Vec::from_iter(cells.clone().map(|id| service.disks[id as usize].copy()));
+    assert_eq!(service.run(async { private_turn(0).insist(0).await.status }), 200);
+    service.cut_power(0..nodes(DIRECTORY).end);
+    service.disks.iter().zip(&images).for_each(|(disk, image)| disk.roll_back(image));
+    (0..3).for_each(|group| service.sim.bounce(gateway(group)));
+    service.restart(cells);
+    service.replace_directory(0);
+    service.run(async {
+        assert_eq!(second_turn(0).keyed("next").insist(0).await.privacy(), "private");
+    });
+}

@@ -11,7 +11,7 @@ use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::Refusal;
 use protocol::terminals::ListChanges;
-use protocol::{CellId, ChatTurn, Privacy, StreamId};
+use protocol::{AccountId, CellId, ChatTurn, Privacy, StreamId};
 
 use super::{Directory, Enrolment, Parts};
 use crate::command::{DirectoryCommand, Outcome};
@@ -256,7 +256,12 @@ impl Parts {
             DirectoryCommand::FinishImport { cell, former_layout, export } => {
                 let is_newcomer =
                     cell != CellId(0) && directory.layout().stage(cell) == Some(Stage::Joining);
+                let has_served = directory.unread().any(|it| it == cell);
                 directory.finish_import(cell, former_layout, version);
+                // The cell stands in for records that the directory has lost, but may be an old copy itself.
+                if has_served && version >= 21 {
+                    self.keep_private(vec![(LOST_CHATS, Privacy::Private, AccountId::default())]);
+                }
                 self.import_settings(*export, is_newcomer);
             }
         }
