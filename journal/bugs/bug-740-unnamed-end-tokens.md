@@ -12,4 +12,9 @@
 
 Two other designs were weighed for standard files, and not built. Keeping the old fingerprints while changing the text would let old and new gateways spell one committed token in two ways. Choosing the reading by the ledger's recorded fingerprint fails for an empty anchor and for every terminal, since they load the model before they can ask.
 
+Two more were weighed later, and not built either.
+
+- **A reading for each stream**, chosen once ledger version 21 is in force. No stored reply has the token, so those would be safe. But the merging of end tokens, the tokenizer and the grammars' token trie each exist once for a model, and each would need both readings.
+- **A corrected copy of the file**, made by `init` and `draftmesh model`. An anchor that is started by hand must still read the original as before, and so must `draftmesh generate`. One path would then give two texts, and the oracle would disagree with a cluster that was set up from the same file.
+
 **Test.** `a_token_that_ends_another_familys_replies_does_not_end_this_models`, in `hub`. `a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens` is expected to fail.

@@ -96,3 +96,27 @@ fn no_anchor_is_evicted_because_its_own_disk_or_the_quorum_is_slow() {
         assert_eq!(cluster.evictions(), 0.0, "with delays of {delays_ms:?} ms");
     }
 }
+
+/// Bug 1038.
+#[test]
+fn an_anchor_says_that_it_takes_no_request_only_while_commits_are_too_slow_for_one() {
+    let mut cluster = Cluster::start();
+    for (delay_ms, is_too_slow) in [(300, false), (1_400, true), (2_000, true), (1, false)] {
+        cluster.run_on_slow_disks(15 * SECOND, &[(); 3].map(|()| delay_ms..delay_ms + 1));
+        for anchor in 0..3 {
+            let is_full =
+                cluster.run(async move { Gateway::linked_to(anchor).await.is_full().await });
+            assert_eq!(is_full, is_too_slow, "with syncs of {delay_ms} ms");
+        }
+    }
+}
+
+/// Bug 1038.
+#[test]
+#[should_panic(expected = "it still offers to take requests")]
+fn an_anchor_says_that_it_takes_no_request_within_3_s_of_its_commits_becoming_too_slow() {
+    let mut cluster = Cluster::start();
+    cluster.run_on_slow_disks(3 * SECOND, &[(); 3].map(|()| 2_000..2_001));
+    let is_full = cluster.run(async { Gateway::linked_to(0).await.is_full().await });
+    assert!(is_full, "it still offers to take requests");
+}
