@@ -39,9 +39,9 @@ nines needs a further digit, as in 0.99999990. Each body is scanned once more, w
 The check tried about 290 schemas with numbers as Python and JavaScript print them, and with 64-bit bounds. No value outside its schema was allowed, and the script of bug 19 held.
 Under a bound such as 99.99, the value 99.9 must be written as 99.90, which is llguidance's doing. The check also found [bug 211](bug-211-multiple-wraps-around.md), which is older than this fix.
 
-One case is open. A double can lie exactly between two shortest spellings, as 659.71734619140625 does. Python and JavaScript print 659.7173461914062, and llguidance writes 659.7173461914063.
+One case was left, which is [bug 658](bug-658-two-shortest-spellings.md). A double can lie exactly between two shortest spellings, as 659.71734619140625 does. Python and JavaScript print 659.7173461914062, and llguidance writes 659.7173461914063.
 So the first gets 400 in a `const` or `enum`, or as both ends of a range, although a double holds it. That befell 23 of 150 single-precision numbers below 1,000, and none of 150 random doubles.
-Accepting it would give a reply that a validator which reads exactly rejects. `a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near` is expected to fail.
+Accepting it would give a reply that a validator which reads exactly rejects.
 
 ## An attempt at the open case
 The reply would have to be spelt as the schema spelt it. llguidance holds each number as a double, and writes it in one way, so the attempt was to describe 659.7173461914062 by other keywords.
@@ -51,4 +51,4 @@ These schemas were given to `draftmesh generate`.
 - A `multipleOf` of 1e-13 or 2e-13 would leave only the wanted number in that range. llguidance refuses both for having too many digits. It also computes 10 to the power of the number of decimal places in 32 bits.
 
 Changing the digit after the schema has been compiled was not built. llguidance joins an `enum`'s numbers into one regular expression, and keeps that private. The gateway would also have to tell the anchors
-which spelling was sent, since parsing loses that. So a fix needs a change to llguidance, and the request still gets 400.
+which spelling was sent, since parsing loses that. Bug 658 later found a way to do both.

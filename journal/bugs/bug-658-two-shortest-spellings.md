@@ -1,15 +1,32 @@
-# 658: a double with two shortest spellings is refused (open)
+# 658: a double with two shortest spellings was refused (partly fixed)
 
-**Found by** the independent check of [bug 183](bug-183-numbers-that-doubles-round.md), whose page has the cause and the attempts.
+**Found by** the independent check of [bug 183](bug-183-numbers-that-doubles-round.md), whose page has the first attempts.
 
-A strict schema gets 400 if its `const` or `enum` lists 659.7173461914062, since llguidance would write 659.7173461914063.
-Reading llguidance 1.9.1 again gave nothing new to try: `compile_const` keeps only the double. Accepting the schema would turn a clear refusal into a reply that an exact validator rejects.
+A strict schema got 400 if its `const` or `enum` listed 659.7173461914062, which is how Python and JavaScript print 659.71734619140625.
 
-Three ways to make the grammar spell the number as the schema does were then checked against llguidance's source. None was built.
+## Cause
+llguidance keeps only the double, as a range with equal ends, and spells it with Rust's own printer. That rounds a tie up, to 659.7173461914063, which an exact validator would reject.
+So neither a feature of serde_json nor equal `minimum` and `maximum` can change the digit.
 
-- Replacing the number after compilation needs a lexeme's expression, which is private.
-- A `multipleOf` that leaves only the wanted digits overflows in derivre, however it is written, because of its 13 decimal places.
-- A Lark literal has any spelling, but `%json` cannot refer to a Lark rule. Every object, array, union and reference on the way to the number would need a compiler of our own.
-  The gateway would also have to pass the spelling on, and keep such a request from anchors of 0.2.0. This is the one way left, short of changing llguidance.
+## Fix
+The digit is corrected after llguidance has compiled the grammar.
 
-**Test.** `a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near` is expected to fail.
+- The gateway adds `"else": {"x-rounded-down": [...]}` to a schema that lists such numbers. With no `if`, that means nothing to a validator. An anchor of 0.2.0 refuses `else`, whereas it would ignore a new keyword and write the wrong digit.
+- The anchor turns the marker into a comment in the grammar, so every anchor and peer that compiles it sees the same.
+- Each lexeme that matches the upper spelling and not the lower is replaced by one that matches the lower instead. Any other grammar is compiled as before.
+- While the ledger has version 20, the request still gets 400, because an anchor of 0.2.0 could take the stream over.
+
+A placeholder in the schema was not built, since llguidance would compare it, and not the real number, with the schema's bounds.
+
+## Cost
+The marker shows in a strict tool's prompt, and where a response repeats the schema. A lexeme's expression is private, so its number is read from llguidance's description of the lexeme.
+llguidance's version is pinned, and the tests fail if that description changes.
+
+## Test
+- `a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near` used to be expected to fail.
+- `listed_ties_of_every_size_are_written_only_as_their_schema_spells_them` follows real grammars for over 500 ties.
+- `every_number_that_rounds_to_even_is_spelt_as_usual_or_as_a_tie`, `rounding_a_tie_down_changes_no_other_value` and `a_schema_gets_one_marker_for_all_the_ties_that_it_rounds_down`.
+
+## What is left
+llguidance shares equal lexemes, so a grammar has one spelling for each double. The lower spelling still gets 400 if the request also has that double as a bound or in another spelling, or has a `multipleOf` with as many decimal places.
+`a_tie_is_accepted_beside_a_number_that_depends_on_its_other_spelling` is expected to fail. A tool that is not strict is still served without the keyword.

@@ -79,7 +79,9 @@ impl Ledger {
             Standing::New if self.version() < 21 && request.generation.rounds_a_tie_down() => {
                 let message = "a number in `const` or `enum` cannot be written as it is spelt until \
                                every server has been upgraded; shorten it, or write it as a string";
-                Err(Refusal::Invalid { field: "response_format".into(), message: message.into() })
+                let has_tools = request.generation.format.calls.is_some();
+                let field = if has_tools { "tools" } else { "response_format" };
+                Err(Refusal::Invalid { field: field.into(), message: message.into() })
             }
             Standing::New => match self.replica.propose(command(request)).await {
                 Ok(Outcome::Found(answer)) => answer,
