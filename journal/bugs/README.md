@@ -350,44 +350,44 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [609](bug-609-recovery-with-no-head-start.md) (open): a recovery that is forced at once pauses replies for too long.
 - [610](bug-610-overbooked-host.md) (open): replies pause on an overbooked host.
 - [611](bug-611-unstreamed-reply-in-an-overload.md) (open): an unstreamed reply takes over 90 s in an overload.
-- [612](bug-612-full-ledger-and-full-grammars.md): a full ledger and full grammars pass 1.5 GiB.
+- [612](bug-612-full-ledger-and-full-grammars.md): a full ledger and full grammars passed 1.5 GiB.
 - [613](bug-613-short-reply-and-costly-drafts.md) (open): drafts that turn costly slow a reply that ends early.
-- [614](bug-614-cost-that-looks-like-noise.md): the cost of drafts goes unseen in a larger batch.
-- [615](bug-615-very-short-replies-and-selective-peers.md): selective peers slow very short replies.
-- [616](bug-616-thousands-of-hostile-peers.md) (open): thousands of hostile connections slow anchors.
+- [614](bug-614-cost-that-looks-like-noise.md): the cost of drafts went unseen in a larger batch.
+- [615](bug-615-very-short-replies-and-selective-peers.md): selective peers slowed very short replies.
+- [616](bug-616-thousands-of-hostile-peers.md) (open): thousands of hostile connections slowed anchors.
 - [617](bug-617-slow-newcomers-open-chats.md): hostile newcomers read four times their share of the chats.
 - [618](bug-618-hostile-peers-on-few-cores.md) (open): hostile peers slow short replies where cores are short.
 - [620](bug-620-returning-anchor-gets-no-streams.md): with few peers, an anchor that returned got no new streams.
-- [621](bug-621-one-key-fills-the-cache.md): one key's long replies have others refused.
+- [621](bug-621-one-key-fills-the-cache.md): one key's long replies had others refused.
 - [622](bug-622-slow-prompts-delay-others.md) (open): slow prompts delay those of other accounts.
-- [623](bug-623-schemas-that-turn-costly-together.md): schemas that turn costly together pause their key's other replies.
-- [624](bug-624-system-prompt-charged-to-an-address.md): an address is charged for the operator's system prompt.
+- [623](bug-623-schemas-that-turn-costly-together.md): schemas that turned costly together paused their key's other replies.
+- [624](bug-624-system-prompt-charged-to-an-address.md): an address was charged for the operator's system prompt.
 - [628](bug-628-same-name-is-one-row.md) (open): terminals with one join token and host name are listed as one.
 - [629](bug-629-forgotten-cells-totals-vanish.md): a forgotten cell's totals and terminals vanished.
 - [630](bug-630-counts-out-by-a-pass.md) (open): terminals' counts of tokens can be out by one pass.
 - [631](bug-631-no-drafts-for-long-texts.md): a terminal sends no drafts for a text that is too long for its memory.
-- [632](bug-632-newcomers-wait-for-a-trial.md): newcomers wait for a trial after others have left.
-- [633](bug-633-honest-peers-quarantined.md): honest peers are quarantined.
-- [637](bug-637-prediction-overstates-peers.md) (open): `predict` overstates what peers gain under load.
-- [639](bug-639-forgotten-cells-key-gets-a-second-reply.md) (open): a forgotten cell's key got a second reply.
-- [640](bug-640-slow-cell-keeps-a-keys-places.md) (open): a key within its limit is refused beside a slow cell.
+- [632](bug-632-newcomers-wait-for-a-trial.md): newcomers waited for a trial after others had left.
+- [633](bug-633-honest-peers-quarantined.md): honest peers were quarantined for being late.
+- [637](bug-637-prediction-overstates-peers.md) (open): `predict` overstated what peers gain under load.
+- [639](bug-639-forgotten-cells-key-gets-a-second-reply.md): a forgotten cell's key got a second reply.
+- [640](bug-640-slow-cell-keeps-a-keys-places.md) (open): a key within its limit is refused beside a slow cell (open).
 - [642](bug-642-replaced-directory-denies-a-new-key.md): a gateway took the word of a directory that had been replaced.
 - [643](bug-643-erased-key-of-a-future-cell.md): an erased key of a cell yet to come started a stream.
 - [644](bug-644-two-clusters-added-as-one.md): `cells add` of two clusters added one.
-- [645](bug-645-lost-cell-keeps-a-keys-places.md) (open): a lost cell keeps a key's places.
-- [646](bug-646-request-on-its-way-to-a-lost-cell.md) (open): a request on its way to a cell that is lost gets 503.
+- [645](bug-645-lost-cell-keeps-a-keys-places.md) (open): a lost cell keeps a key's places (open).
+- [646](bug-646-request-on-its-way-to-a-lost-cell.md) (open): a request on its way to a cell that was lost got 503.
 - [647](bug-647-fourth-cell-is-not-tried.md): a request got 429 although a fourth cell had room.
-- [648](bug-648-private-chat-needs-the-directory.md): a chat page with no peers cannot begin a chat without the directory.
+- [648](bug-648-private-chat-needs-the-directory.md): a chat page with no peers could not begin a chat without the directory.
 - [649](bug-649-served-model-denied-under-a-cells-key.md): a served model got 404 under another cell's key.
 - [652](bug-652-doctor-and-status-miss-cells.md): `doctor` and `status` left parts of a service out.
 - [653](bug-653-targets-assume-the-packages-ports.md): `cells targets` assumed the package's ports.
 - [654](bug-654-embedding-files-in-turn.md): gateways that never ran together gave different vectors under one name.
 - [655](bug-655-one-gateway-stops-all.md): a gateway with other files stopped embeddings on all.
 - [656](bug-656-doctor-and-embeddings.md): `doctor` did not check embeddings.
-- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused.
+- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused (open).
 - [659](bug-659-lenient-tool-refused.md): a tool that is not strict could be refused.
 - [660](bug-660-comma-with-no-key.md): a comma was allowed that no key could follow.
-- [662](bug-662-hang-up-overtakes-its-request.md): a cancellation that overtakes its own request cancels nothing.
+- [662](bug-662-hang-up-overtakes-its-request.md): a cancellation that overtook its own request cancelled nothing.
 - [663](bug-663-jinja2-differences.md): some templates rendered otherwise than in Jinja2.
 - [664](bug-664-ignored-names-and-fields.md): a message's `name` and five other fields were ignored.
 - [665](bug-665-dropped-bytes.md): a byte with no token was dropped from the prompt.
@@ -400,23 +400,23 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [673](bug-673-two-anchors-with-one-number.md): `anchors choose` saw only one of two anchors with the same number.
 - [674](bug-674-left-out-quorum-resumes.md): a quorum that a recovery left out resumed serving.
 - [675](bug-675-left-out-anchor-with-a-later-term.md) (open): an anchor that a recovery left out needs an operator if its entries are of a later term.
-- [676](bug-676-only-64-ancestors.md): a disk from before a pilot's last 64 starts needs an operator.
+- [676](bug-676-only-64-ancestors.md): a disk from before a pilot's last 64 starts needed an operator.
 - [677](bug-677-gateway-accepts-a-lost-key.md): a running gateway accepted a key that a rollback had lost.
 - [678](bug-678-join-lacks-named-files.md): `join` lacks the files that the settings name.
 - [679](bug-679-damaged-files-keep-text.md) (open): `damaged-*` files kept text past the retention.
 - [680](bug-680-outvoted-before-the-first-snapshot.md): a faulty release was outvoted over and over in a new ledger's first minutes.
-- [681](bug-681-short-drain-leaves-no-event.md): a short drain leaves no event.
+- [681](bug-681-short-drain-leaves-no-event.md): a short drain left no event.
 - [682](bug-682-click-misses-while-scrolling.md): a click on the chat page missed while a reply scrolled it.
-- [683](bug-683-question-blamed-for-the-system-prompt.md): the chat page blames the question for an overlong system prompt.
+- [683](bug-683-question-blamed-for-the-system-prompt.md): the chat page blamed the question for an overlong system prompt.
 - [684](bug-684-unclear-error-for-a-limit.md): a limit above 2^32 - 1 got an unclear message.
-- [685](bug-685-no-descriptors-at-a-snapshot.md): an anchor with no file descriptors left exits.
+- [685](bug-685-no-descriptors-at-a-snapshot.md): an anchor with no file descriptors left exited.
 - [686](bug-686-no-room-for-the-probe.md): `draftmesh model` showed a panic.
 - [687](bug-687-waiting-anchors-listed-as-down.md): `anchors list` showed anchors as down that were refusing an old ledger.
 - [688](bug-688-commit-of-another-repository.md): `--version` named another repository's commit.
 - [689](bug-689-anchor-restarted-as-a-witness.md): an anchor that was restarted as a witness stayed recorded as a dead anchor.
 - [690](bug-690-list-outwaits-its-limit.md): `anchors list` stayed silent for longer than its `--wait`.
 - [691](bug-691-key-named-like-a-total.md): a key could be named like a row of totals.
-- [692](bug-692-checker-misnames-a-cell.md) (open): the simulation's seed 11000038 fails.
+- [692](bug-692-checker-misnames-a-cell.md): the simulation's seed 11000038 failed.
 - [693](bug-693-tests-depend-on-the-free-disk.md): three tests needed 10 GiB of free disk.
 - [700](bug-700-one-site-commits-alone.md): one of three sites could commit alone.
 - [701](bug-701-witness-with-no-fourth-vote.md): a witness on exactly three sites gave no fourth vote.
@@ -427,16 +427,16 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [706](bug-706-restore-overwrites-a-witness.md): `restore` overwrites what survives on a witness.
 - [707](bug-707-new-cluster-founds-a-second-service.md): a new cluster founded a second service with the same keys.
 - [708](bug-708-recovered-directory-changes-keys-early.md): a recovered directory changed keys before it had read every cell.
-- [709](bug-709-upgrade-drops-a-gateways-revocation.md): an upgrade drops a revocation that only a gateway's machine holds.
+- [709](bug-709-upgrade-drops-a-gateways-revocation.md): an upgrade dropped a revocation that only a gateway's machine held.
 - [710](bug-710-terminal-forgets-a-revocation.md): a terminal forgets at each restart that a certificate was revoked.
 - [711](bug-711-stale-anchor-serves-a-revoked-token.md): a stale anchor sends weights to a revoked join token.
 - [712](bug-712-container-backup-empties-the-last.md): a failed backup in a container empties the last good one.
 - [713](bug-713-stale-server-replaces-a-backup.md): a server that missed a revocation of certificates replaces the backup.
 - [714](bug-714-second-servers-backup-drops-files.md): a backup from a second server drops the first one's files.
-- [715](bug-715-restore-beside-live-anchors.md) (open): `restore` founds a second cluster beside serving anchors.
+- [715](bug-715-restore-beside-live-anchors.md) (open): `restore` founded a second cluster beside serving anchors.
 - [716](bug-716-restore-takes-refusal-for-death.md): `restore` takes anchors that refuse its certificate for dead.
 - [717](bug-717-repeated-restore-makes-one-server.md): a repeated `restore` reports three servers and has made one.
-- [718](bug-718-rotation-drops-a-name.md): `secrets rotate` drops a name that was added before.
+- [718](bug-718-rotation-drops-a-name.md): `secrets rotate` dropped a name that was added before.
 - [719](bug-719-terminals-counts-lost.md): a removal or an orderly stop loses terminals' counts.
 - [720](bug-720-stale-revoke-dialog.md): a stale Revoke dialog revoked another operator's new key.
 - [721](bug-721-joined-turns-change-a-chats-id.md): a private chat on `/v1/messages` reached peers if the user wrote twice in a row.
@@ -450,7 +450,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [729](bug-729-transports-join-two-responses.md): both transports joined the start of one response to the rest of another.
 - [730](bug-730-stale-claim-picks-another-model.md): a refused request's claim sent `default` to another model.
 - [731](bug-731-retry-starts-in-a-drained-cell.md): a retry started in a drained cell.
-- [732](bug-732-one-key-starts-two-streams.md): one `Idempotency-Key` starts both a chat and a response.
+- [732](bug-732-one-key-starts-two-streams.md): one `Idempotency-Key` started both a chat and a response.
 - [733](bug-733-cut-off-site-denies-a-new-key.md): a site that was cut off denied a new key and a served model.
 - [734](bug-734-cut-off-site-ignores-the-page.md): a site that was cut off ignored a confirmed change of the page.
 - [735](bug-735-cut-off-site-ignores-the-default.md): a site that was cut off ignored `cells default`.
@@ -476,13 +476,13 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [755](bug-755-dashboards-wrong-figures.md): the dashboard showed wrong figures with no warning.
 - [756](bug-756-abandoned-embeddings.md): abandoned embeddings were not in the daily totals.
 - [757](bug-757-forgotten-terminal-returns.md): a forgotten terminal comes back as blocked.
-- [758](bug-758-drained-anchors-called-no-quorum.md): a ledger that has a quorum is said to have none.
+- [758](bug-758-drained-anchors-called-no-quorum.md): a ledger that had a quorum was said to have none.
 - [759](bug-759-handover-to-an-anchor-that-cannot-win.md): a witness handed every election to an anchor that could not win.
 - [760](bug-760-distant-witness-keeps-leading.md): a distant witness kept the leadership, and nothing was served.
 - [761](bug-761-anchor-that-cannot-dial-out.md): an anchor that could not dial out stopped the other three.
 - [762](bug-762-witness-restart-beside-a-hung-anchor.md): a witness's orderly restart beside a hung anchor stopped the service.
 - [763](bug-763-refused-removal-drains.md): a refused removal left the anchor drained.
-- [764](bug-764-shared-prompts-after-a-failover.md): shared prompts do not fit after a failover.
+- [764](bug-764-shared-prompts-after-a-failover.md): shared prompts did not fit after a failover.
 - [765](bug-765-unread-lists-of-terminals.md): unread lists of terminals took a gateway to 1.9 GiB.
 - [766](bug-766-few-open-files.md): idle connections locked out a gateway that may open only 4,096 files.
 - [767](bug-767-choices-that-never-fit.md): requests that could never fit got 429 for ever.
@@ -500,9 +500,9 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [779](bug-779-backup-fails-on-utf-16.md): `backup` fails on settings in UTF-16.
 - [780](bug-780-cached-embedding-model.md): a cached embedding model was refused offline.
 - [781](bug-781-idempotency-key-lifts-a-quota.md): an `Idempotency-Key` lifted the quota for tokenizing.
-- [782](bug-782-mass-revocation-pauses-replies.md): a mass revocation pauses replies.
-- [783](bug-783-lone-anchor-of-a-site.md): the loss of an anchor that is alone on its site pauses replies for longer.
-- [784](bug-784-tests-changed-with-no-second-reader.md) (open): seven changes to tests had no second reader.
+- [782](bug-782-mass-revocation-pauses-replies.md): a mass revocation paused replies.
+- [783](bug-783-lone-anchor-of-a-site.md): the loss of an anchor that was alone on its site paused replies for longer.
+- [784](bug-784-tests-changed-with-no-second-reader.md): seven changes to tests had no second reader.
 - [785](bug-785-tests-that-were-looser-and-accepted.md) (open): six changes to tests were "looser, and accepted".
 - [900](bug-900-chat-that-the-assistant-opens.md): a private chat that the assistant opened reached peers at its first question.
 - [901](bug-901-proxy-hides-a-cut-from-node.md) (open): behind some proxies, Node takes a cut reply for a whole one.
@@ -515,34 +515,34 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [908](bug-908-deletion-that-never-happened.md): a transport confirmed a deletion that never happened.
 - [909](bug-909-message-resumed-from-its-last-id.md): the transports failed to resume a message from its last id.
 - [910](bug-910-inner-fields-of-responses.md): inner fields of the Responses API were dropped.
-- [911](bug-911-model-that-hangs-again.md): a model that hangs again keeps its streams.
-- [912](bug-912-hung-grammar-worker.md): a hung grammar worker pauses replies.
-- [913](bug-913-hung-template-worker.md): a hung template worker has requests refused.
-- [914](bug-914-trusted-disks-that-stall.md): trusted disks that stall pause replies for too long.
+- [911](bug-911-model-that-hangs-again.md): a model that hung again kept its streams.
+- [912](bug-912-hung-grammar-worker.md): hung grammar workers paused replies.
+- [913](bug-913-hung-template-worker.md): a hung template worker had requests refused.
+- [914](bug-914-trusted-disks-that-stall.md): trusted disks that stalled paused replies for too long.
 - [915](bug-915-more-choices-than-at-once.md): more choices than a key's `--at-once` got 429 for ever.
 - [916](bug-916-leader-on-a-congested-link.md) (open): a leader behind a congested link kept leading (partly open).
 - [917](bug-917-distant-leader-cannot-be-removed.md): a distant leader could not be removed.
 - [918](bug-918-slow-witness-and-one-crash.md) (open): a slow witness and one crash had most requests refused.
-- [919](bug-919-metadata-in-another-order.md): a repeat of a response gets 422 if its `metadata` is in another order.
+- [919](bug-919-metadata-in-another-order.md): a repeat of a response got 422 if its `metadata` was in another order.
 - [920](bug-920-recovered-directory-drops-a-live-cell.md): a recovered directory dropped a live cell.
 - [921](bug-921-forgotten-cell-returns-with-erased-replies.md): an erased reply returned with its forgotten cell.
 - [922](bug-922-new-directory-shows-one-default-cell.md): a new directory sent `default` to another model.
 - [923](bug-923-two-models-under-one-name.md): two models answered under one name.
 - [924](bug-924-restore-drops-a-survivors-privacy.md): a restore drops a surviving server's privacy.
-- [925](bug-925-cell-invited-from-the-directory-is-open.md): a cell invited from the directory lacks the service's privacy.
-- [926](bug-926-backup-to-a-link.md): a backup to a symbolic link leaves the safe copy old.
+- [925](bug-925-cell-invited-from-the-directory-is-open.md): a cell invited from the directory lacked the service's privacy.
+- [926](bug-926-backup-to-a-link.md): a backup to a symbolic link left the safe copy old.
 - [927](bug-927-stale-restore-overwrites-a-live-server.md): an interrupted restore later overwrites a live server.
 - [928](bug-928-restore-with-a-chat-template-hangs.md): a restore with a chat template hangs.
-- [929](bug-929-cells-invite-ignores-its-model.md): `cells invite` ignores `--model` for a removed cell's machines.
-- [930](bug-930-failed-change-says-nothing-was-changed.md): a failed change of model says that nothing was changed.
-- [931](bug-931-status-asks-only-the-inviter.md): `status` on a machine of the directory asks only its inviter.
+- [929](bug-929-cells-invite-ignores-its-model.md): `cells invite` ignored `--model` for a removed cell's machines.
+- [930](bug-930-failed-change-says-nothing-was-changed.md): a failed change of model said that nothing was changed.
+- [931](bug-931-status-asks-only-the-inviter.md): `status` on a machine of the directory asked only its inviter.
 - [932](bug-932-terminals-tokens-double.md): terminals' tokens doubled when a cell was added again.
 - [933](bug-933-only-connected-voter-is-behind.md): no leader is elected if only one voter reaches a quorum, and its log is behind.
 - [934](bug-934-backup-revives-a-deleted-environment.md): a backup kept a deleted `environment` file, which opened private chats after a restore.
-- [935](bug-935-backup-omits-the-privacy-in-force.md): a backup omits the privacy that another server imposes.
-- [936](bug-936-restarted-cell-has-other-weights.md): a restarted cell serves other weights under another cell's name.
-- [937](bug-937-two-cells-added-together-share-a-name.md): two cells that are added together give one name to two models.
-- [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md): a rolled-back directory that is chosen disagrees with its cells.
+- [935](bug-935-backup-omits-the-privacy-in-force.md): a backup omitted the privacy that another server imposed.
+- [936](bug-936-restarted-cell-has-other-weights.md): a restarted cell served other weights under another cell's name.
+- [937](bug-937-two-cells-added-together-share-a-name.md): two cells that were added together gave one name to two models.
+- [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md): a rolled-back directory that was chosen disagreed with its cells.
 - [939](bug-939-accepted-rollback-and-erasures.md): accepting a rollback did not say that erased replies had come back.
 - [940](bug-940-choice-is-forgotten.md) (open): a ledger that was given up displaced the chosen one.
 - [941](bug-941-emptied-rival.md): emptying the rival's disk did not end a split.
@@ -559,19 +559,19 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [952](bug-952-model-change-cannot-finish.md): `model --cell` changed one cell of an order that could never finish.
 - [953](bug-953-backup-in-a-removed-cell.md): a backup in a removed cell left out later cells.
 - [954](bug-954-restore-refuses-beside-a-starting-anchor.md): `restore` took an earlier attempt's anchor for the old cluster.
-- [955](bug-955-first-question-opens-after-a-double-loss.md) (open): a private chat's first question ran as open after its cell and the directory were lost.
+- [955](bug-955-first-question-opens-after-a-double-loss.md): a private chat's first question ran as open after its cell and the directory were lost.
 - [960](bug-960-gateway-between-two-replaced-ledgers.md): a gateway crashed between two ledgers that had replaced each other.
 - [961](bug-961-certificate-precedes-its-authority.md): a client on a server could not connect just as a name was added.
 - [962](bug-962-upgrade-raises-a-false-alarm.md): every upgrade made gateways take healthy anchors for old copies.
 - [963](bug-963-upgrade-drains-the-only-serving-cell.md): an upgrade could drain the only cell that served.
 - [964](bug-964-recovery-overwrites-later-disks.md): a recovery after a rollback overwrote the later disks.
-- [965](bug-965-restarted-gateway-forgets-a-revocation.md) (open): a gateway that restarts after a rollback forgets a revocation.
-- [966](bug-966-pilot-rollback-to-before-the-upgrade.md) (open): a restarted gateway misses a pilot's rollback to before the upgrade.
-- [967](bug-967-running-learner-is-overwritten.md) (open): a learner that keeps running through a rollback is overwritten.
-- [968](bug-968-recovered-cell-opens-the-service.md) (open): one cell's recovery opens a private service to peers.
-- [969](bug-969-forget-skips-a-silent-keepers-copies.md) (open): `cells forget` never reads the spare copies of a cell that is down.
-- [970](bug-970-withheld-cell-stays-drained.md) (open): a cell that was drained for its model's name stays drained under a new directory.
-- [971](bug-971-privacy-header-ignores-the-services-level.md) (open): `x-draftmesh-privacy` says `open` although every anchor is private.
+- [965](bug-965-restarted-gateway-forgets-a-revocation.md): a gateway that restarts after a rollback forgets a revocation.
+- [966](bug-966-pilot-rollback-to-before-the-upgrade.md): a restarted gateway misses a pilot's rollback to before the upgrade.
+- [967](bug-967-running-learner-is-overwritten.md): a learner that keeps running through a rollback is overwritten.
+- [968](bug-968-recovered-cell-opens-the-service.md): one cell's recovery opens a private service to peers.
+- [969](bug-969-forget-skips-a-silent-keepers-copies.md): `cells forget` never reads the spare copies of a cell that is down.
+- [970](bug-970-withheld-cell-stays-drained.md): a cell that was drained for its model's name stays drained under a new directory.
+- [971](bug-971-privacy-header-ignores-the-services-level.md): `x-draftmesh-privacy` says `open` although every anchor is private.
 - [972](bug-972-very-old-disk-stops-the-cluster.md): a very old disk stopped the whole cluster.
 - [973](bug-973-given-up-disk-takes-part.md): a later disk that had been given up could be elected, or stop the chosen ones.
 - [974](bug-974-retaken-stream-counts-minus-one-token.md): a stream that was taken anew while it rested was counted minus one token.
@@ -587,7 +587,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [984](bug-984-stopping-gateway-cuts-embeddings.md): a stopping gateway cut a batch of embeddings that was advancing.
 - [985](bug-985-client-stays-with-a-cut-off-gateway.md): a client never left a gateway that was cut off from every anchor.
 - [986](bug-986-page-resumes-without-its-tag.md): the chat page could join two replies.
-- [987](bug-987-page-forgets-a-refused-key.md) (open): End chat left a stream whose key had been answered with an offer.
+- [987](bug-987-page-forgets-a-refused-key.md): End chat left a stream whose key had been answered with an offer.
 - [988](bug-988-dashboard-gives-up-a-slow-save.md): the dashboard gave up a save whose upload took over 15 s.
 - [989](bug-989-erased-repeat-blames-its-parent.md): a repeat of an erased response got 400 if its parent was gone too.
 - [990](bug-990-recovery-on-a-witness-revives-a-key.md) (open): a recovery on a witness brought back a revoked key.
@@ -599,11 +599,33 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [996](bug-996-recovery-of-a-cell-misses-its-witness.md): `anchors recover --cell` missed that cell's witness.
 - [997](bug-997-restore-forgets-embedding-models.md): one embedding model's name gave other vectors after a restore.
 - [998](bug-998-terminals-miss-a-new-cell.md): joined terminals did not hear of a new cell.
-- [999](bug-999-unstored-response-can-be-deleted-by-id.md) (open): deleting a response that was not stored can give 200.
+- [999](bug-999-unstored-response-can-be-deleted-by-id.md): deleting a response that was not stored could give 200.
 - [1000](bug-1000-one-folder-ahead-of-a-serving-ledger.md): no command brought back the keys that one anchor's folder had.
 - [1001](bug-1001-drain-of-a-directory-node.md): `anchors drain N --directory` said that the node was not in the cluster.
 - [1002](bug-1002-removed-under-the-release-rejoins.md): a server that release 0.2 had removed joined again after the upgrade.
 - [1003](bug-1003-forget-beside-an-old-directory.md): `cells forget` beside a directory of release 0.2 lost totals in silence.
 - [1004](bug-1004-added-reasoning-is-taken-for-a-repeat.md): a request with added reasoning was taken for a repeat.
-- [1005](bug-1005-honest-peers-are-dropped-on-two-cores.md) (open): anchors on two busy cores drop most honest peers.
-- [1006](bug-1006-stalled-newcomers-stay-unused.md) (open): new peers that stall in their first chats stay unused for dozens more.
+- [1005](bug-1005-honest-peers-are-dropped-on-two-cores.md): anchors on two busy cores dropped most honest peers.
+- [1006](bug-1006-own-drafts-get-honest-peers-quarantined.md): a quiet anchor quarantined the honest peers that its own drafts overtook.
+- [1007](bug-1007-restore-opens-private-chats.md): `restore` opened private chats to peers.
+- [1008](bug-1008-greeted-chat-opens-after-an-unanswered-question.md): a private chat that began with a greeting became open if its first question got no answer.
+- [1009](bug-1009-hung-leader-beside-a-cut-link.md): a leader whose disk hung kept leading if one of its links was cut.
+- [1010](bug-1010-one-name-gives-two-models-during-a-change.md): one name gave two models during `draftmesh model`.
+- [1015](bug-1015-restart-beside-a-later-disk.md): a restart beside a later disk stopped the service.
+- [1020](bug-1020-declined-revocation-outlasts-a-rollback.md): a declined revocation stayed in force at a gateway after a rollback.
+- [1021](bug-1021-choice-misses-a-restarting-anchor.md): `anchors choose` passed over an anchor that was restarting.
+- [1022](bug-1022-short-wait-abandons-an-order.md): a short `--wait` reported no answer to an order that was carried out.
+- [1030](bug-1030-cells-obey-a-directory-that-was-given-up.md) (open): cells go on obeying a directory that was given up.
+- [1035](bug-1035-restart-accepts-a-pilots-empty-disk.md): restarting a pilot's gateway accepted the loss of its disk.
+- [1036](bug-1036-service-keeps-lost-keys-and-page.md): after a whole service was rolled back, a running gateway kept the lost keys and page.
+- [1037](bug-1037-directory-chosen-first-opens-private-chats.md): a rolled-back service opened private chats if its directory was chosen first.
+- [1038](bug-1038-health-passes-beside-slow-disks.md) (open): `/health?for=new` passed while slow disks had requests refused.
+- [1039](bug-1039-duplicate-tab-restarts-an-erased-reply.md): a duplicated tab started an erased reply again, as an open stream.
+- [1040](bug-1040-orderly-stop-drops-the-next-request.md) (open): an orderly stop failed the next request of each streaming client.
+- [1041](bug-1041-python-transport-takes-the-wrong-httpx.md): the Python transport failed with openai 2 beside anthropic.
+- [1042](bug-1042-stopping-gateway-hides-that-it-is-cut-off.md): a transport stayed with a stopping gateway that was cut off.
+- [1043](bug-1043-cancellation-lost-in-a-long-outage.md): the transports lost a cancellation in a long outage.
+- [1044](bug-1044-auto-resume-middleware-gets-400.md): Anthropic's auto-resume middleware got 400.
+- [1048](bug-1048-restart-beside-a-hung-disk.md): a restart beside a hung disk stops the service.
+- [1049](bug-1049-corrupt-keys-file-stops-a-server.md): a corrupt keys.json stops a server at every start.
+- [1050](bug-1050-gateway-reports-a-loss-that-it-cannot-know.md) (open): a gateway that has missed 1,024 timelines reports lost writes.
