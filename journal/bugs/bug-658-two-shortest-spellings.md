@@ -27,6 +27,9 @@ llguidance's version is pinned, and the tests fail if that description changes.
 - `listed_ties_of_every_size_are_written_only_as_their_schema_spells_them` follows real grammars for over 500 ties.
 - `every_number_that_rounds_to_even_is_spelt_as_usual_or_as_a_tie`, `rounding_a_tie_down_changes_no_other_value` and `a_schema_gets_one_marker_for_all_the_ties_that_it_rounds_down`.
 
+Three real anchors of 0.2.0 were also upgraded one at a time behind a new gateway, with each spelling in a `response_format` and in a strict tool. The lower spelling got 400 until the last anchor was upgraded, and was then written exactly.
+The upper one was written exactly throughout. No automatic test covers that refusal.
+
 ## What is left
 llguidance shares equal lexemes, so a grammar has one spelling for each double. The lower spelling still gets 400 if the request also has that double as a bound or in another spelling, or has a `multipleOf` with as many decimal places.
 `a_tie_is_accepted_beside_a_number_that_depends_on_its_other_spelling` is expected to fail. A tool that is not strict is still served without the keyword.
