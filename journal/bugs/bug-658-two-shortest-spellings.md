@@ -1,15 +1,23 @@
-# 658: a double with two shortest spellings is refused (open)
+# 658: a double with two shortest spellings is refused
 
-**Found by** the independent check of [bug 183](bug-183-numbers-that-doubles-round.md), whose page has the cause and the attempts.
+This is open. **Found by** the independent check of [bug 183](bug-183-numbers-that-doubles-round.md), whose page has the first attempts.
 
-A strict schema gets 400 if its `const` or `enum` lists 659.7173461914062, since llguidance would write 659.7173461914063.
-Reading llguidance 1.9.1 again gave nothing new to try: `compile_const` keeps only the double. Accepting the schema would turn a clear refusal into a reply that an exact validator rejects.
+A strict schema gets 400 if its `const` or `enum` lists 659.7173461914062, which is how Python and JavaScript print 659.71734619140625.
 
-Three ways to make the grammar spell the number as the schema does were then checked against llguidance's source. None was built.
+## Cause
+llguidance keeps only the double, and spells it with Rust's own printer. That rounds a tie up, to 659.7173461914063, which an exact validator would reject.
+So neither a feature of serde_json nor equal `minimum` and `maximum` can change the digit.
 
-- Replacing the number after compilation needs a lexeme's expression, which is private.
-- A `multipleOf` that leaves only the wanted digits overflows in derivre, however it is written, because of its 13 decimal places.
-- A Lark literal has any spelling, but `%json` cannot refer to a Lark rule. Every object, array, union and reference on the way to the number would need a compiler of our own.
-  The gateway would also have to pass the spelling on, and keep such a request from anchors of 0.2.0. This is the one way left, short of changing llguidance.
+## An attempt that was not kept
+75dad080 corrects the digit after llguidance has compiled the grammar. The gateway marks the schema with `"else": {"x-rounded-down": [...]}`, and the worker replaces each lexeme that matches the upper spelling. It wrote over 500 such doubles as spelt.
 
-**Test.** `a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near` is expected to fail.
+It has three faults, which together are worse than a clear refusal:
+
+- The marker shows in a strict tool's prompt and where a response repeats the schema, so the caller's schema is changed.
+- A lexeme's expression is private, so it has to be read from llguidance's debugging text.
+- llguidance shares equal lexemes, so the request is still refused if it also has that double as a bound or in the other spelling.
+
+A cure belongs in llguidance, which would have to keep a number's spelling.
+
+## Test
+`a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near` is expected to fail.
