@@ -9,6 +9,8 @@ A leader that commits nothing stepped down only if the voters that followed it w
 ## Fix
 A leader that has stalled asks the other voters whether they can call a quorum without it, and steps down if one can.
 
+At first any leader that had stalled did so. An independent check found that leaders then gave way every 1.5 s while a voter that they needed was copying the ledger, so the copy never ended (bug 1055). Now the leader's own disk must have stored nothing beyond the last commit.
+
 Stepping down whenever it stalls was not built. Beside a dead voter that would add an election to every slow commit.
 
 ## Cost

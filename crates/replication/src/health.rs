@@ -200,8 +200,10 @@ impl Leadership {
         self.reach.observe(!is_recent(self.since) && !most(&calls), Instant::now());
         node.is_unreached.store(self.reach.is_unreached(), Ordering::Relaxed);
         let others_follow = most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id));
+        // If commits wait only for another voter, as for one that is copying the ledger, a successor's would too.
+        let awaits_own_disk = last_held(metrics, metrics.id).next_index() <= committed;
         if (others_follow && (stuck || self.reach.take_silence(Instant::now())))
-            || (stuck && node.is_dispensable.load(Ordering::Relaxed))
+            || (stuck && awaits_own_disk && node.is_dispensable.load(Ordering::Relaxed))
         {
             let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
             tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");

@@ -101,6 +101,21 @@ fn a_leader_behind_a_congested_link_that_loses_packets_is_replaced_within_5_s() 
 }
 
 #[test]
+fn a_leader_stays_if_commits_wait_only_for_a_voter_that_any_successor_would_need() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::serving(3, seed);
+        cluster.run(ms(3_000));
+        let [leader, unreached, slow] = cluster.roles();
+        cluster.cut(leader, unreached);
+        cluster.cut(unreached, leader);
+        cluster.run(ms(4_000));
+        let led_by = cluster.status(leader).leader;
+        cluster.disk(slow).set_delay(ms(3_000));
+        cluster.always(ms(6_000), |cluster| cluster.status(leader).leader == led_by);
+    }
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_is_replaced_although_it_cannot_reach_one_voter() {
     for (seed, (size, sync_ms)) in (0..).zip([(3, 50_000), (3, 3_000), (4, 50_000), (4, 3_000)]) {
         let mut cluster = Cluster::new(size, seed);
