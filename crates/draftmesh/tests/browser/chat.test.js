@@ -361,6 +361,30 @@ test("the page leaves a gateway that says that it is cut off from the anchors", 
   await patron.getsExactlyTheRightReply();
 });
 
+test("the page stays with a gateway that is cut off, if no other would take its connection", async (t) => {
+  const patron = await arrive(t, 10);
+  await patron.page.evaluate(() => {
+    const send = fetch;
+    globalThis.fetch = async (url, init) => {
+      if (init?.method !== "POST") return send(url, init);
+      const answer = await send(url, init);
+      const reply = await answer.text();
+      const start = (output) => {
+        const write = (text) => output.enqueue(new TextEncoder().encode(text));
+        write(": cut off\n");
+        // Its port is closed, and its anchors return when the page next tries that.
+        globalThis.fetch = async (next) => {
+          if (String(next).startsWith("health")) write(reply);
+          throw new TypeError("Failed to fetch");
+        };
+      };
+      return new Response(new ReadableStream({ start }), answer);
+    };
+  });
+  await patron.ask("Hello");
+  await patron.getsExactlyTheRightReply();
+});
+
 test("a question that is too long goes back to its box, with advice that fits", async (t) => {
   const patron = await arrive(t, 10);
   const box = patron.page.getByLabel("Your question");

@@ -30,13 +30,23 @@ export async function accepts(credential) {
   return answer?.status !== 401;
 }
 
+function askHealth(query = "") {
+  const request = { cache: "no-store", signal: AbortSignal.timeout(HEALTH_MS) };
+  return fetch(`health${query}`, request).catch(() => null);
+}
+
 /** False only if the gateway says that no anchor is serving. */
 async function isServing() {
-  const request = { cache: "no-store", signal: AbortSignal.timeout(HEALTH_MS) };
-  const answer = await fetch("health", request).catch(() => null);
+  const answer = await askHealth();
   // A proxy may keep this path from patrons, so only the gateway's own 503 counts.
   const explained = answer?.status === 503 && (await answer.json().catch(() => null));
   return !explained?.error || explained.error.code === "gateway_stopping";
+}
+
+/** Whether a new connection might be served. The present one may be the last to a gateway that is stopping. */
+async function mayReconnect() {
+  const answer = await askHealth("?by=client");
+  return answer !== null && answer.status < 500;
 }
 
 /** Ends a stream and erases it. Returns the HTTP status, or 0 if there was no answer. */
@@ -175,7 +185,7 @@ async function* attempt({ credential, body, key, tag, resumeAfter, onTag, signal
       }
       if (unfinished.endsWith(": ping\n")) yield PING;
       // A load balancer can give the next attempt to a gateway that reaches the anchors.
-      if (/(^|\n): cut off\n$/.test(unfinished)) return;
+      if (/(^|\n): cut off\n$/.test(unfinished) && (await mayReconnect())) return;
     }
   } finally {
     clearTimeout(watchdog);
