@@ -44,9 +44,10 @@ pub(crate) async fn forget(
     loop {
         let view = ledger.directory();
         if view.unread.contains(&id) {
+            // This may refuse the order, so it comes before the loss is put on record.
+            takers.recover_claims(id, &view).await?;
             ledger.note_lost_chats(id).await?;
             note(cells, id, LostClaims::Unknown).await?;
-            takers.recover_claims(id, &view).await?;
         }
         if view.layout.stage(id).is_some_and(|stage| stage != Stage::Joining) {
             usage::note_gap(cells, id, takers.chosen.values()).await?;

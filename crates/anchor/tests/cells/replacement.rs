@@ -295,6 +295,24 @@ fn a_cell_is_not_forgotten_unread_while_one_that_has_been_read_is_silent() {
 }
 
 #[test]
+fn an_order_to_forget_a_cell_that_is_refused_leaves_new_chats_open() {
+    let mut service = with_a_third_cell_as_keeper();
+    service.replace_directory(0);
+    let awaits = async |cells: &[CellId]| {
+        (insist(SUCCESSOR, CellsRequest::List).await.awaited == cells).then_some(())
+    };
+    service.run(eventually(async move || awaits(&[CellId(1)]).await));
+    service.cut_power(nodes(THIRD_CELL));
+    assert!(service.run(operate_at(SUCCESSOR, FORGET)).is_err());
+    service.restart(nodes(THIRD_CELL));
+    service.restart(nodes(1));
+    service.run(async move {
+        eventually(async move || awaits(&[]).await).await;
+        assert_eq!(Request::chat(99).keyed("new").insist(0).await.privacy(), "open");
+    });
+}
+
+#[test]
 fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten()
 {
     let mut service = with_a_third_cell_as_keeper();
