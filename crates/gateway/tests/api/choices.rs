@@ -124,11 +124,11 @@ async fn an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_
     }
 }
 
-/// LangChain.js takes the role from the first chunk, and the manual promises it with the first token.
+/// LangChain.js takes the role from the first chunk, and other programs join every role that they get.
 #[tokio::test(start_paused = true)]
-async fn nodes_sdk_gets_the_role_before_any_log_probability_and_pythons_gets_it_only_once() {
+async fn every_sdk_gets_the_role_in_its_first_chunk_and_in_no_other() {
     for (language, logprobs, expected) in [
-        ("js", true, json!([["assistant", ""], ["assistant", "a"], [null, "b"]])),
+        ("js", true, json!([["assistant", ""], [null, "a"], [null, "b"]])),
         ("js", false, json!([["assistant", "a"], [null, "b"]])),
         ("python", true, json!([["assistant", "a"], [null, "b"]])),
     ] {

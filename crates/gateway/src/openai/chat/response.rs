@@ -193,11 +193,12 @@ impl CompletionEncoder {
     /// miss them or get them twice.
     fn token_event(&self, events: &mut Vec<u8>, id: Position, token: &ChoiceStep) {
         let ChoiceStep { index, ref step, finished } = *token;
-        if step.position == Position(1) && step.logprob.is_some() && !self.bare {
-            self.opening_chunk(events, index);
+        let mut role = (step.position == Position(1)).then_some("assistant");
+        if role.is_some() && step.logprob.is_some() && !self.bare {
+            self.opening_chunk(events, index, role.take_if(|_| self.is_for_node_sdk));
         }
         let delta = (!self.bare).then(|| Delta {
-            role: (step.position == Position(1)).then_some("assistant"),
+            role,
             content: &step.parts.content,
             reasoning_content: unless_empty(&step.parts.reasoning),
             tool_calls: calls(&step.parts.calls, Some(step.earlier_calls)),
@@ -223,13 +224,12 @@ impl CompletionEncoder {
     /// The stream helpers of OpenAI's SDKs count the log probabilities of a choice's first chunk twice: Node's
     /// for every choice, and Python's for all but the first. So they get a chunk with no token first.
     ///
-    /// It must do no harm if a client that resumes gets it again. Python's helper joins all the roles that it
-    /// is sent, so only Node's SDK gets one here. LangChain.js, which uses that SDK, needs it.
-    fn opening_chunk(&self, events: &mut Vec<u8>, index: u8) {
+    /// Node's SDK gets the `role` here and not with the first token, since LangChain.js takes it from the
+    /// first chunk, and other programs join all the roles that they are sent.
+    fn opening_chunk(&self, events: &mut Vec<u8>, index: u8, role: Option<&'static str>) {
         if index == 0 && !self.is_for_sdk_helper && !self.is_for_node_sdk {
             return;
         }
-        let role = self.is_for_node_sdk.then_some("assistant");
         let delta = Some(Delta { role, ..Delta::default() });
         let logprobs = ChoiceLogprobs::chat(&[]).filter(|_| self.is_for_node_sdk);
         data(
