@@ -169,3 +169,15 @@ async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
     });
     assert_eq!(overview.await["peers"][0]["name"], "é?[2J???x");
 }
+
+/// Behind a balancer, a gateway of 0.2.0 would answer this address with a module of its own.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the page could get modules of two releases")]
+async fn a_pages_modules_have_addresses_that_no_other_release_uses() {
+    let rig = Rig::start().await;
+    let page = rig.get("/").await.text().await;
+    assert!(
+        !page.contains(r#""assets/chat/chat.js""#),
+        "the page could get modules of two releases"
+    );
+}
