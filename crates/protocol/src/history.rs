@@ -76,6 +76,11 @@ impl History {
         });
     }
 
+    /// The id of the latest timeline. It is 0 until one has been begun.
+    pub fn timeline(&self) -> u64 {
+        self.timelines.verified().last().map_or(0, |it| it.id)
+    }
+
     /// Whether the two differ at most in their number of writes.
     pub fn is_in_timeline_of(&self, other: &Self) -> bool {
         self.timelines.last() == other.timelines.last()

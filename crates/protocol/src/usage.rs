@@ -1,6 +1,6 @@
 //! The service's daily totals of use. They hold no text, and all patrons count as one key.
 //!
-//! A ledger adds only to [`Sheet`]s of its own, one for each day. Any ledger or backup may hold copies of
+//! A ledger adds only to [`Sheet`]s of its own, each for one day. Any ledger or backup may hold copies of
 //! any sheets, and of two copies the later one counts. So copying totals never counts anything twice.
 
 mod day;

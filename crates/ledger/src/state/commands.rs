@@ -51,6 +51,7 @@ impl Parts {
         match command {
             Command::BeginTimeline { boot_id, accepts_loss } => {
                 self.history.begin_timeline(boot_id, accepts_loss);
+                self.daily_totals.set_timeline(self.history.timeline(), accepts_loss);
                 Outcome::Recorded
             }
             Command::KeepPrivate(chats) => {
@@ -137,6 +138,7 @@ impl Parts {
             }
             Command::SetDate(today) => {
                 self.daily_totals.set_today(today);
+                self.daily_totals.set_timeline(self.history.timeline(), false);
                 Outcome::Recorded
             }
             Command::AddUsage(batch, lines) => {

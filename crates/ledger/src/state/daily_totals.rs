@@ -10,12 +10,15 @@ use protocol::integrity::{Checked, checksum};
 use protocol::usage::{
     BatchId, Day, Lines, Sheet, SheetId, Sheets, Subject, Tally, Today, in_parts, latest_copies,
 };
+use protocol::versioned::Since;
 use serde::{Deserialize, Serialize};
 
 use super::checksums::Checksummed;
 
 /// The room for sheets. It holds two years of 600 lines a day.
 pub(crate) const ROOM_BYTES: u64 = 16 << 20;
+/// A day with this many sheets gets another only for an accepted loss, so a crash loop cannot fill the room.
+const MAX_SHEETS_PER_DAY: usize = 32;
 /// How many processes' latest batches are remembered.
 const MAX_SENDERS: usize = 2048;
 
@@ -35,6 +38,8 @@ pub(crate) struct DailyTotals {
     closed_bytes: u64,
     /// Each sender's latest batch, with the most recent last.
     batches: Arc<Checked<VecDeque<BatchId>>>,
+    /// The timeline in which the open sheet began.
+    timeline: Since<21, u64>,
 }
 
 impl DailyTotals {
@@ -94,6 +99,17 @@ impl DailyTotals {
         }
     }
 
+    /// Goes on in a sheet of `timeline`. This ledger may be an old image, and a backup or another ledger may
+    /// then have a copy of its present sheet with counts that it lacks.
+    pub(super) fn set_timeline(&mut self, timeline: u64, accepts_loss: bool) {
+        let day = self.today.day;
+        let of_today = SheetId { day, ledger: 0 }..=SheetId { day, ledger: u64::MAX };
+        let has_room = self.closed.range(of_today).count() < MAX_SHEETS_PER_DAY;
+        if timeline != *self.timeline && (has_room || accepts_loss) {
+            self.while_closed(|totals| *totals.timeline = timeline);
+        }
+    }
+
     pub(super) fn keep(&mut self, copies: Vec<Sheet>) {
         self.while_closed(|totals| copies.into_iter().for_each(|copy| totals.store(copy)));
     }
@@ -124,7 +140,7 @@ impl DailyTotals {
     }
 
     fn open_id(&self) -> SheetId {
-        SheetId { day: self.today.day, ledger: self.ledger }
+        SheetId { day: self.today.day, ledger: self.ledger ^ *self.timeline }
     }
 
     fn open_sheet(&self) -> Option<Sheet> {
@@ -148,7 +164,16 @@ impl DailyTotals {
 
 impl Checksummed for DailyTotals {
     fn checksum(&self) -> u64 {
-        let Self { today, ledger, revision, closed_bytes, open: _, closed: _, batches: _ } = self;
-        checksum(&(today, ledger, revision, closed_bytes))
+        let Self {
+            today,
+            ledger,
+            revision,
+            closed_bytes,
+            timeline,
+            open: _,
+            closed: _,
+            batches: _,
+        } = self;
+        checksum(&(today, ledger, revision, closed_bytes, timeline))
     }
 }

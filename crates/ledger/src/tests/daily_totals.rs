@@ -208,3 +208,61 @@ fn too_many_keys_cost_detail_and_never_a_total() {
     let lines = |day: usize| sheets[day].lines().iter().count();
     assert_eq!((lines(0), lines(1000 - 731)), (1, Lines::MAX + 1));
 }
+
+/// An image of `ledger` that is started again. An operator may have accepted its loss.
+fn rolled_back(ledger: &Cluster, accepts_loss: bool) -> Cluster {
+    let mut image = Cluster { state: ledger.state.clone(), ..Cluster::new() };
+    image.apply(Command::BeginTimeline { boot_id: 1, accepts_loss });
+    image
+}
+
+/// Counts `lost` and `later` refusals in the two copies, and returns the total once the image has a backup of the other.
+fn after_restore(mut original: Cluster, mut image: Cluster, lost: u64, later: u64) -> u64 {
+    (0..lost).for_each(|number| original.refuse(BatchId { sender: 2, number }, 0..1));
+    (0..later).for_each(|number| image.refuse(BatchId { sender: 3, number }, 0..1));
+    (0..2).for_each(|_| image.keep(original.sheets()));
+    total(&image.sheets()).refusals
+}
+
+#[test]
+fn a_backup_adds_what_a_rollback_lost_to_what_was_counted_since() {
+    for (shared, lost, later) in (0..27).map(|it| (it / 9, it / 3 % 3, it % 3)) {
+        for is_accepted in [false, true] {
+            let mut original = Cluster::new();
+            original.refuse(BatchId { sender: 1, number: 0 }, 0..shared);
+            let image = rolled_back(&original, is_accepted);
+            assert_eq!(after_restore(original, image, lost, later), shared + lost + later);
+        }
+    }
+}
+
+/// A ledger that has counted one refusal after each of 100 restarts in a day.
+fn after_a_crash_loop() -> Cluster {
+    let mut cluster = Cluster::new();
+    for number in 0..100 {
+        cluster.apply(Command::BeginTimeline { boot_id: number, accepts_loss: false });
+        cluster.refuse(BatchId { sender: 1, number }, 0..1);
+    }
+    cluster
+}
+
+#[test]
+fn a_crash_loop_takes_few_sheets_and_spoils_neither_an_accepted_rollback_nor_the_next_day() {
+    for is_accepted in [false, true] {
+        let mut original = after_a_crash_loop();
+        assert!(original.sheets().len() <= 33);
+        let mut image = rolled_back(&original, is_accepted);
+        if !is_accepted {
+            [&mut original, &mut image].into_iter().for_each(|it| it.set_date(20_270_109));
+        }
+        assert_eq!(after_restore(original, image, 2, 1), 103);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the backup replaced a later count")]
+fn a_backup_adds_to_the_day_of_a_crash_loop_after_a_rollback_that_no_one_accepted() {
+    let original = after_a_crash_loop();
+    let image = rolled_back(&original, false);
+    assert_eq!(after_restore(original, image, 2, 1), 103, "the backup replaced a later count");
+}

@@ -19,8 +19,8 @@ const SHEET_BYTES: u64 = 160;
 pub struct SheetId {
     /// Its day.
     pub day: Day,
-    /// The [generation](crate::cluster::LedgerId::generation) of the ledger that counted it. A ledger that
-    /// is recovered from an old copy has a new one, so no two ledgers ever add to the same sheet.
+    /// The [generation](crate::cluster::LedgerId::generation) of the ledger that counted it, combined with a
+    /// timeline of its [history](crate::history). So an old copy that is recovered or restarted adds to a new sheet.
     pub ledger: u64,
 }
 

@@ -1,0 +1,18 @@
+# Bug 1052: restored totals replaced those counted since a rollback
+
+## How it showed
+An independent check of the operator's tools backed up 60 chats, rolled the servers back, ran `anchors choose`, and held 20 more. After `restore --only-usage` the total was 60, and not 80.
+
+## Cause
+A sheet of totals was identified by its day and its ledger, and a ledger that is rolled back keeps its id. Two different sheets then had one id, and the one with the higher revision replaced the other.
+
+## Fix
+Each timeline of a ledger's history now counts on a sheet of its own, and a timeline begins at every start of an anchor. Beginning a sheet only at `choose` was not enough: if the gateways go back to images too, no one is asked to run that.
+
+Each restart or election costs a sheet, of 160 bytes and a line for each key that is then used. A crash loop would fill the room and push out the oldest totals, so a day that has 32 sheets gets another only for an accepted loss.
+The bug therefore remains for one day's totals if an image is taken on such a day, or is restored with its memory and causes no election, and no operator accepts the rollback.
+A reply that was running in the image and ended in both copies counts twice, as it does after a recovery.
+
+## Test
+`a_backup_adds_what_a_rollback_lost_to_what_was_counted_since` and `a_crash_loop_takes_few_sheets_and_spoils_neither_an_accepted_rollback_nor_the_next_day`.
+`a_backup_adds_to_the_day_of_a_crash_loop_after_a_rollback_that_no_one_accepted` is expected to fail.
