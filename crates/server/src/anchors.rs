@@ -207,15 +207,15 @@ impl Caller {
         }
     }
 
-    /// Why each anchor does not serve that the ledger has as down, although it runs.
+    /// Why each node that runs does not serve. The ledger lists a node of a directory as alive even then.
     async fn reasons_for_waiting(&self, list: &[AnchorInfo]) -> BTreeMap<AnchorId, String> {
         let ask = async |AnchorInfo { id, address, .. }: &AnchorInfo| {
             Session::open(&self.links, address).await.ok()?;
             let reading = Reading::of_first(&self.links, std::slice::from_ref(address), None).await;
             Some((*id, reading.err()?.reason))
         };
-        let down = list.iter().filter(|anchor| !anchor.alive);
-        let answers = join_all(down.map(|anchor| timeout(ONE_ANSWER, ask(anchor)))).await;
+        let asked = list.iter().filter(|anchor| !(anchor.witness && anchor.alive));
+        let answers = join_all(asked.map(|anchor| timeout(ONE_ANSWER, ask(anchor)))).await;
         answers.into_iter().flatten().flatten().collect()
     }
 }

@@ -9,6 +9,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::restored_pilots::{WHOLE, grow, serving};
 use crate::rig::{Server, cluster, copy, pilot, sum, until};
+use crate::service::set_up;
 
 /// Stores a response, and returns its path.
 async fn store(server: &Server, key: &str) -> String {
@@ -241,6 +242,25 @@ async fn the_list_of_anchors_says_why_one_refuses_an_old_data_folder() {
             && !table.contains("down")
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_list_of_a_directorys_nodes_shows_those_that_refuse_an_old_data_folder_as_waiting() {
+    let mut cell = cluster("--stand-in").await;
+    let mut nodes = set_up(&mut cell[0], "cells init", [""; 3]).await;
+    let image = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let until_all_are = async |state: &str| {
+        let list = async || cell[0].try_run("anchors list --directory").await.stdout;
+        until(async || String::from_utf8(list().await).unwrap().matches(state).count() == 3).await
+    };
+    while_anchors_are_off(&mut nodes, |n, it| copy(&["var"], it.root.path(), image[n].path()))
+        .await;
+    until_all_are("serving").await;
+    let key = cell[0].run("secrets add DIR api-key later").await;
+    until(async || nodes.iter().all(|it| it.secrets().export().unwrap().keys.knows(&key))).await;
+    while_anchors_are_off(&mut nodes, |n, it| copy(&["var"], image[n].path(), it.root.path()))
+        .await;
+    until_all_are("waiting").await;
 }
 
 #[tokio::test]
