@@ -100,6 +100,9 @@ async fn answer(
         CellRequest::Claims(first) => {
             CellReply::Claims(ledger.inventory(generation).await?.claim_copies(first))
         }
+        CellRequest::Ancestors => {
+            CellReply::Ancestors(ledger.inventory(generation).await?.ancestors())
+        }
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)
         }

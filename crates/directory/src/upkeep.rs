@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, DirectoryView, Ledger};
-use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
+use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Layout, Stage};
 use protocol::holdings::LOST_CELL;
@@ -125,6 +125,7 @@ async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<Ce
 /// Takes in the streams, private chats and keys that a cell had when it was enrolled.
 async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(), Failure> {
     peer_access::import(cells, cell).await?;
+    import_ancestors(cells, cell).await?;
     let mut commands =
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
     let (mut records, former_layout, export) = cells.inventory(cell).await?;
@@ -147,6 +148,21 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     }
     tracing::info!("read the records of {id}");
     Ok(())
+}
+
+/// Lets this generation take cells over from all those that its predecessors had replaced.
+async fn import_ancestors(cells: &CellLinks, cell: &CellDescription) -> Result<(), Failure> {
+    if cells.ledger.version() < 21 {
+        return Ok(());
+    }
+    match cells.ask(cell, CellRequest::Ancestors).await {
+        Ok(CellReply::Ancestors(earlier)) => {
+            Ok(cells.change(DirectoryCommand::ImportAncestors(earlier)).await?)
+        }
+        Ok(_) => Err(Failure::WrongReply),
+        Err(Failure::Outdated) => Ok(()),
+        Err(failure) => Err(failure),
+    }
 }
 
 /// Lets a new cell serve, once an older one knows of it. A directory that is recovered from an old copy

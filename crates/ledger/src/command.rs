@@ -187,6 +187,8 @@ pub enum DirectoryCommand {
     AddWithModel(CellDescription, Option<CopyStatus>, NamedModel),
     /// Applies a command only if the layout still has this revision.
     AtRevision(u64, Box<DirectoryCommand>),
+    /// Takes in the generations that a cell's directories have replaced.
+    ImportAncestors(Vec<u64>),
 }
 
 /// A change to one lease.

@@ -7,7 +7,7 @@ use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
 use secrets::Folder;
 use secrets::remote::{Reading, accept_loss};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::*;
 use crate::peers::Fleet;
@@ -307,4 +307,27 @@ fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_
     });
     assert_ne!(status, 200, "the key got a second reply");
     assert_eq!(status, 410);
+}
+
+#[test]
+fn a_cell_rejoins_from_an_image_that_is_older_than_the_last_two_directories() {
+    let mut service = Service::joined();
+    let image = |service: &Service, group| service.disks[nodes(group).start as usize].copy();
+    service.run(async { sleep(Duration::from_secs(1)).await });
+    let old = image(&service, 1);
+    let until_obeyed = |directory| {
+        eventually(async move || {
+            let status = insist(directory, CellsRequest::List).await;
+            let obeyed = status.cells.values().flatten().filter_map(|it| it.copy);
+            let obeying = obeyed.filter(|it| it.generation == status.layout.directory.generation);
+            (status.awaited.is_empty() && obeying.count() == 2).then_some(())
+        })
+    };
+    service.recover(DIRECTORY, &image(&service, DIRECTORY));
+    service.run(until_obeyed(DIRECTORY));
+    service.replace_directory(0);
+    service.run(until_obeyed(SUCCESSOR));
+    service.recover(1, &old);
+    let rejoined = async move { timeout(Duration::from_secs(20), until_obeyed(SUCCESSOR)).await };
+    service.run(rejoined).expect("the directory enrols the cell again");
 }

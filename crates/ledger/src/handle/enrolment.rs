@@ -65,6 +65,11 @@ impl Inventory {
         copies.take(RECORDS_PER_PART).collect()
     }
 
+    /// The generations that the cell's directories have replaced, oldest first.
+    pub fn ancestors(&self) -> Vec<u64> {
+        self.0.enrolment().map(|it| it.ancestors.to_vec()).unwrap_or_default()
+    }
+
     /// The layout that the cell had before its latest enrolment.
     pub fn former_layout(&self) -> Option<Layout> {
         self.0.enrolment()?.former_layout().cloned()

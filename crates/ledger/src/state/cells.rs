@@ -13,6 +13,7 @@ use protocol::serving::Refusal;
 use protocol::terminals::ListChanges;
 use protocol::{CellId, ChatTurn, Privacy, StreamId};
 
+use super::directory::merge_ancestors;
 use super::{Directory, Enrolment, Parts};
 use crate::command::{DirectoryCommand, Outcome};
 
@@ -50,6 +51,10 @@ impl Parts {
             CellUpdate::Enrol { cell, ancestors, floor, layout } => {
                 let mut renewed = Enrolment::renewed(self.enrolment(), cell, &ancestors, layout)?;
                 renewed.leases = self.leases_under(&renewed);
+                if self.version() >= 21 {
+                    let known = self.enrolment().map_or(&[][..], |it| &it.ancestors);
+                    *renewed.ancestors = merge_ancestors(known, &ancestors);
+                }
                 if let Some(former) = self.enrolment().map(Enrolment::status)
                     && self.version() >= 21
                 {
@@ -232,6 +237,7 @@ impl Parts {
             DirectoryCommand::SetNodes(addresses) => directory.set_nodes(addresses),
             DirectoryCommand::Describe(description) => _ = directory.describe(description),
             DirectoryCommand::Promote(cell) => directory.promote(cell),
+            DirectoryCommand::ImportAncestors(earlier) => directory.import_ancestors(earlier),
             DirectoryCommand::ImportLeases(report) => directory.import_leases(report),
             DirectoryCommand::ChangeLeases(changes) => {
                 directory.change_leases(changes, self.settings.grants());

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::claims::BYTES_PER_CLAIM;
 use self::claims::Claims;
 pub use self::generations::began_in_one_ledger;
+pub(super) use self::generations::merge_ancestors;
 pub use self::leases::{Lease, LeaseTable};
 use self::models::Models;
 use super::checksums::Checksummed;
@@ -193,8 +194,14 @@ impl Directory {
         let is_ours = |it| it == self.generation || self.ancestors.contains(&it);
         let foreign = enrolled.filter(|copy| !is_ours(copy.generation));
         if self.describe(description.clone()).is_some() {
-            // A recovery may have lost all memory of an earlier recovery.
-            foreign.filter(|_| !self.is_whole()).inspect(|copy| self.replace_directory_of(copy));
+            match foreign {
+                // A recovery may have lost all memory of an earlier recovery.
+                Some(copy) if !self.is_whole() => self.replace_directory_of(&copy),
+                Some(copy) if version >= 21 && self.is_later_than(&copy) => {
+                    self.add_ancestor(copy.generation)
+                }
+                _ => {}
+            }
             return Ok(());
         }
         let is_default = {

@@ -44,6 +44,9 @@ pub(crate) struct Enrolment {
     /// The cell is drained only because another model has its model's name.
     pub(crate) is_withheld: Since<21, bool>,
     pub(crate) claim_copies: Since<21, ClaimCopies>,
+    /// The generations that this cell's directories have replaced. A new directory takes them over, since
+    /// another cell may go back to an image in which it obeys one of them.
+    pub(crate) ancestors: Since<21, Vec<u64>>,
 }
 
 impl Enrolment {
@@ -199,9 +202,10 @@ impl Checksummed for Enrolment {
             permitted_model,
             rivals,
             is_withheld,
+            ancestors,
         } = self;
         let model = (permitted_model, rivals, is_withheld);
-        let heard = (export_revision, obeys_former_layout, last_write, model);
+        let heard = (export_revision, obeys_former_layout, last_write, model, ancestors);
         checksum(&(cell, generation, floor, leases.revision, claim_copies.next_number, heard))
     }
 }

@@ -70,6 +70,8 @@ pub enum CellRequest {
     LastWrite,
     /// Asks for its copies of claims from this number on, from link version 15. Answered by [`CellReply::Claims`].
     Claims(u64),
+    /// From link version 15. Answered by [`CellReply::Ancestors`].
+    Ancestors,
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -166,6 +168,8 @@ pub enum CellReply {
     Outdated,
     /// The next copies, each with its number. It is empty at the end.
     Claims(Vec<(u64, ClaimCopy)>),
+    /// The generations that the cell's directories have replaced, oldest first.
+    Ancestors(Vec<u64>),
 }
 
 /// A model, and what clients call it.

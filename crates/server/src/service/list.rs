@@ -35,6 +35,15 @@ pub(crate) fn print(status: &ServiceStatus) {
     for line in status.cells.keys().filter_map(|&cell| silence(status, cell)) {
         println!("{line}.");
     }
+    for (cell, heard) in status.cells.iter().filter(|(cell, _)| !status.awaited.contains(cell)) {
+        let copy = heard.as_ref().ok().and_then(|it| it.copy);
+        if copy.is_some_and(|it| it.generation != status.layout.directory.generation) {
+            println!(
+                "{cell} obeys another directory, and refuses this one's requests. If that lasts and the \
+                 other is lost, run `draftmesh cells add` with the cell's address."
+            );
+        }
+    }
     for cell in &status.awaited {
         println!(
             "The directory answers no gateway until it has read {cell}. Start that cell, or run \

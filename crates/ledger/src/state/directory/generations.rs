@@ -72,11 +72,27 @@ impl Directory {
         self.edit(|layout| layout.revision = layout.revision.max(revision_after(copy.layout)));
     }
 
-    fn add_ancestor(&mut self, generation: u64) {
-        self.ancestors.retain(|&it| it != generation);
-        self.ancestors.push(generation);
-        self.ancestors.drain(..self.ancestors.len().saturating_sub(MOST_ANCESTORS));
+    /// Whether `copy` is from before this generation, as that of a cell which has gone back to an image is.
+    /// A generation that has only just enrolled a cell, and sent it no keys, may be later whatever its revision.
+    pub(super) fn is_later_than(&self, copy: &CopyStatus) -> bool {
+        copy.export > 0 && revision_after(copy.layout) <= self.layout.verified().revision
     }
+
+    pub(in crate::state) fn import_ancestors(&mut self, mut earlier: Vec<u64>) {
+        earlier.retain(|&it| it != self.generation);
+        self.ancestors = merge_ancestors(&earlier, &self.ancestors);
+    }
+
+    pub(super) fn add_ancestor(&mut self, generation: u64) {
+        self.ancestors = merge_ancestors(&self.ancestors, &[generation]);
+    }
+}
+
+/// The latest generations of both lists, oldest first.
+pub(in crate::state) fn merge_ancestors(earlier: &[u64], later: &[u64]) -> Vec<u64> {
+    let only_earlier = earlier.iter().filter(|it| !later.contains(it));
+    let mut all = Vec::from_iter(only_earlier.chain(later).copied());
+    all.split_off(all.len().saturating_sub(MOST_ANCESTORS))
 }
 
 /// A revision that the generation which made `revision` will never reach.

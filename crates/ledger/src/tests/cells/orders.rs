@@ -133,3 +133,17 @@ fn a_cell_that_is_added_again_counts_its_terminals_tokens_as_those_that_it_hande
         assert_eq!((row.tokens, &row.inherited_tokens), (0, &[(FIRST, 40)].into()));
     }
 }
+
+#[test]
+fn a_serving_directory_takes_a_cell_back_from_an_unknown_generation_only_if_that_was_earlier() {
+    let revision = Cluster::directory().layout().revision;
+    let (earlier, later) = (revision - (1 << 32), revision + (1 << 32));
+    for (layout, export) in [(earlier, 1), (earlier, 0), (revision - 1, 1), (later, 1)] {
+        let mut directory = Cluster::directory();
+        let enrolled = Some(CopyStatus { cell: FIRST, generation: 30, layout, export });
+        let description = description(FIRST, "small");
+        directory.direct(DirectoryCommand::Add { description, enrolled }).unwrap();
+        let is_taken = directory.state.directory().unwrap().ancestors().contains(&30);
+        assert_eq!(is_taken, (layout, export) == (earlier, 1));
+    }
+}
