@@ -15,6 +15,7 @@ mod command;
 mod committed_tokens;
 mod controller;
 mod decision;
+mod deferred;
 mod first_tokens;
 mod handle;
 mod heartbeat;

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::command::{Command, LoadedModel, ModelRefusal, Outcome, Session};
+use crate::deferred::Deferred;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -57,6 +58,9 @@ pub(crate) struct Local {
     pub has_joined: watch::Sender<bool>,
     /// Notified when streams may be waiting for the leader to give them owners.
     pub decision_needed: Notify,
+    pub deferred: Deferred,
+    /// Notified when a command is added to `deferred`.
+    pub has_deferred: Notify,
     /// To avoid deadlock, lock this before `state`.
     planner: Mutex<Planner>,
     state: Mutex<State>,
@@ -99,6 +103,8 @@ impl Local {
             revision,
             has_joined: watch::Sender::default(),
             decision_needed,
+            deferred: Deferred::default(),
+            has_deferred: Notify::new(),
             planner,
             state,
             session,

@@ -12,15 +12,14 @@ use crate::local::{Local, Replica};
 pub(crate) const FIRST_VERSION: u32 = 21;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Does nothing while an earlier version is in force, since no gateway has then seen a history.
+/// Does nothing while an earlier version is in force.
 pub(crate) async fn begin(
     local: &Local,
     replica: &Replica,
     boot_id: u64,
-    accepts_loss: bool,
 ) -> Result<(), Unavailable> {
     if local.state().version() >= FIRST_VERSION {
-        replica.propose(Command::BeginTimeline { boot_id, accepts_loss }).await?;
+        replica.propose(Command::BeginTimeline { boot_id, accepts_loss: false }).await?;
     }
     Ok(())
 }
@@ -35,7 +34,7 @@ pub(crate) async fn begin_with_each_term(local: &Local, replica: &Replica, boot_
         let is_due = leader == Some(local.anchor)
             && last_term != Some(term)
             && local.state().version() >= FIRST_VERSION;
-        if is_due && begin(local, replica, boot_id, false).await.is_ok() {
+        if is_due && begin(local, replica, boot_id).await.is_ok() {
             last_term = Some(term);
         }
     }

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use cost::{Charged, Cost, Pacing};
 use draftmesh_anchor::{Anchor, Error, Models};
-use link::{Identity, Links, Simulated};
+use link::{Identity, Links, Purpose, Simulated};
 use model::{Message, Role, SimulatedClock};
 use prometheus_client::registry::Registry;
 use protocol::Privacy;
-use protocol::serving::OpenStream;
+use protocol::serving::{OpenStream, ToGateway};
 use replication::operator::{plan_recovery, recover};
 use replication::{Machine, MemoryDisk, Replica};
+use secrets::remote::accept_loss;
 use stand_in::{Target, Weights};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Gateway, address, host, opening, settings};
 
@@ -82,8 +83,8 @@ async fn run_anchor(id: u32, seed: u64, disk: MemoryDisk) -> Result<(), Error> {
     anchor.run(std::future::pending::<()>()).await
 }
 
-/// Loses the record of a private chat in a recovery, and returns the privacy of that chat's next turn.
-fn privacy_after_a_recovery<const NEWEST: u32>() -> Privacy {
+/// Two anchors that have been upgraded, and a third that is down, and is upgraded when it next starts.
+fn partly_upgraded<const NEWEST: u32>() -> (turmoil::Sim<'static>, [MemoryDisk; 3]) {
     let mut sim = turmoil::Builder::new()
         .rng_seed(1)
         .simulation_duration(Duration::from_secs(90))
@@ -118,6 +119,12 @@ fn privacy_after_a_recovery<const NEWEST: u32>() -> Privacy {
     is_upgraded.set(true);
     sim.crash(host(2));
     (0..2).for_each(|id| sim.bounce(host(id)));
+    (sim, disks)
+}
+
+/// Loses the record of a private chat in a recovery, and returns the privacy of that chat's next turn.
+fn privacy_after_a_recovery<const NEWEST: u32>() -> Privacy {
+    let (mut sim, disks) = partly_upgraded::<NEWEST>();
     assert_eq!(privacy_of(&mut sim, next_turn(0)), Privacy::Open);
     run_for(&mut sim, Duration::from_secs(3));
     let image = disks[0].copy();
@@ -173,4 +180,25 @@ fn continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous
     assert_eq!(privacy_after_a_recovery::<{ ledger::VERSION }>(), Privacy::Private);
     let privacy = privacy_after_a_recovery::<20>();
     assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
+}
+
+#[test]
+fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises() {
+    let (mut sim, _disks) = partly_upgraded::<20>();
+    sim.client("operator", async {
+        Gateway::served_by(0).await;
+        accept_loss(&links(), &address(0)).await.unwrap();
+        Ok(())
+    });
+    sim.run().unwrap();
+    sim.bounce(host(2));
+    sim.client("gateway", async {
+        let (_requests, mut news) =
+            links().dial(&address(1), Purpose::Gateway).await?.split::<(), ToGateway>();
+        let is_accepted = |it| matches!(it, ToGateway::History(it) if it.acceptances().count() > 0);
+        let announced = async { while !is_accepted(news.recv().await.unwrap()) {} };
+        timeout(Duration::from_secs(20), announced).await.expect("gateways hear of the acceptance");
+        Ok(())
+    });
+    sim.run().unwrap();
 }

@@ -71,14 +71,12 @@ impl Ledger {
 
     /// Has a directory read its cells again, since it may have lost commits.
     pub async fn begin_directory_again(&self) -> Result<(), CellsError> {
-        if self.version() < 21 {
-            return Ok(());
-        }
         // A node that is restored with its memory has the boot id that it had before.
         let date = self.settings.date(self.started.elapsed()).duration_since(UNIX_EPOCH).ok();
         let nonce = u32::from_le_bytes(digest("draftmesh generation", &(self.boot_id(), date)));
         let replaced = self.replica.replaced();
-        self.change_directory(DirectoryCommand::AcceptLoss { nonce, replaced }).await
+        let command = Command::ChangeDirectory(DirectoryCommand::AcceptLoss { nonce, replaced });
+        self.commit_or_defer(command).await.or(Err(CellsError::Unavailable))
     }
 
     /// The model that the directory lets a cell serve, if it has recorded one, and the cells to which it must

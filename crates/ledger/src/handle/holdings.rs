@@ -12,14 +12,15 @@ use protocol::serving::{Refusal, StreamAction};
 use protocol::{AccountId, StreamId};
 use replication::Preview;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
-use super::Ledger;
+use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, Outcome};
 use crate::local::Applier;
 use crate::lost_chats::{self, NOTE_IN_VERSION_20};
 use crate::placement::Tombstones;
 use crate::state::State;
-use crate::{Role, timelines};
+use crate::{Role, deferred};
 
 /// The most replies in one message, which then takes about 6 MB.
 const REPLIES_PER_MESSAGE: usize = 200_000;
@@ -34,8 +35,14 @@ impl Ledger {
 
     /// Records that an operator accepts this ledger as it is, so that gateways which have seen more serve from it.
     pub async fn accept_loss(&self) -> Result<(), Refusal> {
-        let begun = timelines::begin(&self.local, &self.replica, self.boot_id(), true).await;
-        begun.or(Err(Refusal::Unavailable))
+        let begin = Command::BeginTimeline { boot_id: self.boot_id(), accepts_loss: true };
+        self.commit_or_defer(begin).await
+    }
+
+    /// See [`deferred`].
+    pub(super) async fn commit_or_defer(&self, command: Command) -> Result<(), Refusal> {
+        let commit = deferred::commit(&self.local, &self.replica, command);
+        timeout(REQUEST_TIMEOUT, commit).await.ok().and_then(Result::ok).ok_or(Refusal::Unavailable)
     }
 
     /// Notes the revocations that a gateway knows of, until the caller drops them.
@@ -79,9 +86,9 @@ impl Ledger {
             commit(Command::Import(import)).await?;
             self.until_exported().await;
         }
-        if self.version() >= 21 && !private_chats.is_empty() {
-            commit(Command::KeepPrivate(private_chats)).await?;
-        } else if !private_chats.is_empty() && self.role() != Role::Directory {
+        if !private_chats.is_empty() && (self.version() >= 21 || self.role() == Role::Directory) {
+            self.commit_or_defer(Command::KeepPrivate(private_chats)).await?;
+        } else if !private_chats.is_empty() {
             commit(lost_chats::note(self.version())).await?;
         }
         if self.version() >= 21 && !declined.is_empty() {
