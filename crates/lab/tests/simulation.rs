@@ -153,9 +153,7 @@ fn every_promise_holds_when_the_directory_splits_and_the_recovered_side_is_kept(
     assert!(outcomes.iter().any(|it| it.evidence["splits in which both directories served"] > 0));
 }
 
-/// Bug 1030.
 #[test]
-#[should_panic(expected = "the choice broke a promise")]
 fn every_promise_holds_when_the_directory_splits_and_the_side_that_was_left_out_is_kept() {
     let first = UNDONE_RECOVERY_SEEDS.start;
     for outcome in outcomes(first..first + 5, std::thread::available_parallelism().unwrap()) {

@@ -8,6 +8,7 @@ use protocol::Address;
 use protocol::maintenance::{Reply, Request};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use replication::operator::{choose, plan_choice, plan_recovery, recover};
+use secrets::remote::accept_loss;
 use tokio::time::{sleep, timeout};
 
 use super::parts::anchor_id;
@@ -29,15 +30,18 @@ pub(super) async fn force_recovery(anchors: Vec<Address>, most_missing: usize, w
     }
 }
 
-/// Gives up every ledger but that of the machine `keeper`, and tries until no other is left.
+/// Gives up every ledger but that of the machine `keeper`, tries until no other is left, and accepts the loss.
 pub(super) async fn keep_ledger_of(keeper: u32, anchors: Vec<Address>) {
     let links = links();
     loop {
         if let Ok(choice) = plan_choice(&links, &anchors, anchor_id(keeper)).await
             && choose(&links, &anchors, &choice, TIMEOUT).await.is_ok()
         {
-            return;
+            break;
         }
+        sleep(RETRY).await;
+    }
+    while accept_loss(&links, &anchors[anchor_id(keeper).0 as usize]).await.is_err() {
         sleep(RETRY).await;
     }
 }
