@@ -384,7 +384,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [654](bug-654-embedding-files-in-turn.md): gateways that never ran together gave different vectors under one name.
 - [655](bug-655-one-gateway-stops-all.md): a gateway with other files stopped embeddings on all.
 - [656](bug-656-doctor-and-embeddings.md): `doctor` did not check embeddings.
-- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused (open).
+- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused.
 - [659](bug-659-lenient-tool-refused.md): a tool that is not strict could be refused.
 - [660](bug-660-comma-with-no-key.md): a comma was allowed that no key could follow.
 - [662](bug-662-hang-up-overtakes-its-request.md): a cancellation that overtook its own request cancelled nothing.
@@ -615,7 +615,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1020](bug-1020-declined-revocation-outlasts-a-rollback.md): a declined revocation stayed in force at a gateway after a rollback.
 - [1021](bug-1021-choice-misses-a-restarting-anchor.md): `anchors choose` passed over an anchor that was restarting.
 - [1022](bug-1022-short-wait-abandons-an-order.md): a short `--wait` reported no answer to an order that was carried out.
-- [1030](bug-1030-cells-obey-a-directory-that-was-given-up.md) (open): cells go on obeying a directory that was given up.
+- [1030](bug-1030-cells-obey-a-directory-that-was-given-up.md): cells go on obeying a directory that was given up.
 - [1035](bug-1035-restart-accepts-a-pilots-empty-disk.md): restarting a pilot's gateway accepted the loss of its disk.
 - [1036](bug-1036-service-keeps-lost-keys-and-page.md): after a whole service was rolled back, a running gateway kept the lost keys and page.
 - [1037](bug-1037-directory-chosen-first-opens-private-chats.md): a rolled-back service opened private chats if its directory was chosen first.
@@ -629,3 +629,12 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1048](bug-1048-restart-beside-a-hung-disk.md): a restart beside a hung disk stops the service.
 - [1049](bug-1049-corrupt-keys-file-stops-a-server.md): a corrupt keys.json stops a server at every start.
 - [1050](bug-1050-gateway-reports-a-loss-that-it-cannot-know.md) (open): a gateway that has missed 1,024 timelines reports lost writes.
+- [1051](bug-1051-recovered-cell-never-rejoins.md): a cell that was recovered from an old image never rejoined.
+- [1052](bug-1052-restored-usage-replaces-later-totals.md) (open): restored totals replaced those counted since a rollback.
+- [1053](bug-1053-recovery-from-a-0-2-image-is-not-accepted.md) (open): gateways refused a ledger that was recovered from an image of release 0.2.
+- [1054](bug-1054-waiting-directory-is-listed-as-serving.md): a directory's waiting nodes were listed as serving.
+- [1055](bug-1055-leaders-give-way-during-a-copy.md): leaders kept giving way while a voter copied the ledger.
+- [1056](bug-1056-node-gets-the-role-twice.md): Node's SDK got a reply's role twice.
+- [1057](bug-1057-page-leaves-a-stopping-gateway.md): the chat page left a stopping gateway that no other could replace.
+- [1058](bug-1058-refused-forget-idles-peers.md): a `cells forget` that was refused made every chat private.
+- [1059](bug-1059-blank-page-during-an-upgrade.md) (open): the chat page can stay blank while gateways of two releases share an address.

@@ -175,7 +175,8 @@ async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
 #[should_panic(expected = "the page could get modules of two releases")]
 async fn a_pages_modules_have_addresses_that_no_other_release_uses() {
     let rig = Rig::start().await;
-    let page = rig.get("/").await.text().await;
+    let page = rig.get("/").await.chunk().await.unwrap();
+    let page = String::from_utf8_lossy(&page);
     assert!(
         !page.contains(r#""assets/chat/chat.js""#),
         "the page could get modules of two releases"
