@@ -111,13 +111,20 @@ export function resumingFetch(gateways, { attempts = ATTEMPTS, fetch = globalThi
   };
 }
 
-/** Cancellations that no gateway has answered. They are sent in turn, for as long as the program runs. */
+/**
+ * Cancellations that no gateway has answered. Each first makes its attempts by itself, so that those of a
+ * lost cell do not delay it. They are then sent in turn, for as long as the program runs.
+ */
 class Undelivered {
   waiting = [];
   isSending = false;
 
   async add(cancellation) {
     cancellation.isInBackground = true;
+    while (cancellation.failures < cancellation.shared.attempts) {
+      if (await cancellation.isAnswered()) return;
+      await cancellation.pause();
+    }
     this.waiting.unshift(cancellation);
     this.waiting.splice(MOST_CANCELLATIONS);
     if (this.isSending) return;

@@ -421,13 +421,22 @@ class ResumingTransport(httpx.BaseTransport):
             self.deliver_later(cancellation)
 
     def deliver_later(self, cancellation: _Call) -> None:
+        # No thread can be started while the interpreter exits.
+        with contextlib.suppress(RuntimeError):
+            threading.Thread(target=self.keep_asking, args=[cancellation], daemon=True).start()
+
+    def keep_asking(self, cancellation: _Call) -> None:
+        """It joins the queue only after its own attempts, so a lost cell's do not delay it."""
+        while cancellation.failures < self.attempts:
+            if self.is_answered(cancellation):
+                return
+            time.sleep(cancellation.pause_s())
         with self.sender_lock:
             self.undelivered.appendleft(cancellation)
-            if not (self.sender and self.sender.is_alive()):
-                self.sender = threading.Thread(target=self.deliver_all, daemon=True)
-                # No thread can be started while the interpreter exits.
-                with contextlib.suppress(RuntimeError):
-                    self.sender.start()
+            if self.sender and self.sender.is_alive():
+                return
+            self.sender = threading.current_thread()
+        self.deliver_all()
 
     def deliver_all(self) -> None:
         while True:

@@ -6,7 +6,7 @@ An independent check of the clients found it. A stream was closed while its cell
 A cancellation ended after 20 attempts, like any request, but had no caller to tell.
 
 ## Fix
-A cancellation that no gateway has answered joins a queue, which is worked through in turn until it is empty or the program exits. One thread serves a transport's whole queue, so a long outage does not multiply threads or requests.
+A cancellation that no gateway has answered in those attempts joins a queue, which is worked through in turn until it is empty or the program exits. One thread serves a transport's whole queue, so a long outage does not multiply threads or requests.
 
 ## Cost
 The queue holds 10,000 cancellations, and drops one for each beyond that.

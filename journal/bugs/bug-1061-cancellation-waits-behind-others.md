@@ -1,0 +1,13 @@
+# Bug 1061: a cancellation waited behind those for a lost cell
+
+## How it showed
+An independent check of the fix of bug 1043 had 20 cancellations wait for a lost cell. A stream in a healthy cell was then closed during a cut of 15 s, and still ran 90 s later.
+
+## Cause
+All cancellations that were not answered at once shared one queue, with a pause after each.
+
+## Fix
+Each makes its first 20 attempts by itself, as in release 0.2, and only then joins the queue. In Python that costs a thread for each meanwhile.
+
+## Test
+Only the check's own script has shown it, and passes now. The project has no test of it.
