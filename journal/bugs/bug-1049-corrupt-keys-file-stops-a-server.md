@@ -6,8 +6,9 @@
 
 **Cause.** Both treated the file as the only copy, which it is only until a ledger has imported it.
 
-**Fix.** If an anchor has served with the folder, the next one to start renames a corrupt file to `damaged-keys.json`, and copies the keys from the ledger. It still stops if the folder was never used, or if it is alone and has no ledger, since it would found one with no keys. A gateway may not replace the file. It starts with no operator key, since the file may have held a revocation. A file that is not text is now reported as damaged.
+**This is open.** A file that is not text is now reported as damaged, but the server still stops.
 
-**Cost.** A corrupt file cannot show that its anchor's ledger is an old copy. The other folders and the gateways still can.
+**An attempt that was undone.** 86d35507 had an anchor put an empty file in its place, and then copy the keys from the ledger. An independent check found two ways in which that lost every key. A `backup` in an outage saved the empty file, and a pilot whose log was corrupt too founded its next ledger from it.
+Both are worse than one server that stays down. A cure must mark the keys as unknown, and not as empty, until the ledger has supplied them.
 
-**Tests.** `corrupt_keys_are_set_aside_only_once_a_ledger_has_them` and `beside_corrupt_keys_a_gateway_starts_with_its_revocations_and_no_operator_key`.
+**Test.** `a_gateway_starts_beside_corrupt_keys` is expected to fail.

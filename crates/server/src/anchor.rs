@@ -40,7 +40,6 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
             flags.offer.choose_sharing(&given, target);
         }
     }
-    flags.set_aside_corrupt_keys().context("cannot use --secrets")?;
     if let Err(error) = flags.name_new_pilot() {
         tracing::warn!("cannot give this pilot's cluster an id of its own: {error:#}");
     }
@@ -148,21 +147,6 @@ impl Flags {
         if let Err(error) = secrets::load_server_key(&self.data, identity) {
             tracing::warn!(%error, "this server has no key, so `rotate --revoke-old` cannot reach it");
         }
-    }
-
-    /// The secrets folder's keys are only a copy of the ledger's, unless this anchor would found a ledger from them.
-    fn set_aside_corrupt_keys(&self) -> Result<()> {
-        let secrets = secrets::Folder::at(&self.secrets);
-        if !secrets.is_export_corrupt() {
-            return Ok(());
-        }
-        let is_alone = self.no_standby && secrets.anchors().len() <= 1;
-        ensure!(
-            !is_alone || !replication::has_no_ledger(&Folder::new(&self.data))?,
-            "keys.json is corrupt, and --data has no ledger to copy the keys from; restore a backup, \
-             or delete keys.json to start with no keys"
-        );
-        Ok(secrets.set_aside_corrupt_export()?)
     }
 
     /// Gives a pilot that starts afresh a new cluster id, as `init` gave it the first. Without one it

@@ -12,10 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
 };
-use crate::{Error, Export, Grant, KeyLimits, Kind, Role, durable, is_later};
-
-/// The last corrupt export. Nothing reads it, but an operator may be able to.
-const CORRUPT_EXPORT: &str = "damaged-keys.json";
+use crate::{Error, Export, Grant, KeyLimits, Kind, Role, is_later};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
@@ -109,29 +106,6 @@ impl Folder {
             self.store(GATEWAY_EXPORT, &Stored { is_closed: true, ..Stored::of(export) })?;
         }
         Ok(())
-    }
-
-    /// Whether the folder's own file can be read, and yet does not hold an export.
-    pub fn is_export_corrupt(&self) -> bool {
-        let export = self.read(EXPORT).and_then(|text| self.export_in(&text));
-        matches!(export, Err(Error::Damaged(..)))
-            && matches!(durable::is_made_by_group(&self.0.join(EXPORT)), Ok(false))
-    }
-
-    /// Replaces a corrupt export with an empty one, for the anchor to fill from its ledger. It does nothing
-    /// unless an anchor has served with this folder, since the file may be the only copy until then.
-    pub fn set_aside_corrupt_export(&self) -> Result<(), Error> {
-        let _turn = self.lock()?;
-        let Some(membership) = self.membership().filter(|_| self.is_export_corrupt()) else {
-            return Ok(());
-        };
-        let kept = self.0.join(CORRUPT_EXPORT);
-        fs::rename(self.0.join(EXPORT), &kept).map_err(|reason| Error::Write(kept, reason))?;
-        tracing::warn!(
-            "{EXPORT} is corrupt, so it is kept as {CORRUPT_EXPORT} and will be copied from the ledger"
-        );
-        let export = Export { ledger: Some(membership.ledger), ..Export::default() };
-        self.store(EXPORT, &Stored { is_closed: true, ..Stored::of(export) })
     }
 
     /// Forgets the cluster that has used this folder, and keeps `export` for a new founding to import.
