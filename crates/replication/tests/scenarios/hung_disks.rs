@@ -52,3 +52,18 @@ fn a_voter_can_come_back_empty_beside_a_hung_disk() {
         restart_beside_a_hung_disk(roles, [500, 3_000], false, MemoryDisk::wipe);
     }
 }
+
+#[test]
+fn a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow() {
+    for (seed, roles) in (0..).zip(ROLES.repeat(2)) {
+        let mut cluster = Cluster::serving(3, seed);
+        cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(120)));
+        cluster.run(ms(3_000));
+        let [dead, restarted] = roles.map(|role| cluster.roles::<3>()[role]);
+        cluster.kill(dead);
+        cluster.run(ms(2_000));
+        cluster.kill(restarted);
+        cluster.start(restarted);
+        cluster.recovers_on(&Vec::from_iter(cluster.others(dead)));
+    }
+}
