@@ -3,12 +3,13 @@
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::restored_pilots::{WHOLE, grow, serving};
-use crate::rig::{Server, cluster, copy, pilot, sum, until};
+use crate::rig::{Server, cluster, copy, pilot, signal, sum, until};
 
 /// Stores a response, and returns its path.
 async fn store(server: &Server, key: &str) -> String {
@@ -32,6 +33,12 @@ async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
 pub(crate) fn recorded_writes(machine: &Server) -> Option<u64> {
     let file = std::fs::read(machine.path("/etc/draftmesh/secrets/gateway-history.json")).ok()?;
     serde_json::from_slice::<Value>(&file).ok()?.pointer("/1/0/1/writes")?.as_u64()
+}
+
+/// Returns the [`recorded_writes`], once there are any.
+async fn until_a_write_is_recorded(machine: &Server) -> Option<u64> {
+    until(async || recorded_writes(machine) > Some(0)).await;
+    recorded_writes(machine)
 }
 
 /// Restarts every anchor, and does `work` with each server meanwhile. The gateways keep running.
@@ -91,15 +98,13 @@ async fn nor_does_it_from_a_pilot_that_was_rolled_back() {
 async fn a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_back() {
     let mut servers = cluster("--stand-in").await;
     let key = servers[0].run("secrets add DIR api-key old").await;
+    // That key is the only write that the images have.
+    let before = until_a_write_is_recorded(&servers[0]).await;
     let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
     while_anchors_are_off(&mut servers, |n, it| copy(&["var"], it.root.path(), images[n].path()))
         .await;
     let path = store(&servers[0], &key).await;
-    // Whatever the gateway records from now on includes that response.
-    let file = servers[0].root.path().join("etc/draftmesh/secrets/gateway-history.json");
-    let recorded = std::fs::read(&file).ok();
-    store(&servers[0], &key).await;
-    until(async || std::fs::read(&file).ok() != recorded).await;
+    until(async || recorded_writes(&servers[0]) > before).await;
     for (server, image) in servers.iter_mut().zip(&images) {
         server.stop().await;
         copy(&["var"], image.path(), server.root.path());
@@ -190,12 +195,22 @@ async fn a_choice_waits_for_a_restarting_anchor_and_repeats_its_revocation() {
     }
 
     let mut choosing = others[0].command("anchors choose 1 --yes");
-    let mut choosing = choosing.stderr(Stdio::piped()).spawn().unwrap();
+    let mut choosing = choosing.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut complaints = BufReader::new(choosing.stderr.take().unwrap()).lines();
     let first = complaints.next_line().await.unwrap().unwrap_or_default();
     assert!(first.contains("Still waiting"), "the command did not wait: {first}");
+    // The command waits for only 10 s, and on a busy machine the pilot may take longer to start.
+    signal(&choosing, Signal::SIGSTOP);
     pilot.start();
-    assert!(choosing.wait().await.unwrap().success());
+    pilot.until_status_says("the ledger has split").await;
+    let pilots_ledger = "on anchor-0 does not serve";
+    until_a_choice_lists(&others[0], pilots_ledger).await;
+    signal(&choosing, Signal::SIGCONT);
+
+    let output = choosing.wait_with_output().await.unwrap();
+    assert!(output.status.success(), "{:?}", complaints.next_line().await);
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(said.contains(pilots_ledger), "the command did not ask again: {said}");
     assert!(!others[0].run("secrets list DIR").await.contains("leaked"));
 }
 
@@ -275,12 +290,7 @@ async fn a_choice_repeats_a_revocation_that_only_a_restarted_gateways_folder_hol
     let start = format!("gateway --secrets {}", machine.path("/etc/draftmesh/secrets").display());
     let (mut gateway, folder) = (servers[0].command(&start).spawn().unwrap(), machine.secrets());
     until(async || serving(&servers[0]).await == Some(3)).await;
-    let mut before = None;
-    until(async || {
-        before = recorded_writes(&machine);
-        before > Some(0)
-    })
-    .await;
+    let before = until_a_write_is_recorded(&machine).await;
     servers[0].run("secrets revoke DIR leaked").await;
     let revocations = || folder.export_with_all_revocations().unwrap().revocations().keys;
     until(async || recorded_writes(&machine) > before && !Vec::from(revocations()).is_empty())

@@ -48,6 +48,8 @@ async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works_and_o
     let mut answer = String::new();
     until(async || {
         let mut curl = first[0].curl("POST /v1/chat/completions", &key, &turn);
+        // Without this header, the turn would also be private if the directory were slow to answer.
+        curl.args(["-H", "Idempotency-Key: next"]);
         answer = String::from_utf8(curl.arg("-i").output().await.unwrap().stdout).unwrap();
         answer.ends_with("200")
     })
