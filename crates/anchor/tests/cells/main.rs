@@ -17,9 +17,10 @@ mod sites;
 
 use protocol::cells::Routing;
 use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::holdings::LOST_CHATS;
 use protocol::keys::KeyRefusal;
 use protocol::serving::{OpenStream, Refusal};
-use protocol::{CellId, Privacy};
+use protocol::{CellId, ChatTurn, Privacy};
 use tokio::time::Instant;
 
 use self::service::*;
@@ -114,6 +115,11 @@ async fn begin_trusted_chat_in_new_cell() {
     open(1, OpenStream { privacy: Privacy::Trusted, ..opening(1, routing) }).await.unwrap();
 }
 
+/// Asks as a gateway does for a chat that has had no reply. The directory then gives the level on record.
+async fn level_of_first_turn() -> Option<Privacy> {
+    level_at(DIRECTORY, ChatTurn { former_chat: LOST_CHATS, ..opening(1, None).turn() }).await
+}
+
 #[test]
 fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_chats_that_it_missed()
 {
@@ -125,6 +131,7 @@ fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_cha
         let routing = route(1, 0, None).await;
         // With no record it would give no level. A stricter record than this one may have been lost.
         assert_eq!((cell_of(routing), routing.chat_privacy), (1, Some(Privacy::Private)));
+        assert_eq!(level_of_first_turn().await, Some(Privacy::Trusted));
         assert_eq!(open(1, opening(2, Some(late))).await, Err(Refusal::Unavailable));
     });
 }
@@ -142,4 +149,5 @@ fn a_chat_keeps_its_level_although_its_cell_is_removed_and_the_directory_then_fo
         .await;
     });
     assert_eq!(service.run(route(2, 0, None)).chat_privacy, Some(Privacy::Private));
+    assert_eq!(service.run(level_of_first_turn()), Some(Privacy::Trusted));
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
+use protocol::{CellId, Privacy};
 use secrets::Folder;
 use secrets::remote::{Reading, accept_loss};
 use serde_json::json;
@@ -42,7 +42,10 @@ fn after_private_turn() -> Service {
 fn a_forgotten_cells_keys_and_private_chats_outlast_the_directory() {
     let mut service = after_private_turn();
     service.cut_power(nodes(1));
-    service.run(operate(FORGET)).unwrap();
+    service.run(async {
+        operate(FORGET).await.unwrap();
+        assert_eq!(second_turn(1).keyed("before").insist(0).await.privacy(), "open");
+    });
     service.replace_directory(0);
     service.run(async {
         assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.privacy(), "open");
@@ -213,6 +216,10 @@ fn a_private_chats_first_question_stays_private_after_its_cell_and_the_directory
     service.replace_directory(0);
     service.run(async {
         insist(SUCCESSOR, ACCEPT_REPEATS).await;
+        // Every chat runs as private now, so only the directory's own answer shows that it has the record.
+        let level_of = |question| level_at(SUCCESSOR, first_turn(0, question).turn());
+        assert_eq!(level_of("Where is shelf 0?").await, Some(Privacy::Private));
+        assert_eq!(level_of("Where is shelf 99?").await, None);
         assert_eq!(Request::chat(0).keyed("again").insist(0).await.privacy(), "private");
     });
 }
@@ -252,7 +259,10 @@ fn a_key_gets_no_second_reply_after_a_double_loss_although_no_second_cell_took_i
 #[test]
 fn a_first_question_stays_private_after_a_double_loss_although_no_second_cell_took_its_record() {
     let mut service = after_losing_a_turn_that_no_second_cell_heard_of();
-    service.run(insist(SUCCESSOR, ACCEPT_REPEATS));
+    service.run(async {
+        assert_eq!(Request::chat(0).insist(0).await.privacy(), "private");
+        insist(SUCCESSOR, ACCEPT_REPEATS).await;
+    });
     let repeat = Request::chat(0).keyed("again");
     let privacy = service.run(async move { repeat.insist(0).await.privacy().to_owned() });
     assert_eq!(privacy, "private", "the private question ran as open");

@@ -46,6 +46,9 @@ async fn assert_is_remembered(chat: usize) {
         second_turn(chat).keyed(format!("next-{chat}")).insist(0).await.privacy(),
         "private"
     );
+    // Every later turn is private by now, so only first turns show which chats are on record.
+    assert_eq!(Request::chat(chat).send(0).await.privacy(), "private");
+    assert_eq!(Request::chat(99).send(0).await.privacy(), "open");
     assert_eq!(private_turn(chat).insist(0).await.cell(), 1);
     let layout = insist(DIRECTORY, CellsRequest::List).await.layout;
     assert_eq!(layout.stage(CellId(1)), Some(Stage::Draining));

@@ -20,7 +20,7 @@ use protocol::export::Export;
 use protocol::keys::{Grant, KeyAction, KeyLimits, KeyRefusal, Kind};
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::usage::{Day, Today};
-use protocol::{Address, AnchorId, CellId, Site, StreamId};
+use protocol::{Address, AnchorId, CellId, ChatTurn, Privacy, Site, StreamId};
 use replication::operator::{plan_recovery, recover};
 use replication::{DiskCopy, MemoryDisk};
 use secrets::Folder;
@@ -310,9 +310,14 @@ fn grants() -> [Grant; 5] {
 
 /// A turn of the one chat that these tests hold.
 pub(crate) fn opening(stream: u128, routing: Option<Routing>) -> OpenStream {
-    let question = Message::new(model::Role::User, "When do you close?");
+    OpenStream { routing, ..first_turn(stream, "When do you close?") }
+}
+
+/// The turn that begins a chat with this `question`.
+pub(crate) fn first_turn(stream: u128, question: &str) -> OpenStream {
+    let question = Message::new(model::Role::User, question);
     let chat = Chat { max_tokens: Some(20), ..Chat::new(vec![question]) };
-    OpenStream { routing, ..OpenStream::new(StreamId(stream), key().caller(), chat) }
+    OpenStream::new(StreamId(stream), key().caller(), chat)
 }
 
 /// Sends a gateway's request to the first node of a group once that serves, and returns the answer.
@@ -354,9 +359,19 @@ pub(crate) async fn route(stream: u128, cell: u16, fenced: Option<Claim>) -> Rou
     let claim = Some(ClaimRequest { stream: StreamId(stream), cell: Some(CellId(cell)), fenced });
     let opening = opening(stream, None);
     let request = RouteRequest { account: opening.account, claim, turn: Some(opening.turn()) };
+    route_at(DIRECTORY, request).await
+}
+
+/// The level that this directory gives a turn, if it can tell.
+pub(crate) async fn level_at(directory: u16, turn: ChatTurn) -> Option<Privacy> {
+    let request = RouteRequest { account: opening(0, None).account, claim: None, turn: Some(turn) };
+    route_at(directory, request).await.chat_privacy
+}
+
+async fn route_at(directory: u16, request: RouteRequest) -> Routing {
     let answer = |it| if let ToGateway::Routed { outcome, .. } = it { Some(outcome) } else { None };
     let question = FromGateway::Route { request_id: 0, request };
-    eventually(async || ask(DIRECTORY, question.clone(), answer).await.ok()).await
+    eventually(async || ask(directory, question.clone(), answer).await.ok()).await
 }
 
 pub(crate) async fn operate(request: CellsRequest) -> Result<ServiceStatus, CellsError> {
