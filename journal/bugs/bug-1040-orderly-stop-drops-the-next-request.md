@@ -15,3 +15,7 @@ Another library that sends `Connection: keep-alive` and ignores `Keep-Alive` mus
 ## Tests
 `a_stopping_gateway_tells_each_streaming_client_not_to_use_its_connection_again`. `sdk/cuts.rs` still shows that every client sees a cut.
 Bug 726's two tests in `api/shutdown.rs`, whose streams must lack `Connection: close`, now send Node's header.
+
+## What is still open
+The two kinds of client under "Cost" get no notice that they obey, so one request of each can fail.
+`a_stopping_gateway_tells_a_client_that_only_looks_like_node_to_close_its_connection` shows the first kind, and is expected to fail.

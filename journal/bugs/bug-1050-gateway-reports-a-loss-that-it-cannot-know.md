@@ -11,3 +11,5 @@
 **Cost.** That gateway answers 503 until the operator acts, as it did before.
 
 **Test.** `a_gateway_that_has_missed_too_many_timelines_says_that_it_cannot_tell_and_what_to_do`.
+
+**What is still open.** The gateway does not serve again by itself, even if nothing was lost. `a_gateway_that_has_missed_too_many_timelines_serves_again_by_itself` shows that, and is expected to fail.

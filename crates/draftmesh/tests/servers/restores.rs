@@ -114,6 +114,23 @@ async fn a_pilots_backup_is_not_restored_beside_the_servers_that_joined_later() 
     );
 }
 
+/// Bug 715. The only server that the backup names has left the cluster, and the restore is on a new machine.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restore went on to found a second cluster")]
+async fn a_backup_is_not_restored_beside_a_live_cluster_that_shares_no_address_with_it() {
+    let (mut first, new) = (pilot().await, Server::bare());
+    let safe = Safe::of(&first).await;
+    let (_image, others) = grow(&mut first).await;
+    first.erase().await;
+    until(async || serving(&others[0]).await == Some(2)).await;
+    others[0].run("anchors remove 0").await;
+
+    let mut restoring = safe.restore(&new, "--no-standby");
+    let founding = restoring.line_with("Waiting for").await;
+    assert!(founding.is_none(), "the restore went on to found a second cluster");
+    restoring.refusal().await;
+}
+
 #[tokio::test]
 async fn no_secrets_folder_is_restored_on_a_server_that_unlisted_anchors_are_calling() {
     let mut first = pilot().await;

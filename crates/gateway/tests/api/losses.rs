@@ -1,8 +1,11 @@
 //! What a gateway does when its ledger has lost writes that it has seen.
 
+use std::time::Duration;
+
 use protocol::cluster::{LedgerId, Membership, MembershipId};
 use protocol::history::History;
 use protocol::serving::{Status, ToGateway};
+use tokio::time::sleep;
 
 use crate::rig::{Rig, settle, status};
 
@@ -169,4 +172,16 @@ async fn a_gateway_that_has_missed_too_many_timelines_says_that_it_cannot_tell_a
         later.begin_timeline(2, true);
         assert_eq!(serve_from(&rig, &later).await, 200);
     }
+}
+
+/// Bug 1050. The ledger has lost nothing, but it no longer has a timeline that the gateway has seen.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the gateway still waits for its operator")]
+async fn a_gateway_that_has_missed_too_many_timelines_serves_again_by_itself() {
+    let (rig, seen) = (Rig::start().await, continued(&History::default(), 1, 5));
+    assert_eq!(serve_from(&rig, &seen).await, 200);
+    let later = (0..1_024).fold(seen, |history, _| continued(&history, 2, 1));
+    serve_from(&rig, &later).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(health(&rig).await, 200, "the gateway still waits for its operator");
 }

@@ -144,6 +144,20 @@ async fn a_stopping_gateway_tells_each_streaming_client_not_to_use_its_connectio
     }
 }
 
+/// Bug 1040. This client sends the same `Connection` header as Node, but ignores `Keep-Alive`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the client would use its connection again")]
+async fn a_stopping_gateway_tells_a_client_that_only_looks_like_node_to_close_its_connection() {
+    let mut rig = Rig::start().await;
+    check_health(&rig, 2, 2 * SECOND, 200).await;
+    rig.stop();
+    settle().await;
+    let (_, response) = rig.stream(&[FROM_NODE, ("user-agent", "catalogue/1.0")]).await;
+    assert_eq!(response.status, 200);
+    let is_told = response.headers.get("connection").is_some_and(|it| it == "close");
+    assert!(is_told, "the client would use its connection again");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stopping_gateway_says_that_it_is_cut_off_before_and_after_its_port_closes() {
     let mut rig = Rig::start().await;
