@@ -161,7 +161,7 @@ since changed; [a table below](#old-words) translates them.
 - [size-after-the-redesign.md](size-after-the-redesign.md): how many lines the redesign removed, and why it fell short of its target.
 - [bugs.md](bugs.md): the earlier bugs, and what found each.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes after efa2275 cost in speed and behaviour.
-- [cost-of-the-fixes-after-0.2.md](cost-of-the-fixes-after-0.2.md): `peak`, timed beside release 0.2.0.
+- [cost-of-the-fixes-after-0.2.md](cost-of-the-fixes-after-0.2.md): `peak`, `trace-peak` and `trace`, timed beside release 0.2.0.
 - [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.
 - [check-of-the-new-ledger.md](check-of-the-new-ledger.md): the same check after the redesign of the ledger.
 - [old-bugs-after-the-redesign.md](old-bugs-after-the-redesign.md): the scripts of the first 79 bugs, run again on the new ledger.
