@@ -86,15 +86,21 @@ fn on_gigabit_ethernet_one_anchors_crash_pauses_replies_for_under_a_second() {
     assert!(pause < Duration::from_secs(1), "replies paused for {pause:?}");
 }
 
-/// Bug 435. Each anchor crashes as soon as the one before it serves again, with as much text as is
-/// usual at peak load.
+/// Bug 435. The pause depends on when the leader's turn comes, so every order is tried.
 #[test]
 #[should_panic(expected = "all the text was prefilled again")]
 fn without_shared_memory_three_crashes_in_turn_pause_replies_for_under_5_s() {
+    for order in [[0, 1, 2], [1, 2, 0], [2, 0, 1], [0, 2, 1], [1, 0, 2], [2, 1, 0]] {
+        assert_short_pause_after_crashes(order);
+    }
+}
+
+/// Each anchor crashes as soon as the one before it serves again, with as much text as is usual at peak load.
+fn assert_short_pause_after_crashes(order: [u32; 3]) {
     let mut cluster = Cluster::start();
     let begun = begin(&mut cluster, 424, 470, 10);
     let first_crash = cluster.sim.elapsed();
-    for anchor in 0..3 {
+    for anchor in order {
         cluster.cut_power(anchor);
         cluster.sim.bounce(host(anchor));
         cluster.with_gateway(anchor, async |_| {});
