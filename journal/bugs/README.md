@@ -627,7 +627,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1043](bug-1043-cancellation-lost-in-a-long-outage.md): the transports lost a cancellation in a long outage.
 - [1044](bug-1044-auto-resume-middleware-gets-400.md): Anthropic's auto-resume middleware got 400.
 - [1048](bug-1048-restart-beside-a-hung-disk.md): a restart beside a hung disk stops the service.
-- [1049](bug-1049-corrupt-keys-file-stops-a-server.md): a corrupt keys.json stops a server at every start.
+- [1049](bug-1049-corrupt-keys-file-stops-a-server.md) (open): a corrupt keys.json stops a server at every start.
 - [1050](bug-1050-gateway-reports-a-loss-that-it-cannot-know.md) (open): a gateway that has missed 1,024 timelines reports lost writes.
 - [1051](bug-1051-recovered-cell-never-rejoins.md): a cell that was recovered from an old image never rejoined.
 - [1052](bug-1052-restored-usage-replaces-later-totals.md) (open): restored totals replaced those counted since a rollback.
@@ -638,3 +638,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1057](bug-1057-page-leaves-a-stopping-gateway.md): the chat page left a stopping gateway that no other could replace.
 - [1058](bug-1058-refused-forget-idles-peers.md): a `cells forget` that was refused made every chat private.
 - [1059](bug-1059-blank-page-during-an-upgrade.md) (open): the chat page can stay blank while gateways of two releases share an address.
+- [1060](bug-1060-demotion-is-late-on-slow-disks.md) (open): on slow disks, a dead leader keeps its vote for over 2 s.
+- [1061](bug-1061-cancellation-waits-behind-others.md): a cancellation waited behind those for a lost cell.
+- [1062](bug-1062-refusals-as-a-name-changes-its-model.md) (open): requests get 503 for a moment as a name passes to a new model.
+- [1063](bug-1063-surviving-gateway-refuses-a-restored-key.md) (open): a gateway that survives a restore refuses a key that `restore` listed as working.

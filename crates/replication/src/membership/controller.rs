@@ -1,7 +1,7 @@
 //! The leader's task that changes the membership: it keeps enough healthy voters, and takes
 //! away the replicas that are leaving.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
@@ -26,34 +26,16 @@ use crate::raft::{LEASE, Members, TICK, Types, last_held};
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// How long a demotion waits for the disks of the remaining voters, before the next change is chosen afresh.
 const AWAIT_DISKS_FOR: Duration = Duration::from_secs(10);
-/// A disk that has stored an entry of this age counts as working. A demotion then seldom waits for a sync of its own.
-const RECENT: Duration = Duration::from_millis(600);
-
-/// Where this leader's log has lately ended, oldest first.
-#[derive(Default)]
-struct LogEnds(VecDeque<(Instant, Option<u64>)>);
-
-impl LogEnds {
-    /// Notes the present end, and returns an index after which every entry is [`RECENT`].
-    fn observe(&mut self, raft: &Raft) -> Option<u64> {
-        self.0.retain(|(at, _)| at.elapsed() <= RECENT);
-        self.0.push_back((Instant::now(), raft.metrics().borrow_watched().last_log_index));
-        self.0[0].1
-    }
-}
 
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
     let (mut led_since, mut listed_since) = (Instant::now(), BTreeMap::new());
-    let mut log_ends = LogEnds::default();
     loop {
         sleep(BETWEEN_CHANGES).await;
         if node.status.borrow().leader != Some(node.settings.id) {
             (led_since, listed_since) = (Instant::now(), BTreeMap::new());
-            log_ends = LogEnds::default();
             continue;
         }
-        log_ends.observe(raft);
         // A new leader changes nothing until it has had time to hear from every member.
         if led_since.elapsed() <= LEASE {
             continue;
@@ -66,7 +48,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
             listed_since = members.nodes().map(|(id, _)| (*id, since(id))).collect();
             let replicas = inspect(node, &metrics, &listed_since, &absent);
             let Some(change) = replicas.as_ref().and_then(next_change) else { break };
-            if !make(node, raft, members, change, log_ends.observe(raft)).await {
+            if !make(node, raft, members, change).await {
                 break;
             }
             tracing::info!(?change, "changed the membership");
@@ -113,14 +95,8 @@ fn inspect(
 }
 
 /// Proposes one change, and returns whether it was committed. Raft refuses a change until the one
-/// before it has been committed. The entries after `old_end` are recent.
-async fn make(
-    node: &Node,
-    raft: &Raft,
-    members: &Members,
-    change: Change,
-    old_end: Option<u64>,
-) -> bool {
+/// before it has been committed.
+async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bool {
     let mut nodes: BTreeMap<_, _> = members.nodes().map(|(id, it)| (*id, it.clone())).collect();
     let mut voters: BTreeSet<_> = members.voter_ids().collect();
     match change {
@@ -136,7 +112,7 @@ async fn make(
         Change::Promote(id) => _ = voters.insert(id),
         Change::Demote(id) => {
             voters.remove(&id);
-            if !can_commit_without(node, raft, &voters, id, old_end).await {
+            if !can_commit_without(node, raft, &voters, id).await {
                 return false;
             }
         }
@@ -157,8 +133,8 @@ async fn make(
     raft.append_membership(next, EntryPayload::Blank, unchanged(members)).await.is_ok()
 }
 
-/// Whether most of the `remaining` voters store an entry after `old_end`. A demotion takes effect as soon as it is logged,
-/// so if they could not commit it, nothing could undo it either. Only a recent entry shows that they can: a voter
+/// Whether most of the `remaining` voters store a new entry. A demotion takes effect as soon as it is logged,
+/// so if they could not commit it, nothing could undo it either. Only a new entry shows that they can: a voter
 /// whose disk hangs still answers heartbeats, and in an idle cluster it has every entry.
 ///
 /// It is also false if the `demoted` voter comes back meanwhile, since the reason for its demotion may be gone.
@@ -167,12 +143,12 @@ async fn can_commit_without(
     raft: &Raft,
     remaining: &BTreeSet<AnchorId>,
     demoted: AnchorId,
-    old_end: Option<u64>,
 ) -> bool {
     let metrics = raft.metrics();
     let follows = || node.is_followed_by(&metrics.borrow_watched(), demoted);
-    let followed = follows();
-    let has_stored = |id: &&AnchorId| last_held(&metrics.borrow_watched(), **id).index() > old_end;
+    let (followed, last_index) = (follows(), metrics.borrow_watched().last_log_index);
+    let has_stored =
+        |id: &&AnchorId| last_held(&metrics.borrow_watched(), **id).index() > last_index;
     let have_most_stored = || 2 * remaining.iter().filter(has_stored).count() > remaining.len();
     let has_returned = || !followed && follows();
     let waiting = async {
@@ -181,11 +157,11 @@ async fn can_commit_without(
         }
     };
     // The entry's commit is not awaited, since that may need a slow voter which the remaining quorum does not.
-    let writing = async { raft.write_blank().then(|_| pending()).await };
+    let writing = raft.write_blank().then(|_| pending());
     tokio::select! {
         biased;
-        _ = timeout(AWAIT_DISKS_FOR, waiting) => {}
         () = writing => {}
+        _ = timeout(AWAIT_DISKS_FOR, waiting) => {}
     }
     have_most_stored() && !has_returned()
 }

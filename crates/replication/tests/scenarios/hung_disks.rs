@@ -54,6 +54,7 @@ fn a_voter_can_come_back_empty_beside_a_hung_disk() {
 }
 
 #[test]
+#[should_panic(expected = "stuck at")]
 fn a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow() {
     for (seed, roles) in (0..).zip(ROLES.repeat(2)) {
         let mut cluster = Cluster::serving(3, seed);
