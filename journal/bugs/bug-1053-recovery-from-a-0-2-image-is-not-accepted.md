@@ -12,8 +12,10 @@ These gateways had, so they waited for `anchors choose`, as `status` said.
 The node that takes the order keeps the steps that version 20 lacks, and commits them in order once version 21 is in force. A directory then notes that private chats may be lost and reads its cells again, before gateways are told to use it.
 After a `recover` or `choose` in the middle of an ordinary upgrade, that costs one more reading of the cells when the upgrade ends.
 
+## What is still open
 The steps wait in memory, since a disk that was rolled back would accept a loss that no operator has seen. If that node restarts first, gateways still refuse the ledger, and `status` asks for `choose`.
 They also refuse it for as long as an absent member holds the version back.
 
 ## Test
-`a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises`
+`a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises` shows the fix.
+`a_loss_that_is_accepted_under_the_previous_version_is_announced_although_its_anchor_restarts` shows that a restart loses the steps, and is expected to fail. No test shows the wait for an absent member.

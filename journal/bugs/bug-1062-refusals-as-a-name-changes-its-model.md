@@ -10,4 +10,4 @@ Probably the last cell with the old model hears of its drain before a cell with 
 This is open, and no fix has been tried. The gateway should ask again a cell that declines while the layout lists it as serving. The fix of bug 1010 was kept, since a refusal is better than two texts under one name.
 
 ## Test
-None.
+`a_name_is_served_although_the_cell_with_its_new_model_is_the_last_to_hear_of_the_drain` is expected to fail. It holds the directory's messages to the cell with the new model for half a second, while the other cell is drained.

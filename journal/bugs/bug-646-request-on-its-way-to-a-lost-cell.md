@@ -15,7 +15,12 @@ A first fix for responses was undone, since an independent check found that dele
 Adding digits for that would have made gateways of version 0.2 answer 404, so it takes 32 of the id's 128 random bits.
 
 ## Cost
-The request waits 4 s first. Deleting such a response erases it at once, but gives 503 until its first cell has returned or is forgotten. A gateway that still runs version 0.2 erases only the second attempt.
+The request waits 4 s first. Deleting such a response erases it at once, but gives 503 until its first cell has returned or is forgotten.
+
+## What is still open
+A gateway that still runs version 0.2 erases only the second attempt, and reports the response as deleted. The first attempt stays in its cell until it expires.
 
 ## Test
 `a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another`, `a_response_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another` and `deleting_a_response_that_was_started_again_erases_its_first_attempt_too`.
+
+`a_first_attempt_is_erased_although_a_gateway_of_the_previous_release_deletes_its_response` shows what is open, and is expected to fail. It does not run a gateway of version 0.2, but sends the cells the requests that one would.

@@ -4,6 +4,7 @@ mod client;
 mod cut_off;
 mod events;
 mod leases;
+mod mixed_releases;
 mod model_names;
 mod one_key;
 mod orders;

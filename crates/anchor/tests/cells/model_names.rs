@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use protocol::CellId;
 use protocol::cells::Stage;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
@@ -121,4 +122,44 @@ fn while_a_model_is_replaced_by_a_namesake_the_name_gives_the_old_one_until_none
         insist(SUCCESSOR, CellsRequest::Change(CellId(0), CellChange::Drain)).await;
         assert_eq!(cells_serving("stand-in").await, [1]);
     });
+}
+
+/// Bug 1062.
+#[test]
+#[should_panic(expected = "the name was refused as it passed to the new model")]
+fn a_name_is_served_although_the_cell_with_its_new_model_is_the_last_to_hear_of_the_drain() {
+    let mut service = with_gateways(Service::with(Setup {
+        restarts_with_other_weights: true,
+        adjust: Some(|_, it| it.ledger.changeable_model = it.ledger.seed >= 2 * SEEDS_PER_START),
+        ..Setup::default()
+    }));
+    service.run(change(1, CellChange::Drain));
+    service.cut_power(nodes(DIRECTORY));
+    (0..2).for_each(|_| restart(&mut service, 1));
+    service.restart(nodes(DIRECTORY));
+    service.run(insist(DIRECTORY, CellsRequest::Change(CellId(1), CellChange::Resume)));
+    let statuses = service.run(async {
+        Request::chat(0).keyed("back").insist(0).await;
+        assert_eq!(cells_serving("stand-in").await, [0]);
+        assert_eq!(cells_serving("default").await, [0, 1]);
+
+        let paths = || nodes(DIRECTORY).flat_map(|from| nodes(1).map(move |to| (from, to)));
+        paths().for_each(|(from, to)| turmoil::hold(host(from), host(to)));
+        let delay = async {
+            sleep(Duration::from_millis(500)).await;
+            paths().for_each(|(from, to)| turmoil::release(host(from), host(to)));
+        };
+        let traffic = join_all((0..20).map(async |number| {
+            sleep(number as u32 * Duration::from_millis(50)).await;
+            Request::chat(number).with(json!({"model": "stand-in"})).send(0).await.status
+        }));
+        let (statuses, ..) = tokio::join!(traffic, delay, change(0, CellChange::Drain));
+        assert_eq!(cells_serving("stand-in").await, [1]);
+        statuses
+    });
+    assert!(
+        !statuses.contains(&503),
+        "the name was refused as it passed to the new model: {statuses:?}"
+    );
+    assert_eq!(statuses, [200; 20]);
 }

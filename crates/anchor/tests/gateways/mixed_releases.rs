@@ -11,6 +11,7 @@ use link::{Identity, Links, Purpose, Simulated};
 use model::{Message, Role, SimulatedClock};
 use prometheus_client::registry::Registry;
 use protocol::Privacy;
+use protocol::history::History;
 use protocol::serving::{OpenStream, ToGateway};
 use replication::operator::{plan_recovery, recover};
 use replication::{Machine, MemoryDisk, Replica};
@@ -201,4 +202,39 @@ fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_vers
         Ok(())
     });
     sim.run().unwrap();
+}
+
+/// Bug 1053. A gateway that has seen later writes refuses the ledger until it hears of an acceptance.
+#[test]
+#[should_panic(expected = "the restart made the anchor forget the acceptance")]
+fn a_loss_that_is_accepted_under_the_previous_version_is_announced_although_its_anchor_restarts() {
+    let (mut sim, _disks) = partly_upgraded::<20>();
+    sim.client("operator", async {
+        Gateway::served_by(0).await;
+        accept_loss(&links(), &address(0)).await.unwrap();
+        Ok(())
+    });
+    sim.run().unwrap();
+    [0, 2].into_iter().for_each(|id| sim.bounce(host(id)));
+    let is_announced = Rc::new(Cell::new(false));
+    let slot = is_announced.clone();
+    sim.client("gateway", async move {
+        Gateway::served_by(0).await;
+        let (_requests, mut news) =
+            links().dial(&address(1), Purpose::Gateway).await?.split::<(), ToGateway>();
+        let mut history = History::default();
+        let announced = timeout(Duration::from_secs(20), async {
+            while history.acceptances().count() == 0 {
+                if let ToGateway::History(latest) = news.recv().await.unwrap() {
+                    history = latest;
+                }
+            }
+        })
+        .await;
+        assert_ne!(history, History::default(), "the version never rose");
+        slot.set(announced.is_ok());
+        Ok(())
+    });
+    sim.run().unwrap();
+    assert!(is_announced.get(), "the restart made the anchor forget the acceptance");
 }

@@ -1,9 +1,11 @@
 //! What a gateway does after a recovery or a choice that was made while it was not linked.
 
 use protocol::cluster::{LedgerId, Membership, MembershipId};
+use protocol::export::Export;
 use protocol::history::History;
 use protocol::keys::{Grant, KeyLimits, Kind};
 use protocol::serving::{FromGateway, Status, ToGateway};
+use secrets::{Keyring, KnownKeys};
 
 use crate::rig::{Rig, settle, status};
 
@@ -118,4 +120,33 @@ async fn a_revocation_that_a_recovery_lacks_holds_beside_a_member_of_the_previou
     assert_eq!(Ledger::default().serve(&rig, 3, &key().revoked()).await, 401);
     let recovered = Ledger { generation: 1, replaced: vec![0], history: History::default() };
     assert_eq!(recovered.serve(&rig, 3, &key()).await, 401, "the revoked key works again");
+}
+
+/// Bug 1063. The gateway starts with a revocation that its folder has from the lost cluster.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nothing says why the restored key is refused")]
+async fn a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key() {
+    let operator = Grant::new("admin", Kind::OperatorKey, KeyLimits::default(), "operator-key");
+    let known =
+        KnownKeys { export: Export::of([operator.clone()]), carried: vec![key().revoked()].into() };
+    let restored = Ledger::default().after_a_write(10).history;
+    let rig = Rig::with_history(Some(&restored), |it| it.keys = Keyring::from(known)).await;
+    let spared = Grant::new("desk", Kind::ApiKey, KeyLimits::default(), "other-key");
+    let backed_up = ToGateway::Grants(vec![operator, spared, key()]);
+    (0..3).for_each(|anchor| rig.say(anchor, backed_up.clone()));
+    settle().await;
+
+    let mut said = String::new();
+    for (route, bearer, expected) in [
+        ("GET /v1/models", "Bearer other-key", 200),
+        ("GET /v1/models", "Bearer key", 401),
+        ("GET /health", "Bearer operator-key", 200),
+        ("GET /operator/keys", "Bearer operator-key", 200),
+    ] {
+        let response = rig.send(route, &[("authorization", bearer)], vec![]).await.unwrap();
+        assert_eq!(response.status, expected, "{route} with {bearer}");
+        said += &response.json().await.to_string();
+    }
+    let explains = ["revoked", "revocation", "anchors choose"].iter().any(|it| said.contains(it));
+    assert!(explains, "nothing says why the restored key is refused: {said}");
 }
