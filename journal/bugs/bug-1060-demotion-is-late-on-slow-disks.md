@@ -1,15 +1,39 @@
-# Bug 1060: on slow disks, a dead leader keeps its vote for over 2 s
+# Bug 1060: on slow disks, a dead leader keeps its vote for over 2 s (partly open)
 
 ## How it showed
 An independent check of the fixes to replication killed the leader, with syncs of 120 ms, and restarted another anchor 2.05 s later. That anchor then waited for the dead one. Before those fixes, 120 ms was safe, and 200 ms was not.
 
 ## Cause
-It is not known. The check suspected the blank entry that the fix of bug 1048 logs before each demotion.
+A trace in simulated time showed five steps in a row, which took 2.17 s:
+
+| step | seconds |
+|---|---|
+| the election | 0.37 |
+| the new leader waits to hear from every member | 0.43 |
+| the voters confirm that the process has ended | 1.00 |
+| the remaining voters store a new entry, which the fix of bug 1048 added | 0.13 |
+| the demotion is committed | 0.24 |
 
 ## Fix
-This is open. 685824be let any entry of the last 0.6 s take the blank one's place. That changed nothing on real processes or in simulated time, so it was undone. A new leader may have no such entry yet, and counting the first entry of its term has not been tried.
+The voters are now asked during the new leader's wait. They are still not asked within 0.3 s of the last leader's loss, so on fast disks an anchor has as long to come back as before.
 
-The fix of bug 1048 was kept, since that outage needs no exact timing.
+An entry that has reached neither the leader's disk nor a quorum also counts as new. Under load that saves one sync, and a hung disk still cannot store such an entry.
+
+| in simulated time | the slowest syncs that were safe in every run |
+|---|---|
+| without the check of bug 1048 | 120 ms, and 150 ms failed in 1 run of 9 |
+| with that check | 90 ms |
+| asking during the wait | 135 ms |
+| and counting entries that are on their way | 165 ms |
+
+685824be had let any entry of the last 0.6 s count, and changed nothing. It noted the log's end before the voters were asked, so that note had always expired a second later.
+
+## What is left
+The election and the demotion each need syncs, and a restart is safe only once the demotion is committed. So no design meets 2 s on every disk. With syncs of 180 ms or more, the wait of bug 601 lasts longer than 2 s.
+Counting the voters' second from the moment that the link closed would reach about 230 ms, by estimate. It was not built, since it would also take votes sooner on fast disks, which exposes more restarts to bug 603.
+
+## Cost
+A disk that hangs during the leader's last sync before a demotion may go unnoticed, like one that hangs just after it.
 
 ## Test
-`a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow` is expected to fail. It passes with syncs of up to 90 ms.
+`a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow`. `a_restart_2_s_after_an_exit_is_safe_although_syncs_take_300_ms` is expected to fail.

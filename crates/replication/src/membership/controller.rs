@@ -30,17 +30,25 @@ const AWAIT_DISKS_FOR: Duration = Duration::from_secs(10);
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
     let (mut led_since, mut listed_since) = (Instant::now(), BTreeMap::new());
+    let mut last_followed = Instant::now();
     loop {
         sleep(BETWEEN_CHANGES).await;
-        if node.status.borrow().leader != Some(node.settings.id) {
+        let leader = node.status.borrow().leader;
+        if leader != Some(node.settings.id) {
             (led_since, listed_since) = (Instant::now(), BTreeMap::new());
+            last_followed = leader.map_or(last_followed, |_| led_since);
             continue;
         }
+        // The last leader gets as long to come back as a follower would. The election is part of that time, or a
+        // slow one would put off the demotion that makes restarts safe.
+        if last_followed.elapsed() <= LEASE {
+            continue;
+        }
+        let absent = absent_voters(node, raft).await;
         // A new leader changes nothing until it has had time to hear from every member.
         if led_since.elapsed() <= LEASE {
             continue;
         }
-        let absent = absent_voters(node, raft).await;
         loop {
             let metrics = raft.metrics().borrow_watched().clone();
             let members = &metrics.membership_config;
@@ -146,9 +154,11 @@ async fn can_commit_without(
 ) -> bool {
     let metrics = raft.metrics();
     let follows = || node.is_followed_by(&metrics.borrow_watched(), demoted);
-    let (followed, last_index) = (follows(), metrics.borrow_watched().last_log_index);
-    let has_stored =
-        |id: &&AnchorId| last_held(&metrics.borrow_watched(), **id).index() > last_index;
+    let held = |id| last_held(&metrics.borrow_watched(), id).next_index();
+    let committed = metrics.borrow_watched().cluster_committed.next_index();
+    // An entry that is still on its way to this leader's disk and to a quorum is new enough, which saves a sync.
+    let (followed, old_entries) = (follows(), held(node.settings.id).max(committed));
+    let has_stored = |id: &&AnchorId| held(**id) > old_entries;
     let have_most_stored = || 2 * remaining.iter().filter(has_stored).count() > remaining.len();
     let has_returned = || !followed && follows();
     let waiting = async {

@@ -53,12 +53,10 @@ fn a_voter_can_come_back_empty_beside_a_hung_disk() {
     }
 }
 
-#[test]
-#[should_panic(expected = "stuck at")]
-fn a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow() {
+fn restart_2_s_after_an_exit(sync_ms: u64) {
     for (seed, roles) in (0..).zip(ROLES.repeat(2)) {
         let mut cluster = Cluster::serving(3, seed);
-        cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(120)));
+        cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(sync_ms)));
         cluster.run(ms(3_000));
         let [dead, restarted] = roles.map(|role| cluster.roles::<3>()[role]);
         cluster.kill(dead);
@@ -67,4 +65,15 @@ fn a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow() {
         cluster.start(restarted);
         cluster.recovers_on(&Vec::from_iter(cluster.others(dead)));
     }
+}
+
+#[test]
+fn a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow() {
+    [120, 150].into_iter().for_each(restart_2_s_after_an_exit);
+}
+
+#[test]
+#[should_panic(expected = "stuck at")]
+fn a_restart_2_s_after_an_exit_is_safe_although_syncs_take_300_ms() {
+    restart_2_s_after_an_exit(300);
 }
