@@ -4,6 +4,7 @@
 //! Only one heartbeat is in flight at a time. That keeps each stream's appends in order, and when
 //! commits are slow the heartbeats grow larger instead of more numerous.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,12 +13,12 @@ use futures::FutureExt;
 use protocol::cluster::Awaited;
 use replication::{Status, Unavailable};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::command::{
     Command, DirectoryCommand, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session,
 };
-use crate::local::{Local, Replica};
+use crate::local::{Local, Replica, announce};
 use crate::{Role, Settings, lost_chats, peer_access, timelines};
 
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
@@ -42,8 +43,6 @@ pub(crate) struct Heartbeater {
     status: watch::Receiver<Status>,
     departure: watch::Sender<Departure>,
     last_heartbeat: Instant,
-    /// Whether the last heartbeat that was committed took longer than [`SLOW_COMMIT`].
-    was_slow: bool,
     /// The ledger has stopped for a rival since this anchor last joined it.
     has_met_rival: bool,
 }
@@ -56,16 +55,7 @@ impl Heartbeater {
         departure: watch::Sender<Departure>,
     ) -> Self {
         let (status, last_heartbeat) = (replica.status(), Instant::now());
-        Self {
-            settings,
-            local,
-            replica,
-            status,
-            departure,
-            last_heartbeat,
-            was_slow: false,
-            has_met_rival: false,
-        }
+        Self { settings, local, replica, status, departure, last_heartbeat, has_met_rival: false }
     }
 
     pub(crate) async fn run(mut self) {
@@ -243,15 +233,11 @@ impl Heartbeater {
             self.replica.propose(renewal).await?;
         }
         let heartbeat = self.next_heartbeat(session);
-        let outcome = self.replica.propose(Command::Heartbeat(heartbeat.clone())).await;
+        let outcome = self.commit(heartbeat.clone()).await;
         if outcome.is_err() {
             self.local.outbox.put_back(heartbeat);
             return outcome;
         }
-        // One slow commit may have been a stall that is now over.
-        let is_slow = self.last_heartbeat.elapsed() > SLOW_COMMIT;
-        let was_slow = std::mem::replace(&mut self.was_slow, is_slow);
-        self.local.has_slow_commits.store(was_slow && is_slow, Ordering::Relaxed);
         if !heartbeat.appends.is_empty() {
             self.local.metrics.committed(self.last_heartbeat.elapsed());
         }
@@ -260,6 +246,19 @@ impl Heartbeater {
             heartbeat.cancelled.into_iter().for_each(|stream| self.local.outbox.cancel(stream));
         }
         outcome
+    }
+
+    /// Commits count as slow from the moment that a heartbeat is overdue, until one is committed in time. After a
+    /// single stall the next heartbeat is sent at once, and so ends that state.
+    async fn commit(&self, heartbeat: Heartbeat) -> Result<Outcome, Unavailable> {
+        let mut committing = pin!(self.replica.propose(Command::Heartbeat(heartbeat)));
+        let Ok(outcome) = timeout(SLOW_COMMIT, &mut committing).await else {
+            self.local.has_slow_commits.store(true, Ordering::Relaxed);
+            // On the leader, the controller may itself be waiting for a commit.
+            announce(&self.local.full, true);
+            return committing.await;
+        };
+        outcome.inspect(|_| self.local.has_slow_commits.store(false, Ordering::Relaxed))
     }
 
     fn next_heartbeat(&mut self, session: Session) -> Heartbeat {

@@ -27,6 +27,11 @@ impl Cluster {
             self.sim.step().unwrap();
         }
     }
+
+    /// Whether each anchor says that even a short request would be refused.
+    fn are_full(&mut self) -> [bool; 3] {
+        [0, 1, 2].map(|id| self.run(async move { Gateway::linked_to(id).await.is_full().await }))
+    }
 }
 
 /// Runs a long stream on each anchor, and cuts one anchor off from the others. Returns the longest
@@ -103,20 +108,24 @@ fn an_anchor_says_that_it_takes_no_request_only_while_commits_are_too_slow_for_o
     let mut cluster = Cluster::start();
     for (delay_ms, is_too_slow) in [(300, false), (1_400, true), (2_000, true), (1, false)] {
         cluster.run_on_slow_disks(15 * SECOND, &[(); 3].map(|()| delay_ms..delay_ms + 1));
-        for anchor in 0..3 {
-            let is_full =
-                cluster.run(async move { Gateway::linked_to(anchor).await.is_full().await });
-            assert_eq!(is_full, is_too_slow, "with syncs of {delay_ms} ms");
-        }
+        assert_eq!(cluster.are_full(), [is_too_slow; 3], "with syncs of {delay_ms} ms");
     }
 }
 
 /// Bug 1038.
 #[test]
-#[should_panic(expected = "it still offers to take requests")]
 fn an_anchor_says_that_it_takes_no_request_within_3_s_of_its_commits_becoming_too_slow() {
+    for (delay_ms, seconds) in [(2_000, 3), (1_400, 2), (2_000, 2), (60_000, 2)] {
+        let mut cluster = Cluster::start();
+        cluster.run_on_slow_disks(seconds * SECOND, &[(); 3].map(|()| delay_ms..delay_ms + 1));
+        assert_eq!(cluster.are_full(), [true; 3], "after {seconds} s of {delay_ms} ms syncs");
+    }
+}
+
+#[test]
+fn an_anchor_offers_to_take_requests_again_as_soon_as_one_stall_of_the_disks_is_over() {
     let mut cluster = Cluster::start();
-    cluster.run_on_slow_disks(3 * SECOND, &[(); 3].map(|()| 2_000..2_001));
-    let is_full = cluster.run(async { Gateway::linked_to(0).await.is_full().await });
-    assert!(is_full, "it still offers to take requests");
+    cluster.run_on_slow_disks(SECOND / 5, &[(); 3].map(|()| 1_600..1_601));
+    cluster.run_on_slow_disks(2 * SECOND, &[0..1, 0..1, 0..1]);
+    assert_eq!(cluster.are_full(), [false; 3]);
 }
