@@ -55,13 +55,16 @@ fn unpack_source(root: &Path) -> String {
 
 #[test]
 fn an_archive_that_is_built_inside_another_repository_names_no_commit() {
-    let [repository, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [root, target] = [&repository, &target].map(|it| it.path().to_str().unwrap());
+    let repository = tempfile::tempdir().unwrap();
+    let root = repository.path().to_str().unwrap();
     let git = |arguments: &[&str]| {
         let settings = ["-C", root, "-c", "user.name=test", "-c", "user.email=test@example.org"];
         output_of("git", &[&settings, arguments].concat()).unwrap()
     };
     let commit_of = |manifest: &str| {
+        // In a shared folder, Cargo would take one tree's program for another's.
+        let target = tempfile::tempdir().unwrap();
+        let target = target.path().to_str().unwrap();
         let flags = ["run", "--offline", "--manifest-path", manifest, "--target-dir", target];
         output_of(env!("CARGO"), &flags).expect("the program could not be built")
     };
@@ -77,5 +80,6 @@ fn an_archive_that_is_built_inside_another_repository_names_no_commit() {
     let own = unpack_and_commit(".");
     let untracked = unpack_source(&repository.path().join("downloads"));
     assert_eq!(commit_of(&untracked), "not built from git");
-    assert!(commit_of(&own).starts_with(&format!("commit {}", &git(&["rev-parse", "HEAD"])[..10])));
+    let (printed, head) = (commit_of(&own), git(&["rev-parse", "HEAD"]));
+    assert!(printed.starts_with(&format!("commit {}", &head[..10])), "{printed}");
 }
