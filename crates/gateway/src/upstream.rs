@@ -44,6 +44,7 @@ pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use shared::Shared;
 pub(crate) use terminals::Unread;
+pub(crate) use timeouts::QUORUM_TIMEOUT;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
 use self::reply::HangUp;

@@ -14,7 +14,7 @@ use protocol::{AccountId, CellId, digest};
 use tokio::time::Instant;
 
 use super::cells::{Cells, LinkedCell};
-use crate::upstream::LiveTurn;
+use crate::upstream::{LiveTurn, QUORUM_TIMEOUT};
 
 /// A cell is passed over if its streams for each anchor exceed the mean by this factor and this number.
 const LOAD_FACTOR: f64 = 1.05;
@@ -32,6 +32,10 @@ const FEW_PLACES: u32 = 32;
 /// How long a request looks for a cell that has its key's places. If the directory is slow, each cell waits
 /// seconds for it before refusing.
 const LONGEST_SEARCH_FOR_PLACES: Duration = Duration::from_secs(4);
+/// The pauses before a request that has nowhere else to go returns to the cells that have declined it.
+pub(super) const PAUSES_MS: [u64; 7] = [25, 50, 100, 200, 400, 800, 800];
+/// A cell whose model has changed waits this long for the directory's permission before it declines.
+const LONGEST_DECLINE: Duration = Duration::from_secs(1);
 
 /// A retry budget. Without one, each request to a full service would try every cell.
 #[derive(Default)]
@@ -51,6 +55,10 @@ pub(super) struct Candidates {
     /// The account, if its key has [few places](FEW_PLACES).
     small_account: Option<AccountId>,
     excluded: BTreeSet<CellId>,
+    /// Those of the excluded cells whose own copies of the layout did not let them start the stream.
+    declined: BTreeSet<CellId>,
+    /// How many of the [pauses](PAUSES_MS) the request has made.
+    pauses: usize,
     /// What the client is told if no cell is left.
     refusal: Option<Refusal>,
     began: Instant,
@@ -99,8 +107,17 @@ impl Candidates {
     }
 
     pub(super) fn of_model(model: Option<String>, affinity: u64) -> Self {
-        let (excluded, began) = (BTreeSet::new(), Instant::now());
-        Self { model, affinity, small_account: None, excluded, refusal: None, began }
+        let ((excluded, declined, pauses), began) = (Default::default(), Instant::now());
+        Self {
+            model,
+            affinity,
+            small_account: None,
+            excluded,
+            declined,
+            pauses,
+            refusal: None,
+            began,
+        }
     }
 
     /// The cell to try next, or the answer for the client. `None` if all are out of reach for the moment.
@@ -117,12 +134,34 @@ impl Candidates {
         match (best, &self.refusal) {
             (Some(best), _) => Some(Ok(best.cell)),
             (None, Some(refusal)) => Some(Err(refusal.clone())),
-            (None, None) if !unreachable.is_empty() => None,
+            (None, None) if !unreachable.is_empty() && !self.has_waited_enough() => None,
             (None, None) => Some(Err(match (cells.models(), &self.model) {
                 (served, Some(model)) if !served.contains(model) => Refusal::unknown_model(served),
                 _ => Refusal::Unavailable,
             })),
         }
+    }
+
+    /// If the only cells in reach have declined the request, and are still listed as serving its model, this
+    /// lets it try them again after the pause that is returned. An operator's order reaches the cells one by
+    /// one, so the cell that is to take such requests over may be the last to hear.
+    pub(super) fn return_to_decliners(&mut self, cells: &Cells) -> Option<Duration> {
+        let pause = Duration::from_millis(*PAUSES_MS.get(self.pauses)?);
+        let mut listed = cells.serving_model(self.model.as_deref());
+        let is_due = listed.any(|it| self.declined.contains(&it.id) && it.is_reachable())
+            && self.refusal.is_none()
+            && self.began.elapsed() + pause < QUORUM_TIMEOUT - LONGEST_DECLINE
+            && !matches!(self.best(cells), Some(Ok(_)));
+        is_due.then(|| {
+            self.excluded = &self.excluded - &std::mem::take(&mut self.declined);
+            self.pauses += 1;
+            pause
+        })
+    }
+
+    /// The pauses count towards the time for which a request waits for cells that are out of reach.
+    fn has_waited_enough(&self) -> bool {
+        self.pauses > 0 && self.began.elapsed() >= QUORUM_TIMEOUT
     }
 
     fn standing(&self, linked: &LinkedCell, preferred: &[(CellId, usize)]) -> Standing {
@@ -151,7 +190,8 @@ impl Candidates {
     ) -> Result<(), Refusal> {
         self.exclude(cell);
         match refusal {
-            Refusal::UnknownModel { .. } | Refusal::Fenced => {}
+            Refusal::UnknownModel { .. } => {}
+            Refusal::Fenced => _ = self.declined.insert(cell),
             Refusal::Full { limit: Limit::Lease, .. }
                 if self.began.elapsed() > LONGEST_SEARCH_FOR_PLACES =>
             {

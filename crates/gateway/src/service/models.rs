@@ -87,7 +87,7 @@ impl Service {
         let mut candidates = Candidates::of_model(Some(name.clone()), self.fresh_id().0 as u64);
         loop {
             let cluster = match self.cells() {
-                Some(_) => self.holder(self.choose(&candidates).await?).await?,
+                Some(_) => self.holder(self.choose(&mut candidates).await?).await?,
                 None => self.home_as_holder(),
             };
             let answer = cluster.upstream.ask(request).await;

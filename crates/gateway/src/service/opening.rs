@@ -13,7 +13,7 @@ use protocol::serving::{OpenStream, Opened, Refusal, StreamAction};
 use protocol::{CellId, ChatTurn, Position};
 use tokio::time::{Instant, sleep};
 
-use super::candidates::Candidates;
+use super::candidates::{Candidates, PAUSES_MS};
 use super::locating::{MOST_REROUTES, Route};
 use super::{Holder, Location, Service, StreamName};
 use crate::upstream::{LiveTurn, Reading, Reply, committed};
@@ -126,7 +126,7 @@ impl Service {
         let routing = Some(self.route_without_claim(&attempt.opening).await?);
         let mut candidates = attempt.candidates();
         loop {
-            let cell = self.choose(&candidates).await?;
+            let cell = self.choose(&mut candidates).await?;
             match self.open_at(cell, routing, attempt).await {
                 Err(Refusal::Unavailable)
                     if self.cells_now().get(cell).is_none_or(|it| it.is_lost()) =>
@@ -172,13 +172,14 @@ impl Service {
         let cell = candidates.best(&self.cells_now()).and_then(Result::ok).filter(|_| !resuming);
         let mut claim = ClaimRequest { stream, cell, fenced: None };
         let mut fenced_by = None;
-        for _ in 0..MOST_REROUTES + 2 * self.cells_now().layout.cells.len() {
+        let tries_per_cell = 2 * (1 + PAUSES_MS.len());
+        for _ in 0..MOST_REROUTES + tries_per_cell * self.cells_now().layout.cells.len() {
             let route = self.route(RouteRequest { account, claim: Some(claim), turn }).await;
             let (cell, routing) = match route.map(Route::destination) {
                 Ok(Some(destination)) => destination,
                 Ok(None) if resuming => return Err(Refusal::Unknown),
                 Ok(None) | Err(Refusal::Fenced) => {
-                    claim.cell = Some(self.choose(&candidates).await?);
+                    claim.cell = Some(self.choose(&mut candidates).await?);
                     continue;
                 }
                 Err(refusal) => return Err(refusal),
@@ -195,7 +196,7 @@ impl Service {
                 Err(Refusal::Fenced) => {
                     // The first claim may only have been too old. A cell that fences a new one declines it.
                     if fenced_by.replace(cell) == Some(cell) {
-                        candidates.exclude(cell);
+                        candidates.leave(cell, Refusal::Fenced, &self.detours)?;
                     }
                     true
                 }
@@ -208,7 +209,7 @@ impl Service {
                 Err(refusal) => candidates.leave(cell, refusal, &self.detours).map(|()| false)?,
                 placed => return placed,
             };
-            claim.cell = Some(self.choose(&candidates).await?);
+            claim.cell = Some(self.choose(&mut candidates).await?);
             if !is_fenced {
                 let left = self.holder(cell).await?.upstream;
                 match left.act(stream, StreamAction::Fence, caller, None, routing).await {
@@ -293,7 +294,10 @@ impl Service {
     }
 
     /// The cell to try next. If all are out of reach, it waits for the first to return.
-    pub(super) async fn choose(&self, candidates: &Candidates) -> Result<CellId, Refusal> {
+    pub(super) async fn choose(&self, candidates: &mut Candidates) -> Result<CellId, Refusal> {
+        if let Some(pause) = candidates.return_to_decliners(&self.cells_now()) {
+            sleep(pause).await;
+        }
         let best = || self.poll(|| candidates.best(&self.cells_now()));
         match best().await? {
             Err(Refusal::UnknownModel { .. }) => self.catch_up_fully().await?,

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use super::{SWEEP_EVERY, Shared, Upstream};
 
 /// How long a new request waits for a quorum: several elections' worth.
-pub(super) const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request and one retry of it pass from node to node about this many times, and can meet a delay
 /// each time.
 const HOPS: u32 = 24;
