@@ -31,6 +31,7 @@ pub(crate) async fn forget(
     cells: &CellLinks,
     id: CellId,
     change: CellChange,
+    accepts_repeats: bool,
 ) -> Result<(), Failure> {
     let ledger = &cells.ledger;
     // With no cell left there is no service that could outlast the directory. The next cell gets the records.
@@ -58,6 +59,10 @@ pub(crate) async fn forget(
             break;
         }
     }
+    // An order that was refused must leave no acceptance for a later one.
+    if accepts_repeats {
+        note(cells, id, LostClaims::Accepted).await?;
+    }
     // A gateway that can still reach the cell may have sent it more requests meanwhile.
     takers.give_records_without(Some(id)).await?;
     for taker in takers.chosen.values() {
@@ -66,11 +71,7 @@ pub(crate) async fn forget(
     Ok(())
 }
 
-pub(crate) async fn note(
-    cells: &CellLinks,
-    id: CellId,
-    lost: LostClaims,
-) -> Result<(), CellsError> {
+async fn note(cells: &CellLinks, id: CellId, lost: LostClaims) -> Result<(), CellsError> {
     let record = Records::Streams(vec![(lost.of(id), AccountId::default())]);
     cells.change(DirectoryCommand::ImportRecords(id, record)).await
 }

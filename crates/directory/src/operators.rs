@@ -5,11 +5,11 @@ use std::slice::from_ref;
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
+use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::{
     CellChange, CellsError, CellsRequest, SecretsOrigin, ServiceStatus,
 };
-use protocol::cells::{LostClaims, Stage};
 use protocol::{Address, CellId, ClusterId};
 
 use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
@@ -42,8 +42,7 @@ async fn answer(
         CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
         CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
         CellsRequest::ForgetAcceptingRepeats(cell) => {
-            hand_over::note(cells, cell, LostClaims::Accepted).await?;
-            change(cells, cell, CellChange::Forget).await?;
+            forget(cells, cell, CellChange::Forget, true).await?
         }
     }
     Ok(survey(cells, added, is_change).await)
@@ -55,10 +54,7 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
     let may_be_taker =
         view.layout.stage(cell) == Some(Stage::Joining) && view.imported.contains(&cell);
     if change == CellChange::Forget || change == CellChange::Remove && may_be_taker {
-        return hand_over::forget(cells, cell, change).await.map_err(|failure| match failure {
-            Failure::Directory(error) => error,
-            _ => CellsError::NotHandedOver(cell),
-        });
+        return forget(cells, cell, change, false).await;
     }
     if change == CellChange::Resume
         && let Some(listed) = view.layout.cells.get(&cell)
@@ -73,6 +69,18 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
         _ = promptly(model_names::settle(cells, cell, &listed.description)).await;
     }
     Ok(())
+}
+
+async fn forget(
+    cells: &CellLinks,
+    cell: CellId,
+    change: CellChange,
+    accepts_repeats: bool,
+) -> Result<(), CellsError> {
+    hand_over::forget(cells, cell, change, accepts_repeats).await.map_err(|failure| match failure {
+        Failure::Directory(error) => error,
+        _ => CellsError::NotHandedOver(cell),
+    })
 }
 
 /// The status of the cluster that `anchors` belong to. Those that answer must all be in the same one.
