@@ -144,8 +144,9 @@ async fn commit(
 
 /// Has the directory take in the claims on lost cells of which `keeper` has copies.
 ///
-/// Each keeper is asked about each lost cell: when that is forgotten, or else when the keeper is read later.
-/// Both steps change the layout, and are repeated if it changed meanwhile, so neither can miss the other.
+/// Each keeper is asked about each lost cell: when the directory learns of the loss, from an operator or from
+/// another cell, or else when the keeper is read later. Both steps change the layout, and are repeated if it
+/// changed meanwhile, so neither can miss the other.
 pub(crate) async fn recover(
     cells: &CellLinks,
     is_lost: impl Fn(CellId) -> bool,

@@ -12,12 +12,12 @@ use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, DirectoryView, Ledger};
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellsError;
-use protocol::cells::{CellDescription, Layout, Stage};
+use protocol::cells::{Cell, CellDescription, Layout, Stage};
 use protocol::holdings::LOST_CELL;
 use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
 
-use crate::cell_links::{CellLinks, Failure};
+use crate::cell_links::{CellLinks, Failure, promptly};
 use crate::{copies, hand_over, model_names, peer_access, rollback, spare_copies};
 
 /// How often each cell is asked for its status, if the layout does not change.
@@ -130,6 +130,9 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
     let (mut records, former_layout, export) = cells.inventory(cell).await?;
     records.retain(|it| !matches!(it, Records::Usage(_) | Records::Terminals(_)));
+    let has_record_of_loss = records.iter().any(|part| {
+        matches!(part, Records::PrivateChats(chats) if chats.iter().any(|it| it.0 == LOST_CELL))
+    });
     commands.extend(records.into_iter().map(|it| DirectoryCommand::ImportRecords(id, it)));
     for command in commands {
         cells.change(command).await?;
@@ -137,10 +140,20 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     let finish =
         DirectoryCommand::FinishImport { cell: id, former_layout: former_layout.clone(), export };
     loop {
-        let layout = cells.ledger.directory().layout;
+        let DirectoryView { layout, imported, unread, .. } = cells.ledger.directory();
         if cells.ledger.private_chat(LOST_CELL).is_some() {
             let is_lost = |id| former_layout.iter().chain([&layout]).any(|it| it.has_forgotten(id));
             spare_copies::recover(cells, is_lost, cell).await?;
+            // This cell may be the first to tell of a loss, which those that were read before it were not asked about.
+            let tells_of_loss = unread.contains(&id)
+                && (has_record_of_loss || layout.cells.keys().any(|&it| is_lost(it)));
+            for (&other, Cell { description: keeper, .. }) in &layout.cells {
+                let is_unasked = tells_of_loss && imported.contains(&other) && !is_lost(other);
+                // A silent one is not awaited, since it may be impossible to forget until this one has been read.
+                if is_unasked && promptly(cells.status(keeper)).await.is_ok() {
+                    spare_copies::recover(cells, is_lost, keeper).await?;
+                }
+            }
         }
         if cells.change_at(&layout, finish.clone()).await? {
             break;
