@@ -9,8 +9,10 @@ Only the directory's `Models::withheld` says why the cell was drained, and a new
 ## Fix
 The directory has the cell commit why it is drained, and a new generation reads that before it imports the cell. The note is cleared when the cell is resumed, or an operator drains it. The layout would have been the natural place, but release 0.2.0 must be able to read that.
 
+At first the note followed the drain, so a directory that was lost between the two still left the cell drained. The cell now commits the note before the directory commits the drain.
+
 ## Cost
 One commit in the cell at each such change.
 
 ## Test
-`a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_directory_was_replaced`.
+`a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_directory_was_replaced` and `a_cell_serves_again_although_the_directory_was_lost_as_soon_as_it_had_drained_that_cell`.

@@ -6,7 +6,7 @@
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use protocol::CellId;
-use protocol::cells::enrolment::{CellReply, CellRequest, CellUpdate, ModelReport};
+use protocol::cells::enrolment::{CellReply, CellRequest, CellUpdate, ModelReport, Permission};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
 
@@ -24,6 +24,14 @@ pub(crate) async fn settle(
     }
     let report = model_of(cells, cell).await?;
     let permitted = || cells.ledger.permitted_model(id).filter(|(it, _)| *it == report.model);
+    // The note comes before the drain, or a directory that was lost between the two would leave no reason for it.
+    let mut is_noted = report.is_withheld;
+    if !is_noted && permitted().is_none() && would_withhold(cells, id, &report) {
+        is_noted = match cells.commit(cell, CellUpdate::NoteWithheld(true)).await {
+            Err(Failure::Outdated) => false,
+            outcome => outcome.map(|_| true)?,
+        };
+    }
     let named = match permitted().is_none() || cells.ledger.directory().withheld.contains(&id) {
         true => cells.change(DirectoryCommand::NameModel(id, report.clone())).await,
         false => Ok(()),
@@ -37,14 +45,25 @@ pub(crate) async fn settle(
             cells.commit(cell, CellUpdate::PermitModel(model, rivals)).await?;
         }
         let is_withheld = view.withheld.contains(&id);
-        if report.is_withheld && !is_withheld && view.imported.contains(&id) {
+        if is_noted && !is_withheld && view.imported.contains(&id) {
             copies::send(cells, cell).await?;
         }
-        if report.is_withheld != is_withheld {
+        if is_noted != is_withheld {
             cells.commit(cell, CellUpdate::NoteWithheld(is_withheld)).await?;
         }
     }
     Ok(named?)
+}
+
+/// Whether the cell serves, and has a new model whose name the directory has given to another.
+fn would_withhold(cells: &CellLinks, id: CellId, report: &ModelReport) -> bool {
+    let view = cells.ledger.directory();
+    let others = view.layout.cells.keys().filter(|&&other| other != id);
+    let mut models = others.filter_map(|&other| cells.ledger.permitted_model(other));
+    report.permission == Permission::Lacking
+        && view.unread.is_empty()
+        && view.layout.stage(id) == Some(Stage::Serving)
+        && models.any(|(model, _)| model.clashes_with(&report.model))
 }
 
 pub(crate) async fn model_of(
