@@ -223,10 +223,8 @@ fn while_the_directory_is_down_terminals_find_the_cells_that_have_their_tokens_p
 fn a_keys_only_place_moves_from_a_cell_that_is_slow_to_answer_the_directory() {
     let mut service = Service::joined();
     service.run(start(1, 1, 1)).unwrap();
-    for (anchor, node) in
-        nodes(1).flat_map(|anchor| nodes(DIRECTORY).map(move |node| (anchor, node)))
-    {
-        service.sim.set_link_latency(host(anchor), host(node), Duration::from_millis(600));
+    for (anchor, node) in paths(1, DIRECTORY) {
+        service.sim.set_link_latency(anchor, node, Duration::from_millis(600));
     }
     service.run(cancel(1, 1));
     assert_eq!(service.run(start(0, 1, 2)), Ok(()), "the key has no stream running");

@@ -3,6 +3,7 @@
 mod client;
 mod cut_off;
 mod events;
+mod forgetting;
 mod leases;
 mod mixed_releases;
 mod model_names;

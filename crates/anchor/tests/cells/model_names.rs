@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use link::Purpose;
 use protocol::CellId;
-use protocol::cells::Stage;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
+use protocol::cells::{Layout, Stage};
+use protocol::serving::ToGateway;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::*;
 use crate::service::*;
@@ -72,6 +74,11 @@ fn a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_director
         // The cells' copies of the layout must say so too.
         sleep(Duration::from_secs(2)).await;
     });
+    assert_that_the_second_cell_serves_again_under_a_new_directory(service);
+}
+
+/// Replaces the directory, and gives the first cell the weights for which the second was drained.
+fn assert_that_the_second_cell_serves_again_under_a_new_directory(mut service: Service) {
     service.replace_directory(0);
     service.run(async { assert_eq!(Request::chat(0).keyed("a").insist(0).await.cell(), 0) });
     restart(&mut service, 0);
@@ -81,6 +88,24 @@ fn a_cell_serves_again_once_its_namesakes_have_its_weights_although_the_director
     });
     assert_eq!(layout.stage(CellId(0)), Some(Stage::Serving));
     assert_eq!(layout.stage(CellId(1)), Some(Stage::Serving), "the cell stayed drained");
+}
+
+#[test]
+fn a_cell_serves_again_although_the_directory_was_lost_as_soon_as_it_had_drained_that_cell() {
+    let mut service = changing_weights();
+    // The other cell then hears of the drain long before any later word could reach this one.
+    for (node, anchor) in paths(DIRECTORY, 1) {
+        service.sim.set_link_latency(node, anchor, Duration::from_millis(100));
+    }
+    restart(&mut service, 1);
+    service.run(async {
+        let link = links().dial(&addresses(0)[0], Purpose::Gateway).await.unwrap();
+        let (_requests, mut news) = link.split::<(), ToGateway>();
+        let is_drained = |layout: &Layout| layout.stage(CellId(1)) == Some(Stage::Draining);
+        while !matches!(news.recv().await.unwrap(), ToGateway::Layout(it) if is_drained(&it)) {}
+        paths(DIRECTORY, 1).for_each(|(node, anchor)| turmoil::partition(node, anchor));
+    });
+    assert_that_the_second_cell_serves_again_under_a_new_directory(service);
 }
 
 /// The cells that answer requests for `model`, with idempotency keys and without.
@@ -96,13 +121,11 @@ async fn cells_serving(model: &str) -> Vec<u16> {
     cells.into_iter().collect()
 }
 
-#[test]
-fn while_a_model_is_replaced_by_a_namesake_the_name_gives_the_old_one_until_none_serves_it() {
+/// A service in which `draftmesh model` has given the second cell a namesake of the first cell's model.
+fn halfway_through_a_replacement() -> Service {
     let mut service = with_gateways(Service::with(Setup {
         restarts_with_other_weights: true,
-        adjust: Some(|_, settings| {
-            settings.ledger.changeable_model = settings.ledger.seed >= 2 * SEEDS_PER_START
-        }),
+        adjust: Some(|_, it| it.ledger.changeable_model = it.ledger.seed >= 2 * SEEDS_PER_START),
         ..Setup::default()
     }));
     service.run(change(1, CellChange::Drain));
@@ -113,7 +136,12 @@ fn while_a_model_is_replaced_by_a_namesake_the_name_gives_the_old_one_until_none
     service.run(insist(DIRECTORY, CellsRequest::Change(CellId(1), CellChange::Resume)));
     service.run(async { Request::chat(0).keyed("back").insist(0).await.cell() });
     assert_eq!(service.run(cells_serving("stand-in")), [0], "one name gave two models");
+    service
+}
 
+#[test]
+fn while_a_model_is_replaced_by_a_namesake_the_name_gives_the_old_one_until_none_serves_it() {
+    let mut service = halfway_through_a_replacement();
     service.replace_directory(1);
     service.run(async {
         Request::chat(0).keyed("a").insist(0).await;
@@ -124,42 +152,40 @@ fn while_a_model_is_replaced_by_a_namesake_the_name_gives_the_old_one_until_none
     });
 }
 
-/// Bug 1062.
 #[test]
-#[should_panic(expected = "the name was refused as it passed to the new model")]
 fn a_name_is_served_although_the_cell_with_its_new_model_is_the_last_to_hear_of_the_drain() {
-    let mut service = with_gateways(Service::with(Setup {
-        restarts_with_other_weights: true,
-        adjust: Some(|_, it| it.ledger.changeable_model = it.ledger.seed >= 2 * SEEDS_PER_START),
-        ..Setup::default()
-    }));
-    service.run(change(1, CellChange::Drain));
-    service.cut_power(nodes(DIRECTORY));
-    (0..2).for_each(|_| restart(&mut service, 1));
-    service.restart(nodes(DIRECTORY));
-    service.run(insist(DIRECTORY, CellsRequest::Change(CellId(1), CellChange::Resume)));
-    let statuses = service.run(async {
-        Request::chat(0).keyed("back").insist(0).await;
-        assert_eq!(cells_serving("stand-in").await, [0]);
+    let statuses = halfway_through_a_replacement().run(async {
         assert_eq!(cells_serving("default").await, [0, 1]);
 
-        let paths = || nodes(DIRECTORY).flat_map(|from| nodes(1).map(move |to| (from, to)));
-        paths().for_each(|(from, to)| turmoil::hold(host(from), host(to)));
+        paths(DIRECTORY, 1).for_each(|(from, to)| turmoil::hold(from, to));
         let delay = async {
             sleep(Duration::from_millis(500)).await;
-            paths().for_each(|(from, to)| turmoil::release(host(from), host(to)));
+            paths(DIRECTORY, 1).for_each(|(from, to)| turmoil::release(from, to));
         };
         let traffic = join_all((0..20).map(async |number| {
             sleep(number as u32 * Duration::from_millis(50)).await;
-            Request::chat(number).with(json!({"model": "stand-in"})).send(0).await.status
+            let plain = Request::chat(number).with(json!({"model": "stand-in"}));
+            let keyed = plain.clone().keyed(format!("passing-{number}"));
+            let (plain, keyed) = tokio::join!(plain.send(0), keyed.send(0));
+            [plain.status, keyed.status]
         }));
         let (statuses, ..) = tokio::join!(traffic, delay, change(0, CellChange::Drain));
         assert_eq!(cells_serving("stand-in").await, [1]);
         statuses
     });
-    assert!(
-        !statuses.contains(&503),
-        "the name was refused as it passed to the new model: {statuses:?}"
-    );
-    assert_eq!(statuses, [200; 20]);
+    assert_eq!(statuses, [[200; 2]; 20], "the name was refused as it passed to the new model");
+}
+
+#[test]
+fn a_name_is_refused_within_5_s_if_the_only_cell_with_its_old_model_is_lost() {
+    let mut service = halfway_through_a_replacement();
+    service.cut_power(nodes(0));
+    service.run(async {
+        until_linked(1, 3).await;
+        let plain = Request::chat(0).with(json!({"model": "stand-in"}));
+        for request in [plain.clone().keyed("lost"), plain] {
+            let answer = timeout(Duration::from_secs(5), request.send(1)).await;
+            assert_eq!(answer.expect("the refusal is prompt").status, 503);
+        }
+    });
 }

@@ -13,10 +13,10 @@ use crate::client::*;
 use crate::peers::Fleet;
 use crate::service::*;
 
-const FORGET: CellsRequest = CellsRequest::Change(CellId(1), CellChange::Forget);
-const ACCEPT_REPEATS: CellsRequest = CellsRequest::ForgetAcceptingRepeats(CellId(1));
+pub(crate) const FORGET: CellsRequest = CellsRequest::Change(CellId(1), CellChange::Forget);
+pub(crate) const ACCEPT_REPEATS: CellsRequest = CellsRequest::ForgetAcceptingRepeats(CellId(1));
 
-fn private_turn() -> Request {
+pub(crate) fn private_turn() -> Request {
     Request::chat(0).with(json!({"private": true})).keyed("once")
 }
 
@@ -266,76 +266,6 @@ fn a_first_question_stays_private_after_a_double_loss_although_no_second_cell_to
     let repeat = Request::chat(0).keyed("again");
     let privacy = service.run(async move { repeat.insist(0).await.privacy().to_owned() });
     assert_eq!(privacy, "private", "the private question ran as open");
-}
-
-/// A service whose second cell has answered [`private_turn`] and is lost. A third has the copy of the claim.
-fn with_a_third_cell_as_keeper() -> Service {
-    let mut service = with_gateways(Service::apart());
-    // A claim's copy goes to the next cell, so this one keeps those of the second.
-    service.add_third_cell();
-    service.run(async {
-        for cell in [0, 2] {
-            change(cell, CellChange::Drain).await;
-        }
-        assert_eq!(private_turn().insist(0).await.cell(), 1);
-        for cell in [0, 2] {
-            change(cell, CellChange::Resume).await;
-        }
-        sleep(Duration::from_secs(1)).await;
-    });
-    service.cut_power(nodes(1));
-    service
-}
-
-#[test]
-fn a_cell_is_not_forgotten_unread_while_one_that_has_been_read_is_silent() {
-    let mut service = with_a_third_cell_as_keeper();
-    service.replace_directory(0);
-    service.run(eventually(async || {
-        (insist(SUCCESSOR, CellsRequest::List).await.awaited == [CellId(1)]).then_some(())
-    }));
-    service.cut_power(nodes(THIRD_CELL));
-    assert_eq!(
-        service.run(operate_at(SUCCESSOR, FORGET)),
-        Err(CellsError::KeeperSilent(CellId(2)))
-    );
-    service.restart(nodes(THIRD_CELL));
-    service.run(insist(SUCCESSOR, FORGET));
-    assert_eq!(service.run(async { private_turn().insist(0).await.status }), 410);
-}
-
-#[test]
-fn an_order_to_forget_a_cell_that_is_refused_leaves_new_chats_open() {
-    let mut service = with_a_third_cell_as_keeper();
-    service.replace_directory(0);
-    let awaits = async |cells: &[CellId]| {
-        (insist(SUCCESSOR, CellsRequest::List).await.awaited == cells).then_some(())
-    };
-    service.run(eventually(async move || awaits(&[CellId(1)]).await));
-    service.cut_power(nodes(THIRD_CELL));
-    assert!(service.run(operate_at(SUCCESSOR, FORGET)).is_err());
-    service.restart(nodes(THIRD_CELL));
-    service.restart(nodes(1));
-    service.run(async move {
-        eventually(async move || awaits(&[]).await).await;
-        assert_eq!(Request::chat(99).keyed("new").insist(0).await.privacy(), "open");
-    });
-}
-
-#[test]
-fn a_key_gets_no_second_reply_although_the_cell_with_its_copy_was_down_when_its_own_was_forgotten()
-{
-    let mut service = with_a_third_cell_as_keeper();
-    service.cut_power(nodes(THIRD_CELL));
-    service.replace_directory(0);
-    service.run(insist(SUCCESSOR, ACCEPT_REPEATS));
-    service.restart(nodes(THIRD_CELL));
-    let status = service.run(async {
-        assert_eq!(Request::chat(1).keyed("fresh").insist(0).await.status, 200);
-        private_turn().insist(0).await.status
-    });
-    assert_ne!(status, 200, "the key got a second reply");
-    assert_eq!(status, 410);
 }
 
 #[test]

@@ -270,6 +270,11 @@ pub(crate) fn host(id: u32) -> String {
     AnchorId(id).to_string()
 }
 
+/// Each node of one group with each of another, by their hosts.
+pub(crate) fn paths(one: u16, other: u16) -> impl Iterator<Item = (String, String)> {
+    nodes(one).flat_map(move |from| nodes(other).map(move |to| (host(from), host(to))))
+}
+
 pub(crate) fn addresses(group: u16) -> Vec<Address> {
     nodes(group).map(|id| format!("{}:7000", host(id))).collect()
 }
