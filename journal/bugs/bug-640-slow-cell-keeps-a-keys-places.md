@@ -10,7 +10,9 @@ A round of leases leaves out a cell that takes over a second to answer, and only
 A second series of rounds was built, which waited 15 s for each answer and ran only for keys that had just been refused. With a round trip of 1.2 s, a request that was repeated for 20 s still never got its place, so the change was dropped.
 A link's handshake is given up after 1 s, so the directory cannot dial such a cell again. To the directory it is cut off, as in [bug 645](bug-645-lost-cell-keeps-a-keys-places.md).
 
-Longer timeouts would only move the threshold. A place can move only on the word of the cell that has it, and a request cannot wait for that word for ever. A gateway does try the slow cell itself, if that has the model.
+## Why no fix is left
+Until the slow cell answers, no other node can tell whether it has just started a stream with the place. To start another without that answer would break `--at-once`, and a request cannot wait for the answer for ever.
+So for any timeout there is a cell slow enough to have a key refused, and longer timeouts would only move the threshold. They would also delay the other keys' rounds, and the detection of lost links. A gateway does try the slow cell itself, if that has the model.
 
 ## Test
 `a_keys_only_place_moves_from_a_cell_that_is_slow_to_answer_the_directory` is expected to fail.

@@ -20,6 +20,15 @@ The request waits 4 s first. Deleting such a response erases it at once, but giv
 ## What is still open
 A gateway that still runs version 0.2 erases only the second attempt, and reports the response as deleted. The first attempt stays in its cell until it expires.
 
+No cure was found that does not bring back an older fault:
+
+| option | why not |
+|---|---|
+| Start no second attempt at a response while any gateway runs 0.2. | A gateway cannot know that. One of that release may be out of its reach, or be started later by a rollback. Never starting one brings the 503 back. |
+| Give the second attempt an id that 0.2 cannot read. | Its gateways would answer 404 for a response that exists. |
+| Have the second cell refuse such a gateway's erasure. | That cell may run 0.2 too, and it sees only a hash of the id. The response could then not be deleted through that gateway at all. |
+| Have the first gateway erase the abandoned attempt when its cell returns. | A gateway keeps no durable state, so its restart would leave the same case. |
+
 ## Test
 `a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another`, `a_response_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another` and `deleting_a_response_that_was_started_again_erases_its_first_attempt_too`.
 
