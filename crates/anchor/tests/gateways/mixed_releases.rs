@@ -183,8 +183,7 @@ fn continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous
     assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
 }
 
-#[test]
-fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises() {
+fn after_a_loss_is_accepted_under_the_previous_version() -> turmoil::Sim<'static> {
     let (mut sim, _disks) = partly_upgraded::<20>();
     sim.client("operator", async {
         Gateway::served_by(0).await;
@@ -192,6 +191,12 @@ fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_vers
         Ok(())
     });
     sim.run().unwrap();
+    sim
+}
+
+#[test]
+fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises() {
+    let mut sim = after_a_loss_is_accepted_under_the_previous_version();
     sim.bounce(host(2));
     sim.client("gateway", async {
         let (_requests, mut news) =
@@ -208,13 +213,7 @@ fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_vers
 #[test]
 #[should_panic(expected = "the restart made the anchor forget the acceptance")]
 fn a_loss_that_is_accepted_under_the_previous_version_is_announced_although_its_anchor_restarts() {
-    let (mut sim, _disks) = partly_upgraded::<20>();
-    sim.client("operator", async {
-        Gateway::served_by(0).await;
-        accept_loss(&links(), &address(0)).await.unwrap();
-        Ok(())
-    });
-    sim.run().unwrap();
+    let mut sim = after_a_loss_is_accepted_under_the_previous_version();
     [0, 2].into_iter().for_each(|id| sim.bounce(host(id)));
     let is_announced = Rc::new(Cell::new(false));
     let slot = is_announced.clone();
