@@ -4,7 +4,7 @@ use directory::Directory;
 use ledger::Ledger;
 use link::Link;
 use protocol::AnchorId;
-use protocol::report::Report;
+use protocol::report::{Report, Supplement};
 use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -26,7 +26,13 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             news = announcements.next() => messages.push(news),
             Some(answer) = next_result::<Option<ToGateway>>(&mut answers) => {
                 // An answer never overtakes a change that was applied before it was made.
-                messages.extend(std::iter::from_fn(|| announcements.next_change()).chain(answer));
+                messages.extend(std::iter::from_fn(|| announcements.next_change()));
+                if let Some(ToGateway::Report { report, .. }) = &answer
+                    && version >= Supplement::FIRST_LINK_VERSION
+                {
+                    messages.push(ToGateway::Supplement(Supplement::of(report)));
+                }
+                messages.extend(answer);
             }
             request = requests.recv(), if answers.len() < MAX_UNANSWERED => match request {
                 Ok(FromGateway::Revocations(revoked)) => announcements.note_revocations(revoked),
@@ -81,6 +87,7 @@ async fn answer(
                 serving,
                 ledger: ledger.report(),
                 unread_cells,
+                lost_keys: ledger.lost_keys(),
                 ..Report::default()
             };
             ToGateway::Report { request_id, report: report.into() }

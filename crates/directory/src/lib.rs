@@ -43,3 +43,4 @@ mod usage;
 
 pub use leases::Borrower;
 pub use node::Directory;
+pub use operators::operate;

@@ -8,29 +8,56 @@ use link::Link;
 use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::{
-    CellChange, CellsError, CellsRequest, SecretsOrigin, ServiceStatus,
+    CellChange, CellsError, CellsRequest, LostKeys, SecretsOrigin, ServiceStatus,
 };
 use protocol::{Address, CellId, ClusterId};
+use serde::Serialize;
 
 use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
 use crate::{copies, hand_over, model_names};
 
+type Answer = Result<ServiceStatus, CellsError>;
+
+/// Sends an operator's request over a link to a node of the directory, and returns the answer.
+pub async fn operate(link: Link, request: &CellsRequest) -> Result<Answer, link::Error> {
+    if link.version() < LostKeys::FIRST_LINK_VERSION {
+        let (mut requests, mut answers) = link.split();
+        requests.send(request).await?;
+        return answers.recv().await;
+    }
+    let (mut requests, mut answers) = link.split::<_, Result<(ServiceStatus, LostKeys), _>>();
+    requests.send(request).await?;
+    Ok(answers.recv().await?.map(|(status, lost_keys)| ServiceStatus { lost_keys, ..status }))
+}
+
 /// Answers each request, until the link ends. `origin` is as for [`Directory::new`](crate::Directory::new).
 pub(crate) async fn serve(cells: &CurrentLinks, origin: SecretsOrigin, link: Link) {
+    let with_lost_keys = |mut status: ServiceStatus| {
+        let lost_keys = std::mem::take(&mut status.lost_keys);
+        (status, lost_keys)
+    };
+    match link.version() < LostKeys::FIRST_LINK_VERSION {
+        true => converse(cells, origin, link, |status| status).await,
+        false => converse(cells, origin, link, with_lost_keys).await,
+    }
+}
+
+async fn converse<Message: Serialize>(
+    cells: &CurrentLinks,
+    origin: SecretsOrigin,
+    link: Link,
+    message: impl Fn(ServiceStatus) -> Message,
+) {
     let version = link.version();
     let (mut answers, mut requests) = link.split();
     while let Ok(request) = requests.recv().await
-        && let answer =
-            answer(&cells.get(), origin, request).await.map_err(|it| it.for_link(version))
-        && answers.send(&answer).await.is_ok()
-    {}
+        && let answer = answer(&cells.get(), origin, request).await
+        && answers.send(&answer.map(&message).map_err(|it| it.for_link(version))).await.is_ok()
+    {
+    }
 }
 
-async fn answer(
-    cells: &CellLinks,
-    origin: SecretsOrigin,
-    request: CellsRequest,
-) -> Result<ServiceStatus, CellsError> {
+async fn answer(cells: &CellLinks, origin: SecretsOrigin, request: CellsRequest) -> Answer {
     if !cells.ledger.has_joined() || cells.ledger.catch_up().await.is_err() {
         return Err(CellsError::Unavailable);
     }
@@ -167,6 +194,7 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>, is_change: bool) ->
         added: added.and_then(|cluster| view.layout.cell_of(cluster)),
         awaited: view.unread,
         claims: view.claims,
+        lost_keys: cells.ledger.lost_keys(),
         layout: view.layout,
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::counts::{Count, Counts};
+use crate::cells::operating::LostKeys;
 use crate::cluster::Awaited;
 use crate::drafting::DrafterId;
 use crate::site::Site;
@@ -38,6 +39,9 @@ pub struct Report {
     pub gateways: Vec<(Duration, GatewayReport)>,
     /// From a node of a directory: the cells that it must read before it answers a gateway.
     pub unread_cells: Vec<CellId>,
+    /// From such a node too. It travels in the [`Supplement`].
+    #[serde(skip)]
+    pub lost_keys: LostKeys,
 }
 
 /// The parts of a [`Report`] that a link can carry only from [`Self::FIRST_LINK_VERSION`] on.
@@ -46,6 +50,7 @@ pub struct Supplement {
     drains: u32,
     /// One for each of the report's gateways.
     processes: Vec<Option<u64>>,
+    lost_keys: LostKeys,
 }
 
 impl Supplement {
@@ -55,12 +60,13 @@ impl Supplement {
     /// What encoding `report` would lose.
     pub fn of(report: &Report) -> Self {
         let processes = report.gateways.iter().map(|(_, gateway)| gateway.process).collect();
-        Self { drains: report.ledger.drains, processes }
+        Self { drains: report.ledger.drains, processes, lost_keys: report.lost_keys.clone() }
     }
 
     /// Puts that back.
     pub fn add_to(self, report: &mut Report) {
         report.ledger.drains = self.drains;
+        report.lost_keys = self.lost_keys;
         for ((_, gateway), process) in report.gateways.iter_mut().zip(self.processes) {
             gateway.process = process;
         }

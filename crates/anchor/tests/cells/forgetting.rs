@@ -77,6 +77,28 @@ fn an_order_to_forget_a_cell_that_is_refused_leaves_new_chats_open() {
     assert_eq!(privacy_once_the_lost_cell_is_back(service), "open");
 }
 
+#[test]
+fn the_list_and_the_status_say_for_as_long_as_new_keys_are_refused_that_they_are() {
+    let mut service = with_gateways(Service::apart_with(with_operator));
+    service.cut_power(nodes(1));
+    service.replace_directory(0);
+    service.run(async {
+        let status = async || Request::by("op", "GET /operator/status").send(0).await.json().await;
+        let fresh = Request::chat(1).keyed("fresh");
+        let list = insist(SUCCESSOR, FORGET).await;
+        assert_eq!(fresh.send(0).await.status, 503);
+        let told = status().await;
+        let remedy = "`draftmesh cells forget 1 --accept-repeats`";
+        assert!(told["summary"].as_str().unwrap().contains(remedy), "{}", told["summary"]);
+        assert_eq!(told["health"], "degraded");
+        assert_eq!(list.lost_keys.0, [CellId(1)]);
+
+        assert_eq!(insist(SUCCESSOR, ACCEPT_REPEATS).await.lost_keys.0, []);
+        assert_eq!(fresh.send(0).await.status, 200);
+        assert_eq!(status().await["health"], "healthy");
+    });
+}
+
 /// Bug 1058.
 #[test]
 #[should_panic(expected = "the loss stayed on record")]

@@ -398,9 +398,7 @@ pub(crate) async fn operate_at(
 ) -> Result<ServiceStatus, CellsError> {
     let attempt = async {
         let link = links().dial(&addresses(directory)[0], Purpose::Directory).await?;
-        let (mut sender, mut receiver) = link.split();
-        sender.send(&request).await?;
-        receiver.recv().await
+        directory::operate(link, &request).await
     };
     attempt.await.unwrap_or(Err(CellsError::Unavailable))
 }

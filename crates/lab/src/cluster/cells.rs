@@ -53,9 +53,7 @@ pub(crate) async fn operate_cells(
 ) -> Result<ServiceStatus> {
     for address in directory.iter().cycle() {
         let ask = async {
-            let (mut sender, mut receiver) = links.dial(address, Purpose::Directory).await?.split();
-            sender.send(&request).await?;
-            receiver.recv().await
+            directory::operate(links.dial(address, Purpose::Directory).await?, &request).await
         };
         let answer = timeout(ANSWER_TIMEOUT, ask).await.ok().and_then(Result::ok);
         match answer.unwrap_or(Err(CellsError::Unavailable)) {

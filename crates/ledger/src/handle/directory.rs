@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::cells::enrolment::{NamedModel, Records};
-use protocol::cells::operating::CellsError;
+use protocol::cells::operating::{CellsError, LostKeys};
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::holdings::{LOST_CELL, LOST_CHATS};
 use protocol::serving::Refusal;
@@ -57,6 +57,13 @@ impl Ledger {
             usage_copied_until: directory.usage_copied_until().clone(),
         });
         view.unwrap_or_default()
+    }
+
+    /// The forgotten cells on whose account this replica refuses idempotency keys that have no claim.
+    pub fn lost_keys(&self) -> LostKeys {
+        let state = self.local.state();
+        let directory = state.directory().filter(|_| state.version() >= 21);
+        LostKeys(directory.iter().flat_map(|it| it.cells_with_lost_claims()).collect())
     }
 
     /// Whether this replica has all the records of the service, so that gateways can be answered.

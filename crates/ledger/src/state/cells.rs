@@ -146,7 +146,9 @@ impl Parts {
             // The stream's cell was removed before this generation began.
             (None, _) if directory.claim_of(stream.handed_over()).is_some() => Err(Refusal::Erased),
             (_, None) => Ok(None),
-            (None, _) if self.version() >= 21 && directory.may_lack_claims() => {
+            (None, _)
+                if self.version() >= 21 && directory.cells_with_lost_claims().next().is_some() =>
+            {
                 Err(Refusal::Unavailable)
             }
             (_, Some(cell)) if directory.layout().stage(cell) == Some(Stage::Serving) => {

@@ -122,12 +122,13 @@ impl Directory {
         Some(Claim { generation: self.generation, number: held.number, cell: held.cell })
     }
 
-    /// Whether a stream that has no claim may have run in a cell that was forgotten unread.
-    pub(super) fn may_lack_claims(&self) -> bool {
+    /// The cells that were forgotten unread, and in which a stream that has no claim may have run.
+    pub(crate) fn cells_with_lost_claims(&self) -> impl Iterator<Item = CellId> {
         let has = |record: LostClaims, cell| self.claims.get(record.of(cell)).is_some();
-        let mut forgotten =
+        let forgotten =
             (0..self.layout.next_cell.0).map(CellId).filter(|&it| self.layout.has_forgotten(it));
-        forgotten.any(|cell| has(LostClaims::Unknown, cell) && !has(LostClaims::Accepted, cell))
+        forgotten
+            .filter(move |&cell| has(LostClaims::Unknown, cell) && !has(LostClaims::Accepted, cell))
     }
 
     pub(super) fn grant(&mut self, stream: StreamId, cell: CellId, account: AccountId) {

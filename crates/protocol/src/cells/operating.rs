@@ -70,6 +70,31 @@ pub struct ServiceStatus {
     pub awaited: Vec<CellId>,
     /// How many claims the directory holds.
     pub claims: u64,
+    /// Why the directory refuses new idempotency keys, if it does. This travels beside the rest.
+    #[serde(skip)]
+    pub lost_keys: LostKeys,
+}
+
+/// The cells that were forgotten unread, and whose idempotency keys may still be repeated. While there are any,
+/// the directory refuses every key of which it has no record.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LostKeys(pub Vec<CellId>);
+
+impl LostKeys {
+    /// The first link version that has it.
+    pub const FIRST_LINK_VERSION: u8 = 15;
+
+    /// What an operator is told of each cell.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.0.iter().map(|cell| {
+            format!(
+                "New idempotency keys get 503, since they may repeat those of {cell}, which was forgotten \
+                 unread. That lasts for half an hour or more, unless you run `draftmesh cells forget {} \
+                 --accept-repeats`.",
+                cell.0
+            )
+        })
+    }
 }
 
 /// Why a request was not carried out.

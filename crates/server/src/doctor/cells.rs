@@ -84,6 +84,9 @@ async fn check_directory(secrets: &Path, findings: &mut Findings) -> Result<()> 
             findings.warn_if(true, "cells", format!("{id} is sent no requests"), fix);
         }
     }
+    for warning in status.lost_keys.warnings() {
+        findings.warn_if(true, "cells", warning, "wait, or accept the risk of a second reply");
+    }
     Ok(())
 }
 

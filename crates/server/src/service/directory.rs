@@ -70,10 +70,8 @@ impl Directory {
 
     async fn ask(&self, node: &Address, request: &CellsRequest) -> Result<Answer> {
         let asking = async {
-            let (mut requests, mut answers) =
-                self.links.dial(node, Purpose::Directory).await?.split();
-            requests.send(request).await?;
-            match answers.recv().await? {
+            let link = self.links.dial(node, Purpose::Directory).await?;
+            match directory::operate(link, request).await? {
                 Err(error @ CellsError::Unavailable) => Err(anyhow!("{error}")),
                 answer => Ok(answer),
             }

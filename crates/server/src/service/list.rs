@@ -51,6 +51,7 @@ pub(crate) fn print(status: &ServiceStatus) {
              if it is lost."
         );
     }
+    status.lost_keys.warnings().for_each(|warning| println!("{warning}"));
 }
 
 fn state(stage: Stage, heard: Option<&CellStatus>) -> &'static str {

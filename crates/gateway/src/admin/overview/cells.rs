@@ -80,6 +80,12 @@ impl Service {
             service.directory.health = Health::Down;
             service.directory.summary = format!("It routes nothing until it has read {unread}.");
         }
+        for warning in current.iter().flat_map(|report| report.lost_keys.warnings()) {
+            if service.directory.health == Health::Healthy {
+                service.directory.health = Health::Degraded;
+            }
+            service.directory.summary += &format!(" {warning}");
+        }
         Self { sites: service.count_sites(layout), ..service }
     }
 
