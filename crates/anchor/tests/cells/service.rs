@@ -270,6 +270,11 @@ pub(crate) fn host(id: u32) -> String {
     AnchorId(id).to_string()
 }
 
+/// Each node of one group with each of another, by their hosts.
+pub(crate) fn paths(one: u16, other: u16) -> impl Iterator<Item = (String, String)> {
+    nodes(one).flat_map(move |from| nodes(other).map(move |to| (host(from), host(to))))
+}
+
 pub(crate) fn addresses(group: u16) -> Vec<Address> {
     nodes(group).map(|id| format!("{}:7000", host(id))).collect()
 }
@@ -393,9 +398,7 @@ pub(crate) async fn operate_at(
 ) -> Result<ServiceStatus, CellsError> {
     let attempt = async {
         let link = links().dial(&addresses(directory)[0], Purpose::Directory).await?;
-        let (mut sender, mut receiver) = link.split();
-        sender.send(&request).await?;
-        receiver.recv().await
+        directory::operate(link, &request).await
     };
     attempt.await.unwrap_or(Err(CellsError::Unavailable))
 }
