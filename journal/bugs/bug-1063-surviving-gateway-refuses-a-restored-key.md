@@ -1,14 +1,21 @@
-# Bug 1063: a gateway that survives a restore refuses a key that `restore` listed as working
+# Bug 1063: a gateway that survives a restore refused a key that `restore` listed as working
 
 ## How it showed
 An independent check of the fix of bug 965 revoked a key after a backup, and restored that backup. The restored servers accepted the key, but a gateway on another machine gave 401, and nothing said why.
 
 ## Cause
-The gateway keeps every revocation that it has heard of, and `restore` does not ask gateways.
+The gateway keeps every revocation that it has heard of, and `restore` did not ask gateways.
 
 ## Fix
-This is open, and no fix has been tried. The revocation should stay in force, so the cure is to tell the operator of it. `anchors choose` lists it, and repeats or declines it.
+A surviving gateway keeps dialling the lost servers, so `restore` hears it as a witness would, in the 2 s for which it already listens for anchors. It also asks each new anchor what gateways have reported,
+and reads the revocations that this server's own gateway carries. Those keys are named, and are revoked in what the founding imports. As with `recover`, nothing that a gateway says is written before the operator has agreed.
+
+Repeating the revocations after the founding was rejected: the key would have worked for a moment, and the list would have been wrong.
+
+A gateway that is stopped or cut off during the restore cannot be heard. It goes on refusing the key, and its 401 and its log now say why, and name `anchors choose`.
+
+## Cost
+A restore of several servers takes 2 s longer.
 
 ## Test
-`a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key` is expected to fail. Its gateway starts with a revocation that the restored ledger lacks.
-It refuses the key, and neither the refusal, `/health` nor `/operator/keys` mentions a revocation. The test does not run `restore` itself.
+`a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does_not_list_that_key`, `a_restore_hears_a_gateway_that_dials_only_another_server` and `a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key`.

@@ -7,9 +7,9 @@ use futures::FutureExt;
 use ledger::Ledger;
 use link::{Link, Listener, Network, Purpose};
 use protocol::Address;
-use protocol::history::History;
 use protocol::serving::{FromGateway, ToGateway};
 use secrets::Folder;
+use secrets::remote::hear_gateway;
 
 use crate::error::Error;
 use crate::maintenance::Maintenance;
@@ -44,29 +44,21 @@ pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link:
         Purpose::Maintenance => maintenance.serve(link).await,
         Purpose::Keys => keys::serve(maintenance.secrets.clone(), ledger, None, link).await,
         Purpose::Cell | Purpose::Directory | Purpose::Leases => {}
-        Purpose::Gateway if link.version() >= 15 => hear_revocations(ledger, link).await,
-        // A gateway that has a witness's address would dial again at once if the link were closed.
-        Purpose::KvTransfer | Purpose::Gateway => {
+        Purpose::Gateway => hear_revocations(ledger, link).await,
+        // The sender would dial again at once if the link were closed.
+        Purpose::KvTransfer => {
             let (_answers, mut requests) = link.split::<ToGateway, FromGateway>();
             while requests.recv().await.is_ok() {}
         }
     }
 }
 
-/// A witness answers no request, but may be the only member left for a recovery. A gateway that is sent a
-/// history and keys, and no status, says which revocations those keys lack.
+/// A witness answers no request, but may be the only member left for a recovery.
 async fn hear_revocations(ledger: Ledger, link: Link) {
-    let (mut news, mut requests) = link.split();
-    for message in [ToGateway::History(History::default()), ToGateway::Grants(Vec::new())] {
-        _ = news.send(&message).await;
-    }
     // The ledger knows of these for as long as they are kept here.
     let mut reported = None;
-    while let Ok(request) = requests.recv().await {
-        if let FromGateway::Revocations(revoked) = request {
-            ledger.note_revocations(reported.insert(Arc::new(revoked)));
-        }
-    }
+    hear_gateway(link, move |revoked| ledger.note_revocations(reported.insert(Arc::new(revoked))))
+        .await;
 }
 
 /// Keeps a secrets folder up to date. `configured` are the anchors in the settings. Never returns.

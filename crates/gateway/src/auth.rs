@@ -19,6 +19,9 @@ use crate::openai::headers::bearer_token;
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 
+const DISPUTED_KEY: &str = "this key was revoked, but the ledger has lost that revocation, so other \
+    gateways may accept it; an operator can settle that with `draftmesh anchors choose`";
+
 /// Someone who sent a valid API key, or a patron if the gateway runs with `--patrons`.
 #[derive(Clone)]
 pub(crate) struct Caller {
@@ -62,7 +65,11 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             });
         }
         let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
-            let message = "send a valid API key, as `Authorization: Bearer KEY` or in `x-api-key`";
+            let message = match bearer_token(request).is_some_and(|it| gateway.keys.is_disputed(it))
+            {
+                true => DISPUTED_KEY,
+                false => "send a valid API key, as `Authorization: Bearer KEY` or in `x-api-key`",
+            };
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
         let (id, privacy) = (grant.caller(), grant.limits.privacy);

@@ -37,6 +37,14 @@ pub struct KnownKeys {
 }
 
 impl KnownKeys {
+    /// The keys that its ledger has in force, and that are refused only because their revocations are carried.
+    pub fn disputed(&self) -> impl Iterator<Item = &Grant> {
+        self.carried
+            .iter()
+            .filter_map(|it| self.export.keys.latest(it))
+            .filter(|it| it.is_in_force())
+    }
+
     /// Returns whether any revocation `is_dropped`.
     fn drop_carried(&mut self, is_dropped: impl Fn(&Grant, &Grants) -> bool) -> bool {
         let kept = self.carried.iter().filter(|it| !is_dropped(it, &self.export.keys));
@@ -135,6 +143,12 @@ impl Keyring {
         let known = self.known.borrow();
         let grant = known.export.keys.find(secret)?;
         (grant.kind == kind && !known.carried.covers(grant)).then(|| Arc::new(grant.clone()))
+    }
+
+    /// Whether `secret` is that of a [disputed](KnownKeys::disputed) key.
+    pub fn is_disputed(&self, secret: &str) -> bool {
+        let known = self.known.borrow();
+        known.export.keys.find(secret).is_some_and(|grant| known.carried.covers(grant))
     }
 
     /// Whether it has heard of `secret`, even if only of its revocation.

@@ -2,6 +2,7 @@
 
 mod history_file;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -172,9 +173,16 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
 /// Copies the keys to `folder` as they change. After a restart, the gateway then knows which operators may
 /// view the status in an outage, and which keys were revoked.
 async fn record_keys(keys: Keyring, mut recorded: KnownKeys, folder: Folder) {
-    let mut known = keys.subscribe();
+    let (mut known, mut named) = (keys.subscribe(), BTreeSet::new());
     loop {
         let now = known.borrow_and_update().clone();
+        for grant in now.disputed().filter(|grant| named.insert(grant.caller())) {
+            tracing::warn!(
+                name = grant.name,
+                "the ledger has lost this key's revocation, so only this gateway refuses it; repeat or \
+                 decline the revocation with `draftmesh anchors choose`"
+            );
+        }
         if now.export.ledger.is_some() {
             let (before, folder) = (recorded.clone(), folder.clone());
             let write = move || folder.set_gateway_keys(&before, &now).map(|()| now);

@@ -244,3 +244,45 @@ async fn a_backup_from_an_outage_says_so_and_can_be_restored_as_a_secrets_folder
     let in_use = pilot.refusal(&format!("restore {} --secrets DIR --yes", saved.file())).await;
     assert!(in_use.contains("name a new folder"), "{in_use}");
 }
+
+/// Revokes `catalogue` at `server`, and returns a machine whose running gateway has heard of that. It dials only `server`.
+async fn gateway_that_saw_a_revocation(server: &Server) -> Server {
+    let mut machine = server.copy_of_secrets();
+    let (anchor, name) = (server.address(), &machine.name);
+    let start = format!("gateway --secrets DIR --anchors {anchor} --listen {name}:8443");
+    machine.gateway = machine.command(&start).spawn().ok();
+    server.run("secrets revoke DIR catalogue").await;
+    let revoked = || machine.secrets().gateway_keys().export.revocations().keys;
+    until(async || revoked().iter().any(|it| it.name == "catalogue")).await;
+    machine
+}
+
+#[tokio::test]
+async fn a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does_not_list_that_key()
+{
+    let lost = pilot().await;
+    let saved = Saved::from(&lost).await;
+    let _gateway = gateway_that_saw_a_revocation(&lost).await;
+    let (mut new, by_hand) = (replacement(lost).await, Server::bare());
+    let said = by_hand.run(&format!("restore {} --secrets DIR --yes", saved.file())).await;
+    let (revoked, working) = said.split_once("These will work").unwrap();
+    assert!(revoked.contains("catalogue") && !working.contains("catalogue"), "{said}");
+    assert!(by_hand.secrets().export().unwrap().keys.find(&saved.key).is_none());
+
+    new.invite(&(saved.as_pilot(&new) + " --yes"), &mut []).await;
+    let keys = new.run("secrets list DIR").await;
+    assert!(keys.contains("east") && !keys.contains("catalogue"), "{keys}");
+}
+
+#[tokio::test]
+async fn a_restore_hears_a_gateway_that_dials_only_another_server() {
+    let [first, second, third] = cluster("--stand-in").await;
+    let saved = Saved::from(&first).await;
+    let _gateway = gateway_that_saw_a_revocation(&third).await;
+    let names = [&first, &second, &third].map(|server| &*server.name).join(" ");
+    let mut first = replacement(first).await;
+    let mut others = [replacement(second).await, replacement(third).await];
+    first.invite(&format!("restore {} {names} --stand-in --yes", saved.file()), &mut others).await;
+    let keys = first.run("secrets list DIR").await;
+    assert!(keys.contains("east") && !keys.contains("catalogue"), "{keys}");
+}

@@ -122,9 +122,8 @@ async fn a_revocation_that_a_recovery_lacks_holds_beside_a_member_of_the_previou
     assert_eq!(recovered.serve(&rig, 3, &key()).await, 401, "the revoked key works again");
 }
 
-/// Bug 1063. The gateway starts with a revocation that its folder has from the lost cluster.
+/// The gateway was out of reach during the restore, and starts with a revocation from the lost cluster.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nothing says why the restored key is refused")]
 async fn a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key() {
     let operator = Grant::new("admin", Kind::OperatorKey, KeyLimits::default(), "operator-key");
     let known =

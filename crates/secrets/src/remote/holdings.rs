@@ -2,13 +2,15 @@
 
 use std::mem::take;
 
-use link::{Links, Purpose};
+use link::{Link, Links, Purpose};
 use protocol::export::{Reply, Request};
+use protocol::history::History;
 use protocol::holdings::{Holdings, Withdrawals};
-use protocol::keys::Grants;
+use protocol::keys::{Grant, Grants};
+use protocol::serving::{FromGateway, ToGateway};
 use protocol::{Address, StreamId};
 
-use super::{Connection, NoAnswer};
+use super::{Connection, NoAnswer, ask_each};
 
 /// The link version from which an anchor understands these requests.
 const FIRST_VERSION: u8 = 15;
@@ -48,11 +50,29 @@ pub async fn read_holdings(links: &Links, address: &Address) -> Result<Holdings,
     Ok(all)
 }
 
-/// The revocations that the anchor at `address` lacks, and that running gateways have told it of.
-pub async fn read_gateways(links: &Links, address: &Address) -> Result<Grants, NoAnswer> {
-    let Some(mut connection) = open(links, address).await? else { return Ok(Grants::default()) };
+/// The revocations that `anchors` lack, and that running gateways have told them of. Each gateway tells every
+/// anchor, so one that is silent is passed over.
+pub async fn read_gateways(links: &Links, anchors: &[Address]) -> Grants {
     let revoked = |reply| if let Reply::Revocations(it) = reply { Some(it) } else { None };
-    connection.ask(&Request::ReadGateways, revoked).await
+    let answers = ask_each(links, anchors, Request::ReadGateways, revoked).await;
+    Vec::from_iter(answers.into_iter().flat_map(Vec::from)).into()
+}
+
+/// Passes each list of revocations that the gateway on `link` reports to `note`, until the link ends. A gateway that
+/// is sent a history and no keys, and no status, reports all that it knows. One of release 0.2 cannot.
+pub async fn hear_gateway(link: Link, mut note: impl FnMut(Vec<Grant>)) {
+    let can_report = link.version() >= FIRST_VERSION;
+    let (mut news, mut requests) = link.split();
+    if can_report {
+        for message in [ToGateway::History(History::default()), ToGateway::Grants(Vec::new())] {
+            _ = news.send(&message).await;
+        }
+    }
+    while let Ok(request) = requests.recv().await {
+        if let FromGateway::Revocations(revoked) = request {
+            note(Vec::from_iter(revoked.iter().map(Grant::revoked)));
+        }
+    }
 }
 
 /// Returns once the ledger of the anchor at `address` has committed all of `withdrawals`.

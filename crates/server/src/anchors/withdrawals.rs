@@ -9,7 +9,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
 use link::Links;
 use protocol::holdings::{Fate, Holdings, PrivateChats, Withdrawals};
 use protocol::{Address, ClusterId, StreamId};
@@ -77,11 +76,9 @@ impl Order<'_> {
         folders.context("cannot read an anchor's revocations, so nothing was changed")
     }
 
-    /// The revocations that running gateways have told the anchors at `addresses` of. Each gateway tells
-    /// every anchor, so one that is silent is passed over.
+    /// The revocations that running gateways have told the anchors at `addresses` of.
     pub(super) async fn read_gateways(&self, addresses: &[Address]) -> Holdings {
-        let answers = join_all(addresses.iter().map(|it| read_gateways(self.links, it))).await;
-        let export = Export::of(answers.into_iter().flatten().flat_map(Vec::from));
+        let export = Export::of(Vec::from(read_gateways(self.links, addresses).await));
         Holdings { export, ..Holdings::default() }
     }
 

@@ -11,13 +11,16 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, ready, try_join_all};
 use futures::{StreamExt, stream};
 use link::{Identity, Links, Purpose, Tcp};
 use protocol::Address;
 use protocol::maintenance::Inspection;
 use replication::operator::caller_has_ledger;
-use secrets::Folder;
+use secrets::remote::hear_gateway;
+use secrets::{Folder, Grants};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::installation::LINK_PORT;
@@ -27,8 +30,8 @@ use crate::maintenance::Session;
 const LISTENING_TIME: Duration = Duration::from_millis(700);
 /// An anchor that is starting, or whose machine is busy, may miss a question or two.
 const ATTEMPTS: usize = 3;
-/// A running anchor dials each missing member several times within this.
-const CALLING_TIME: Duration = Duration::from_secs(2);
+/// A running anchor or gateway dials each missing member several times within this.
+pub(super) const CALLING_TIME: Duration = Duration::from_secs(2);
 const MAX_CALLERS: usize = 256;
 
 /// The address of every member of the cluster, or of its service, that `folder` knows.
@@ -110,48 +113,67 @@ pub(super) fn listen_addresses<'a>(
 }
 
 /// Fails if `check_is_lost` does, or if an anchor calls at one of those addresses in `own` that this machine has.
+/// Returns the revocations that gateways which called there have reported.
 pub(super) async fn ask_and_listen(
     identity: &Identity,
     own: &BTreeSet<Address>,
     check_is_lost: impl AsyncFn() -> Result<bool>,
-) -> Result<()> {
+) -> Result<Grants> {
     let listen = |empty_anchors_run| {
         try_join_all(
             own.iter().map(move |it| check_no_anchor_calls(identity, it, empty_anchors_run)),
         )
     };
     let (oldest_valid, empty_anchors_run) = (identity.oldest_valid(), check_is_lost().await?);
-    if let Err(call) = listen(empty_anchors_run).await {
-        // The caller may be an anchor of an earlier attempt, which was still starting when it was asked.
-        ensure!(!empty_anchors_run && check_is_lost().await?, call);
-        listen(true).await?;
-    }
-    check_met_no_revocation(identity, oldest_valid)
+    let reported = match listen(empty_anchors_run).await {
+        Ok(reported) => reported,
+        Err(call) => {
+            // The caller may be an anchor of an earlier attempt, which was still starting when it was asked.
+            ensure!(!empty_anchors_run && check_is_lost().await?, call);
+            listen(true).await?
+        }
+    };
+    check_met_no_revocation(identity, oldest_valid)?;
+    Ok(Vec::from_iter(reported.into_iter().flat_map(Vec::from)).into())
 }
 
 /// Fails if an anchor dials this server at `own`. That finds the servers which joined after a backup was
 /// made, and whose addresses were lost with this one's disk. If `empty_anchors_run`, those call too, and
-/// so only a caller that has a ledger counts.
+/// so only a caller that has a ledger counts. Returns the revocations that gateways have reported meanwhile.
 pub(super) async fn check_no_anchor_calls(
     identity: &Identity,
     own: &Address,
     empty_anchors_run: bool,
-) -> Result<()> {
+) -> Result<Grants> {
     let (links, oldest_valid) =
         (Links::new(Arc::new(Tcp), identity.clone()), identity.oldest_valid());
-    let Ok(incoming) = links.listen(own).await else { return Ok(()) };
+    let Ok(incoming) = links.listen(own).await else { return Ok(Grants::default()) };
+    let (reported, mut gateways) = (watch::Sender::new(Grants::default()), JoinSet::new());
+    let hear_if_gateway = |(purpose, link)| {
+        if purpose != Purpose::Gateway {
+            return ready(Some((purpose, link)));
+        }
+        let reported = reported.clone();
+        gateways.spawn(hear_gateway(link, move |it| reported.send_modify(|all| _ = all.merge(it))));
+        ready(None)
+    };
     let counts = async |(purpose, link)| {
         purpose == Purpose::Replication && (!empty_anchors_run || caller_has_ledger(link).await)
     };
     let callers = stream::unfold(incoming, async |mut it| Some((it.next().await, it)));
-    let called = callers.map(counts).buffer_unordered(MAX_CALLERS).any(async |it| it);
+    let called = callers
+        .filter_map(hear_if_gateway)
+        .map(counts)
+        .buffer_unordered(MAX_CALLERS)
+        .any(async |it| it);
     ensure!(
         timeout(CALLING_TIME, called).await.is_err(),
         "an anchor that the backup does not list is calling this server, and may have the ledger, so \
          nothing was changed. On a server that was added later, run `draftmesh anchors recover` if it \
          does not serve, and `draftmesh invite` for this one. If none has a ledger, stop them"
     );
-    check_met_no_revocation(identity, oldest_valid)
+    check_met_no_revocation(identity, oldest_valid)?;
+    Ok(reported.borrow().clone())
 }
 
 /// A node that has revoked our certificate hangs up without a word, but first shows its own. This fails if

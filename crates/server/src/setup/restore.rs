@@ -1,23 +1,24 @@
 //! `draftmesh restore`: founds a cluster from a backup, in place of one that is lost.
 //!
-//! It keeps whatever the machines' surviving secrets folders know, and never touches a ledger. So it can be
-//! interrupted and run again.
+//! It keeps whatever the machines' surviving secrets folders know, and the revocations that running gateways
+//! report. It never touches a ledger, so it can be interrupted and run again.
 
 mod guards;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use link::Links;
+use link::{Links, Tcp};
 use protocol::keys::KeyAction;
 use protocol::usage::latest_copies;
-use secrets::remote::{Reading, close_folders, pool_access_choices};
-use secrets::{Export, Folder, SavedUsage, is_later, write_private};
-use tokio::time::Instant;
+use secrets::remote::{Reading, close_folders, pool_access_choices, read_gateways};
+use secrets::{Export, Folder, Grants, SavedUsage, is_later, write_private};
+use tokio::time::{Instant, sleep};
 use toml::Table;
 
 pub(super) use self::guards::UNFINISHED;
@@ -103,8 +104,12 @@ impl Restore {
         // This machine has no settings, so it may have the address of any member.
         let own = old_cluster::listen_addresses(backup.anchors.iter().chain(&members));
         let check = async || check_cluster_is_lost(backup, &identity, &members).await;
-        old_cluster::ask_and_listen(&identity, &own, check).await?;
-        self.write_secrets(backup, &folder, self.agree(backup, &folder)?)?;
+        let mut reported = old_cluster::ask_and_listen(&identity, &own, check).await?;
+        // Where an anchor with an empty disk is running, the gateways have called that instead.
+        let anchors = Vec::from_iter(backup.anchors.iter().chain(&members).cloned());
+        let links = Links::new(Arc::new(Tcp), identity);
+        reported.merge(Vec::from(read_gateways(&links, &anchors).await));
+        self.write_secrets(backup, &folder, self.agree(backup, &folder, reported)?)?;
         println!(
             "Give every node a copy of {}, start them with new --data folders, and run `draftmesh \
              anchors found`.",
@@ -178,9 +183,9 @@ impl Restore {
         };
         let own =
             old_cluster::listen_address(&cluster.servers[0].name, cluster.inviting.listen.ip());
-        old_cluster::ask_and_listen(&identity, &[own].into(), &check).await?;
+        let reported = old_cluster::ask_and_listen(&identity, &[own].into(), &check).await?;
         named_files::report_differences(here, &backup.files, "the backup's");
-        let export = self.agree(backup, &folder)?;
+        let export = self.agree(backup, &folder, reported)?;
         cluster.prepare()?;
         // The question and the copying of the models may have taken minutes.
         check().await?;
@@ -189,6 +194,8 @@ impl Restore {
             unfinished.name.take_if(|_| !is_in_place);
             unfinished.write(here)?;
             self.write_secrets(backup, &folder, export.clone())?;
+        } else if !folder.export()?.covers(&export) {
+            folder.add_for_founding(export.clone())?;
         }
         // The settings come later, since they may start the services.
         named_files::write_missing(
@@ -222,8 +229,9 @@ impl Restore {
         }
     }
 
-    /// Says what would be restored, and returns that once the operator has agreed.
-    fn agree(&self, backup: &Backup, folder: &Folder) -> Result<Export> {
+    /// Says what would be restored, and returns that once the operator has agreed. `reported` are the gateways'
+    /// revocations.
+    fn agree(&self, backup: &Backup, folder: &Folder, mut reported: Grants) -> Result<Export> {
         let mut export = backup.export.clone();
         println!("{}", describe_age(backup, Timestamp::now()));
         if folder.exists() {
@@ -238,7 +246,9 @@ impl Restore {
                 );
             }
             export = Export::combine([export, surviving]);
+            reported.merge(Vec::from(folder.gateway_keys().carried));
         }
+        add_reported(&mut export, reported);
         for name in &self.revoke {
             let is_known = export.keys.iter().any(|grant| grant.name == *name);
             ensure!(is_known, "--revoke: no key or token is named {name:?}; nothing was changed");
@@ -283,16 +293,20 @@ impl Restore {
         };
         let folders = patiently(Instant::now() + LONGEST_SILENCE, closing).await;
         let folders = folders.context("cannot read a secrets folder; run this again")?;
-        let export =
+        let mut export =
             self.with_revocations(Export::combine([listed.clone()].into_iter().chain(folders)));
         // Before the question, so that another run can be given --revoke for a key that has just turned up.
-        self.cluster.inviting.installation.secrets().add_for_founding(export.clone())?;
+        let own = self.cluster.inviting.installation.secrets();
+        own.add_for_founding(export.clone())?;
+        // A gateway may know only the address of the machine that has started last.
+        sleep(old_cluster::CALLING_TIME).await;
+        add_reported(&mut export, read_gateways(links, &machines).await);
         if export.keys.in_force() != listed.keys.in_force() {
-            println!(
-                "Another machine's secrets folder has later changes, so this replaces the list above."
-            );
+            println!("Another machine has later changes, so this replaces the list above.");
             self.list_and_confirm(&export).context("no cluster was founded")?;
         }
+        // After the question, since a gateway faces the public, and only an operator may act on its word.
+        own.add_for_founding(export.clone())?;
         Ok(export)
     }
 
@@ -338,6 +352,14 @@ impl Restore {
         }
         lines.join("\n")
     }
+}
+
+/// Revokes the keys that gateways have `reported` as revoked, and names those that would have worked.
+fn add_reported(export: &mut Export, reported: Grants) {
+    for grant in export.keys.in_force().iter().filter(|it| reported.covers(&it.revoked())) {
+        println!("A gateway has seen this revoked since, so it stays revoked: {}", describe(grant));
+    }
+    export.keys.merge(Vec::from(reported));
 }
 
 fn describe_age(backup: &Backup, now: Timestamp) -> String {
