@@ -10,4 +10,4 @@ All cancellations that were not answered at once shared one queue, with a pause 
 Each makes its first 20 attempts by itself, as in release 0.2, and only then joins the queue. In Python that costs a thread for each meanwhile.
 
 ## Test
-Only the check's own script has shown it, and passes now. The project has no test of it.
+`a_cancellation_does_not_wait_behind_those_for_a_lost_cell`, for both languages. A lost cell's cancellation holds the queue up, and another must still get through a short cut.

@@ -403,6 +403,16 @@ async fn the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_
 }
 
 #[tokio::test]
+async fn a_cancellation_does_not_wait_behind_those_for_a_lost_cell() {
+    for (interpreter, script) in
+        [(PYTHON, "queued_cancellations.py"), ("node", "queued_cancellations.mjs")]
+    {
+        let is_cancelled = run(interpreter, script, Path::new("unused"), &Value::Null).await;
+        assert_eq!(is_cancelled, true, "{script}");
+    }
+}
+
+#[tokio::test]
 async fn a_task_that_is_cancelled_again_and_again_still_cancels_its_reply() {
     let got = run(PYTHON, "sdk_interrupted.py", Path::new("unused"), &Value::Null).await;
     assert_eq!(got, json!(["POST", "DELETE"]));
