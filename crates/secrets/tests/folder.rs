@@ -241,11 +241,45 @@ fn a_gateway_that_lags_removes_no_revocation_that_another_has_recorded_in_the_sa
     }
 }
 
-#[test]
-#[should_panic(expected = "it stopped for a copy of the ledger's keys")]
-fn a_gateway_starts_beside_corrupt_keys() {
+const CORRUPT_FILES: [&[u8]; 4] = [b"", b"{\"is_cl", &[0; 200], b"\x80\xff"];
+
+/// A folder whose gateway has recorded the revocation of its API key, and whose export was then replaced by `bytes`.
+fn corrupt_folder(bytes: &[u8]) -> (tempfile::TempDir, Folder, Export) {
     let (root, folder, _) = folder();
-    fs::write(root.path().join("keys.json"), b"\x80\xff").unwrap();
-    assert!(matches!(folder.export(), Err(Error::Damaged(..))));
-    assert!(folder.gateway_keys_at_start().is_ok(), "it stopped for a copy of the ledger's keys");
+    folder.edit(&KeyAction::Revoke(Kind::ApiKey.to_string())).unwrap();
+    let export = Export { ledger: Some(LedgerId::default()), ..folder.export().unwrap() };
+    let known = KnownKeys { export: export.clone(), ..KnownKeys::default() };
+    folder.set_gateway_keys(&KnownKeys::default(), &known).unwrap();
+    fs::write(root.path().join("keys.json"), bytes).unwrap();
+    (root, folder, export)
+}
+
+#[test]
+fn a_gateway_starts_beside_corrupt_keys() {
+    for (_root, folder, lost) in CORRUPT_FILES.map(corrupt_folder) {
+        assert!(matches!(folder.export(), Err(Error::Damaged(..))));
+        let with_no_operator =
+            KnownKeys { export: Export::default(), carried: lost.revocations().keys };
+        assert_eq!(folder.gateway_keys_at_start().unwrap(), with_no_operator);
+    }
+}
+
+#[test]
+fn corrupt_keys_stay_unknown_until_a_ledger_supplies_them() {
+    for (_root, folder, export) in CORRUPT_FILES.map(corrupt_folder) {
+        assert_eq!(folder.unless_corrupt(Folder::close).unwrap(), None);
+        assert!(folder.close().is_err() && folder.export_with_all_revocations().is_err());
+        assert!(folder.files_for_new_cluster(&[]).is_err());
+        folder.set_export(export.clone()).unwrap();
+        assert_eq!(folder.unless_corrupt(Folder::export).unwrap(), Some(export));
+    }
+}
+
+#[test]
+fn a_folder_with_corrupt_keys_keeps_its_gateways_revocations_for_a_founding() {
+    let (_other, offered, _) = folder();
+    for (_root, folder, lost) in CORRUPT_FILES.map(corrupt_folder) {
+        folder.fill(&offered.files().unwrap()).unwrap();
+        assert_eq!(folder.close().unwrap().revocations(), lost.revocations());
+    }
 }

@@ -217,7 +217,10 @@ pub(crate) fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
             retention: RETENTION,
             seed,
             found: seed < 3,
-            export: Export::of([key("key", Kind::ApiKey), key("operator", Kind::OperatorKey)]),
+            export: Some(Export::of([
+                key("key", Kind::ApiKey),
+                key("operator", Kind::OperatorKey),
+            ])),
             ..usual
         },
         listen: address(id),

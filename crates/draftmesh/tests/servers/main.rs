@@ -9,6 +9,7 @@ mod cell_models;
 mod cells;
 mod certificates;
 mod choices;
+mod corrupt_keys;
 mod embeddings;
 mod files;
 mod held_reply;

@@ -4,6 +4,7 @@
 //! follows the ledger.
 
 use std::fs;
+use std::path::Path;
 
 use link::Identity;
 use protocol::keys::{KeyAction, check_name};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
 };
-use crate::{Error, Export, Grant, KeyLimits, Kind, Role, is_later};
+use crate::{Error, Export, Grant, KeyLimits, Kind, Role, durable, is_later};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
@@ -45,6 +46,33 @@ impl Folder {
         let own = self.export()?;
         let ledger = own.ledger;
         Ok(Export { ledger, ..Export::combine([own, self.gateway_export().revocations()]) })
+    }
+
+    /// What `read` takes from the export, or `None` if its file is corrupt. That is for a node which can ask
+    /// a ledger instead. The file stays as it is until an anchor replaces it with a ledger's export, so that
+    /// no backup, founding or recovery takes keys that are unknown for none.
+    pub fn unless_corrupt<T>(
+        &self,
+        read: impl FnOnce(&Self) -> Result<T, Error>,
+    ) -> Result<Option<T>, Error> {
+        let is_own = |path: &Path| matches!(durable::is_made_by_group(path), Ok(false));
+        match read(self) {
+            Err(Error::Damaged(path, reason)) if path == self.0.join(EXPORT) && is_own(&path) => {
+                tracing::warn!(
+                    reason,
+                    "{} is corrupt, so the keys must come from the ledger",
+                    path.display()
+                );
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// All that can be saved from a folder which is about to be replaced: the export with all revocations,
+    /// or only the gateway's revocations if the export cannot be read.
+    pub fn salvaged_export(&self) -> Export {
+        self.export_with_all_revocations().unwrap_or_else(|_| self.gateway_export().revocations())
     }
 
     /// Whether a cluster has been founded from this folder or has used it, as far as the folder shows.
@@ -173,8 +201,7 @@ impl Folder {
     pub(super) fn adopt_export(&self, text: &str) -> Result<(), Error> {
         let mut stored = self.parse(EXPORT, text)?;
         if stored.export.ledger.is_none() {
-            let own = self.export_with_all_revocations().unwrap_or_default();
-            stored.export = Export::combine([stored.export, own]);
+            stored.export = Export::combine([stored.export, self.salvaged_export()]);
         }
         self.store(EXPORT, &stored)?;
         fs::remove_file(self.0.join(GATEWAY_EXPORT)).ok();

@@ -13,7 +13,11 @@ impl Folder {
         let KnownKeys { export, mut carried } = self.gateway_keys();
         // The first ledger that it follows may lack any of them.
         carried.merge(Vec::from(export.revocations().keys));
-        let mut operators = Export::combine([self.export()?, export]).keys.in_force();
+        // A corrupt file may have held the revocation of any operator key.
+        let Some(own) = self.unless_corrupt(Self::export)? else {
+            return Ok(KnownKeys { export: Export::default(), carried });
+        };
+        let mut operators = Export::combine([own, export]).keys.in_force();
         operators.retain(|grant| grant.kind == Kind::OperatorKey);
         Ok(KnownKeys { export: Export::of(operators), carried })
     }

@@ -122,7 +122,10 @@ impl Flags {
         // A lone anchor may be about to found its ledger from the folder.
         let old_keys = crate::upgrade::old_keys(&self.secrets).context("cannot use --secrets")?;
         let may_found = self.no_standby && old_keys.is_none();
-        let export = if may_found { secrets.close() } else { secrets.export() };
+        let stored = secrets.unless_corrupt(|it| {
+            Ok((if may_found { it.close()? } else { it.export()? }, it.is_restored()?))
+        });
+        let (export, is_restored) = stored.context("cannot use --secrets")?.unzip();
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = self.peer_listen.map(|it| format!("{host}:{}", it.port()));
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
@@ -131,8 +134,8 @@ impl Flags {
             site: self.site.clone().unwrap_or_default(),
             join,
             cluster,
-            export: export.context("cannot use --secrets")?,
-            is_restored: secrets.is_restored().context("cannot use --secrets")?,
+            export,
+            is_restored: is_restored.unwrap_or(true),
             old_keys,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),

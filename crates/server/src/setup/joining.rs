@@ -188,7 +188,7 @@ fn check_certificates(here: &Installation, offered: &Contents) -> Result<()> {
 /// A founding imports this server's keys, but a running ledger does not, and would overwrite them. It must
 /// not take them unasked, since a revoked operator key may have changed them on a ledger that was given up.
 fn check_keys(here: &Installation, offered: &Contents) -> Result<()> {
-    let own = keys::open(&here.secrets_path())?.export_with_all_revocations().unwrap_or_default();
+    let own = keys::open(&here.secrets_path())?.salvaged_export();
     // Within one cluster, a key goes missing only if an operator has agreed to lose it.
     let is_same_cluster = own.ledger.map(|it| it.cluster) == offered.cluster;
     let (mut revived, mut lost) = (Vec::new(), Vec::new());
