@@ -205,7 +205,7 @@ async fn node(
             today: || Today { day: Day(20_270_315), ..Today::default() },
             seed: SEEDS_PER_START * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
-            export: Export::of(grants().into_iter().filter(|_| group == 0)),
+            export: Some(Export::of(grants().into_iter().filter(|_| group == 0))),
             peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
@@ -270,6 +270,11 @@ pub(crate) fn host(id: u32) -> String {
     AnchorId(id).to_string()
 }
 
+/// Each node of one group with each of another, by their hosts.
+pub(crate) fn paths(one: u16, other: u16) -> impl Iterator<Item = (String, String)> {
+    nodes(one).flat_map(move |from| nodes(other).map(move |to| (host(from), host(to))))
+}
+
 pub(crate) fn addresses(group: u16) -> Vec<Address> {
     nodes(group).map(|id| format!("{}:7000", host(id))).collect()
 }
@@ -296,7 +301,7 @@ pub(crate) fn limited_key(at_once: u32) -> Grant {
 /// Adds an operator key whose secret is "op".
 pub(crate) fn with_operator(_: u16, settings: &mut Settings) {
     let operator = Grant::new("op", Kind::OperatorKey, KeyLimits::default(), "op");
-    settings.ledger.export.keys.merge([operator]);
+    settings.ledger.export.as_mut().unwrap().keys.merge([operator]);
 }
 
 /// What the first cell is founded with.
@@ -393,9 +398,7 @@ pub(crate) async fn operate_at(
 ) -> Result<ServiceStatus, CellsError> {
     let attempt = async {
         let link = links().dial(&addresses(directory)[0], Purpose::Directory).await?;
-        let (mut sender, mut receiver) = link.split();
-        sender.send(&request).await?;
-        receiver.recv().await
+        directory::operate(link, &request).await
     };
     attempt.await.unwrap_or(Err(CellsError::Unavailable))
 }
