@@ -42,6 +42,7 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
 }
 
 /// Whether the members of a folder's group can write in it.
+#[cfg_attr(not(unix), expect(unused_variables))]
 pub(crate) fn is_shared_with_group(folder: &Path) -> bool {
     #[cfg(unix)]
     return folder
