@@ -81,7 +81,14 @@ async fn look_after(cells: &CellLinks, id: CellId, cluster: ClusterId) {
 
 async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), Failure> {
     let (ledger, cell) = (&cells.ledger, &view.layout.cells[&id]);
-    let mut status = enrol(cells, id, &view).await?;
+    let mut status = rollback::check(cells, &cell.description).await?;
+    let was_on_its_own = status.copy.is_none();
+    if status
+        .copy
+        .is_none_or(|copy| (copy.generation, copy.cell) != (view.layout.directory.generation, id))
+    {
+        status = enrol(cells, id, &cell.description, was_on_its_own).await?;
+    }
     if status.description != cell.description {
         cells.change(DirectoryCommand::Describe(status.description.clone())).await?;
     }
@@ -91,7 +98,7 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
         taken @ Err(Failure::Directory(CellsError::NameTaken(_))) => taken,
         failure => return failure,
     };
-    if !view.imported.contains(&id) {
+    if was_on_its_own || !view.imported.contains(&id) {
         import(cells, id, &cell.description).await?;
     }
     let (layout, export) = (view.layout.revision, ledger.export().revision());
@@ -108,16 +115,23 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
 }
 
 /// Returns a cell's status, once it takes this generation's claims and no other's.
-async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<CellStatus, Failure> {
-    let (cell, generation) =
-        (&view.layout.cells[&id].description, view.layout.directory.generation);
-    let status = rollback::check(cells, cell).await?;
-    if status.copy.is_some_and(|copy| (copy.generation, copy.cell) == (generation, id)) {
-        return Ok(status);
-    }
+async fn enrol(
+    cells: &CellLinks,
+    id: CellId,
+    cell: &CellDescription,
+    is_on_its_own: bool,
+) -> Result<CellStatus, Failure> {
     // A cell that a recovery has taken back to before its enrolment has lost its fences too. The floor
     // must cover every claim that it can have fenced, even if this node has been replaced as leader.
     cells.ledger.catch_up().await.or(Err(Failure::Late))?;
+    // Such a cell may also have served on its own. Once it is enrolled nothing shows that, so the need to
+    // read it again is committed first, for whichever leader takes the next step.
+    if is_on_its_own
+        && cells.ledger.directory().imported.contains(&id)
+        && cells.ledger.version() >= 21
+    {
+        cells.change(DirectoryCommand::MarkUnread(id)).await?;
+    }
     let DirectoryView { layout, ancestors, next_claim: floor, .. } = cells.ledger.directory();
     cells.commit(cell, CellUpdate::Enrol { cell: id, ancestors, floor, layout }).await
 }

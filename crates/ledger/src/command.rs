@@ -189,6 +189,8 @@ pub enum DirectoryCommand {
     AtRevision(u64, Box<DirectoryCommand>),
     /// Takes in the generations that a cell's directories have replaced.
     ImportAncestors(Vec<u64>),
+    /// Has a cell read again, since it has lost its enrolment and may have served on its own.
+    MarkUnread(CellId),
 }
 
 /// A change to one lease.

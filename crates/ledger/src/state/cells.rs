@@ -240,6 +240,7 @@ impl Parts {
             DirectoryCommand::Describe(description) => _ = directory.describe(description),
             DirectoryCommand::Promote(cell) => directory.promote(cell),
             DirectoryCommand::ImportAncestors(earlier) => directory.import_ancestors(earlier),
+            DirectoryCommand::MarkUnread(cell) => directory.mark_unread(cell),
             DirectoryCommand::ImportLeases(report) => directory.import_leases(report),
             DirectoryCommand::ChangeLeases(changes) => {
                 directory.change_leases(changes, self.settings.grants());

@@ -238,6 +238,10 @@ impl Directory {
         Ok(())
     }
 
+    pub(super) fn mark_unread(&mut self, cell: CellId) {
+        self.imported.remove(&cell);
+    }
+
     /// Notes that a cell's records have been taken in. The `former` layout that it had may list cells
     /// which were added in a part of the log that a recovery has lost.
     pub(super) fn finish_import(&mut self, cell: CellId, former: Option<Layout>, version: u32) {
