@@ -5,6 +5,7 @@ mod cut_off;
 mod events;
 mod forgetting;
 mod leases;
+mod lost_changes;
 mod mixed_releases;
 mod model_names;
 mod one_key;

@@ -30,6 +30,8 @@ struct Heard {
     page: Arc<KnownPage>,
     /// An operator has since accepted a loss, in which this cluster may have shared.
     may_be_lost: bool,
+    /// The cluster has been a part of the service, so the gateway has taken in its keys and its page.
+    was_part: bool,
 }
 
 pub(crate) struct Shared {
@@ -170,7 +172,8 @@ impl Shared {
     }
 
     /// Takes in the latest keys and page that a cluster's serving anchors have. If that is its first word since
-    /// a loss was accepted, a service keeps only the keys and the page that one of its parts still has.
+    /// a loss was accepted, or if a part has left the service, the gateway keeps only the keys and the page that
+    /// some part still has. No revocation or later change could reach any others.
     pub(super) fn hear_copies(
         &self,
         cluster: Option<ClusterId>,
@@ -181,14 +184,23 @@ impl Shared {
         self.hear_page(cluster, page);
         let Some((status, keys)) = keys else { return };
         self.hear_keys(status, keys);
-        let now = Heard { keys: keys.clone(), page: page.clone(), may_be_lost: false };
-        if !heard.insert(cluster, now).is_some_and(|before| before.may_be_lost) {
+        let is_part = |cluster| self.has_joined(cluster) == Some(true);
+        let was_part = is_part(cluster) || heard.get(&cluster).is_some_and(|it| it.was_part);
+        let now = Heard { keys: keys.clone(), page: page.clone(), may_be_lost: false, was_part };
+        let follows_loss = heard.insert(cluster, now).is_some_and(|before| before.may_be_lost);
+        let has_lost_part =
+            is_part(cluster) && heard.iter().any(|(&other, it)| it.was_part && !is_part(other));
+        if !follows_loss && !has_lost_part {
             return;
         }
-        heard.retain(|cluster, _| self.has_joined(*cluster) == Some(true));
+        heard.retain(|&cluster, _| is_part(cluster));
         if let Some(latest) = heard.values().max_by_key(|it| it.page.settings.revision) {
             *lock(&self.page) = latest.page.clone();
-            let left = Vec::from_iter(heard.values().flat_map(|it| it.keys.iter().cloned()));
+            let mut left = Vec::from_iter(heard.values().flat_map(|it| it.keys.iter().cloned()));
+            // Only an operator who accepts a loss may have decided against a revocation.
+            if !follows_loss {
+                left.extend(self.keys.all().iter().filter(|it| !it.is_in_force()).cloned());
+            }
             self.keys.replace(self.keys.ledger(), &left.into());
         }
     }
