@@ -13,7 +13,9 @@ use protocol::export::{EmbeddingDigests, Reply, Request, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::{AccessChoice, Address, usage};
 
-pub use self::holdings::{accept_loss, hear_gateway, read_gateways, read_holdings, repeat};
+pub use self::holdings::{
+    accept_loss, hear_gateway, read_gateways, read_holdings, repeat, repeat_and_accept_loss,
+};
 use crate::Export;
 
 /// An anchor answers well within this time, even if it has no quorum.

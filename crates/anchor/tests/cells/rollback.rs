@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use protocol::CellId;
 use protocol::cells::Stage;
-use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
+use protocol::holdings::Withdrawals;
 use replication::DiskCopy;
-use secrets::remote::accept_loss;
+use secrets::remote::{accept_loss, repeat_and_accept_loss};
 use serde_json::json;
 use tokio::time::sleep;
 
 use crate::client::*;
-use crate::replacement::second_turn;
+use crate::replacement::{FORGET, second_turn};
 use crate::service::*;
 
 fn images(service: &Service) -> Vec<DiskCopy> {
@@ -85,6 +86,27 @@ fn a_rolled_back_directory_waits_for_the_operator_even_if_no_gateway_can_tell() 
         assert!(operate(resume).await.unwrap_err().to_string().contains("anchors choose"));
         choose().await;
         assert_is_remembered(0).await;
+    });
+}
+
+#[test]
+fn a_rollback_that_undid_a_revocation_is_accepted_although_a_cell_is_lost() {
+    let mut service = with_gateways(Service::apart());
+    let images = images(&service);
+    service.run(revoke(DIRECTORY)).unwrap();
+    service.run(async { sleep(Duration::from_secs(1)).await });
+    service.cut_power(nodes(1));
+    roll_back(&mut service, &images);
+    service.run(async {
+        eventually(async || (operate(FORGET).await == Err(CellsError::RolledBack)).then_some(()))
+            .await;
+        let revoked = vec![key().revoked()].into();
+        let withdrawals = Withdrawals { revoked, ..Withdrawals::default() };
+        let behind = repeat_and_accept_loss(&links(), &addresses(DIRECTORY)[0], &withdrawals).await;
+        assert_eq!(behind.expect("the loss is accepted"), [CellId(1)]);
+        insist(DIRECTORY, FORGET).await;
+        assert_eq!(Request::chat(0).insist(0).await.status, 401);
+        assert_eq!(operate(CellsRequest::List).await.unwrap().awaited, []);
     });
 }
 

@@ -6,9 +6,9 @@ use link::{Link, Links, Purpose};
 use protocol::export::{Reply, Request};
 use protocol::history::History;
 use protocol::holdings::{Holdings, Withdrawals};
-use protocol::keys::{Grant, Grants};
+use protocol::keys::{Grant, Grants, KeyRefusal};
 use protocol::serving::{FromGateway, ToGateway};
-use protocol::{Address, StreamId};
+use protocol::{Address, CellId, StreamId};
 
 use super::{Connection, NoAnswer, ask_each};
 
@@ -30,10 +30,14 @@ async fn require(links: &Links, address: &Address) -> Result<Connection, NoAnswe
     open(links, address).await?.ok_or(NoAnswer { address: address.clone(), reason })
 }
 
-async fn commit(connection: &mut Connection, request: Request) -> Result<(), NoAnswer> {
+/// Returns the cells that may lack a revocation which a directory has committed.
+async fn commit(connection: &mut Connection, request: Request) -> Result<Vec<CellId>, NoAnswer> {
     let changed = |reply| if let Reply::Changed(it) = reply { Some(it) } else { None };
-    let outcome = connection.ask(&request, changed).await?;
-    outcome.map_err(|it| NoAnswer { address: connection.address.clone(), reason: it.to_string() })
+    match connection.ask(&request, changed).await? {
+        Ok(()) => Ok(Vec::new()),
+        Err(KeyRefusal::Unconfirmed(cells)) => Ok(cells),
+        Err(it) => Err(NoAnswer { address: connection.address.clone(), reason: it.to_string() }),
+    }
 }
 
 /// All that the log of the anchor at `address` holds.
@@ -75,19 +79,20 @@ pub async fn hear_gateway(link: Link, mut note: impl FnMut(Vec<Grant>)) {
     }
 }
 
-/// Returns once the ledger of the anchor at `address` has committed all of `withdrawals`.
+/// Returns once the ledger of the anchor at `address` has committed all of `withdrawals`. If it is a
+/// directory's, the result lists the cells that have yet to confirm the revocations.
 pub async fn repeat(
     links: &Links,
     address: &Address,
     withdrawals: &Withdrawals,
-) -> Result<(), NoAnswer> {
+) -> Result<Vec<CellId>, NoAnswer> {
     if *withdrawals == Withdrawals::default() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let mut connection = require(links, address).await?;
     let mut keys = withdrawals.clone();
     let (chats, erased) = (take(&mut keys.private_chats), take(&mut keys.erased));
-    commit(&mut connection, Request::Repeat(keys.into())).await?;
+    let behind = commit(&mut connection, Request::Repeat(keys.into())).await?;
     for chats in Vec::from_iter(chats).chunks(RECORDS_PER_REQUEST) {
         let private_chats = chats.iter().copied().collect();
         let part = Withdrawals { private_chats, ..Withdrawals::default() };
@@ -98,12 +103,25 @@ pub async fn repeat(
             Withdrawals { erased: erased.iter().copied().collect(), ..Withdrawals::default() };
         commit(&mut connection, Request::Repeat(part.into())).await?;
     }
-    Ok(())
+    Ok(behind)
+}
+
+/// Has that ledger commit `withdrawals`, and then the operator's acceptance of what it has lost.
+///
+/// Cells that lack a revocation are returned and not awaited, since a directory that is rolled back can forget
+/// a lost cell only after the acceptance.
+pub async fn repeat_and_accept_loss(
+    links: &Links,
+    address: &Address,
+    withdrawals: &Withdrawals,
+) -> Result<Vec<CellId>, NoAnswer> {
+    let behind = repeat(links, address, withdrawals).await?;
+    accept_loss(links, address).await.map(|()| behind)
 }
 
 /// Has that ledger record that the operator accepts the loss of whatever it lacks. Beside an anchor of an
 /// earlier release there is nothing to record, since gateways then know of no history.
 pub async fn accept_loss(links: &Links, address: &Address) -> Result<(), NoAnswer> {
     let Some(mut connection) = open(links, address).await? else { return Ok(()) };
-    commit(&mut connection, Request::AcceptLoss).await
+    commit(&mut connection, Request::AcceptLoss).await.map(drop)
 }

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use link::Links;
+use protocol::cluster::names;
 use protocol::holdings::{Fate, Holdings, PrivateChats, Withdrawals};
 use protocol::{Address, ClusterId, StreamId};
-use secrets::remote::{accept_loss, read_folders, read_gateways, read_holdings, repeat};
+use secrets::remote::{read_folders, read_gateways, read_holdings, repeat, repeat_and_accept_loss};
 use secrets::{Export, Folder, Grant, Grants, Kind, write_private};
 use tokio::time::Instant;
 
@@ -130,18 +131,43 @@ impl Order<'_> {
         keeper: &Address,
         withdrawals: &Withdrawals,
     ) -> Result<()> {
-        let commit = async || {
-            repeat(self.links, keeper, withdrawals).await?;
-            Ok(accept_loss(self.links, keeper).await?)
-        };
-        patiently(Instant::now() + self.wait.max(LONGEST_SILENCE), commit).await.context(
+        let deadline = Instant::now() + self.wait.max(LONGEST_SILENCE);
+        let commit = async || Ok(repeat_and_accept_loss(self.links, keeper, withdrawals).await?);
+        let behind = patiently(deadline, commit).await.context(
             "the ledger is in place, but has not confirmed any revocations and erasures, and gateways may \
              refuse it; finish with `draftmesh anchors choose` and the number of one of its anchors",
         )?;
         match std::fs::remove_file(self.path_for(cluster)) {
             Err(error) if *withdrawals != Withdrawals::default() => Err(error.into()),
-            _ => Ok(()),
+            _ if behind.is_empty() => Ok(()),
+            _ => self.await_cells(keeper, &withdrawals.revoked, deadline).await,
         }
+    }
+
+    /// Returns once every cell of the directory at `keeper` has the revocations, or has been forgotten.
+    async fn await_cells(
+        &self,
+        keeper: &Address,
+        revoked: &Grants,
+        deadline: Instant,
+    ) -> Result<()> {
+        let revocations = Withdrawals { revoked: revoked.clone(), ..Withdrawals::default() };
+        let confirm = async || {
+            let behind = repeat(self.links, keeper, &revocations).await?;
+            ensure!(
+                behind.is_empty(),
+                "the revoked keys may still work in {}; start each, or if it is lost, run `draftmesh \
+                 cells forget` with its number",
+                names(&behind)
+            );
+            Ok(())
+        };
+        let Err(reason) = patiently(Instant::now() + LONGEST_SILENCE, confirm).await else {
+            return Ok(());
+        };
+        eprintln!("The loss is accepted. Still waiting: {reason}");
+        let outcome = patiently(deadline, confirm).await;
+        outcome.context("the directory has the revocations and will pass them on, but not every cell has them yet")
     }
 
     fn path_for(&self, cluster: ClusterId) -> PathBuf {
@@ -196,7 +222,7 @@ pub(super) fn print(place: &str, withdrawals: &Withdrawals) {
 pub(super) fn print_replies<'a>(heading: &str, ids: impl Iterator<Item = &'a StreamId>) {
     let ids = Vec::from_iter(ids);
     if !ids.is_empty() {
-        let first = protocol::cluster::names(&ids[..ids.len().min(LISTED_REPLIES)]);
+        let first = names(&ids[..ids.len().min(LISTED_REPLIES)]);
         let rest = if ids.len() > LISTED_REPLIES { ", ..." } else { "" };
         println!("  {heading}: {} ({first}{rest})", ids.len());
     }
