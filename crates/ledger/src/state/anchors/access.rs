@@ -130,6 +130,36 @@ mod tests {
         }
     }
 
+    /// Two cells, of which the first went from private to open while its ledger had no table yet.
+    fn after_an_edit_in_mid_upgrade() -> [AccessTable; 2] {
+        let [private, open] = [Privacy::Private, Privacy::Open]
+            .map(|level| AccessChoice { privacy: Some(level), weights: None });
+        let mut cells: [AccessTable; 2] = Default::default();
+        for choice in [private, open] {
+            let heard = [(ClusterId(0), choice.into())].into();
+            cells[1].merge(AccessNews { cells: heard, ..AccessNews::default() });
+        }
+        restart(&mut cells[0], open);
+        tell(&mut cells, 1, 0);
+        cells
+    }
+
+    /// Bug 1080.
+    #[test]
+    #[should_panic(expected = "the edit was lost")]
+    fn a_level_is_loosened_although_its_cell_was_edited_in_the_midst_of_an_upgrade() {
+        let levels = after_an_edit_in_mid_upgrade().map(|it| it.choice().privacy);
+        assert_eq!(levels, [None; 2], "the edit was lost");
+    }
+
+    #[test]
+    fn a_level_that_outlasted_an_edit_in_mid_upgrade_gives_way_to_the_next_edit() {
+        let mut cells = after_an_edit_in_mid_upgrade();
+        restart(&mut cells[0], AccessChoice::default());
+        tell(&mut cells, 0, 1);
+        assert_eq!(cells.map(|it| it.choice().privacy), [None; 2]);
+    }
+
     #[test]
     fn a_departed_anchors_choice_gives_way_only_in_a_setting_that_was_changed() {
         let levels = [None, Some(Privacy::Open), Some(Privacy::Trusted), Some(Privacy::Private)];
