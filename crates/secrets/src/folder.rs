@@ -10,7 +10,7 @@ mod removals;
 mod usage;
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{DirEntry, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -31,6 +31,8 @@ const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
 const EXPORT: &str = "keys.json";
+/// The name of every file that a gateway writes begins with this.
+const GATEWAY_PREFIX: &str = "gateway-";
 /// A gateway may not replace the anchor's files, so it keeps the keys that it has heard of in this one.
 const GATEWAY_EXPORT: &str = "gateway-keys.json";
 /// For the same reason, it keeps the layout that it has heard of in this one.
@@ -112,6 +114,15 @@ impl Folder {
     pub fn files(&self) -> Result<Vec<(String, String)>, Error> {
         let present = NODE_FILES.into_iter().filter(|name| self.0.join(name).exists());
         present.chain([AUTHORITY]).map(|name| Ok((name.into(), self.read_own(name)?))).collect()
+    }
+
+    /// Everything in the folder that must belong to the anchor's user. The gateway's records must stay its
+    /// own, since it can replace no other user's file in a sticky folder.
+    pub fn anchors_paths(&self) -> Result<Vec<PathBuf>, Error> {
+        let entries = self.0.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let mut entries = entries.map_err(|reason| Error::Read(self.0.clone(), reason))?;
+        entries.retain(|it| !it.file_name().to_string_lossy().starts_with(GATEWAY_PREFIX));
+        Ok(entries.iter().map(DirEntry::path).collect())
     }
 
     /// Whether a secrets folder has a file of this name.

@@ -146,14 +146,22 @@ impl Installation {
         run(Command::new("chgrp").arg("draftmesh").arg(self.file(name)))
     }
 
+    /// The commands that give the anchor's user all that root has written for it.
+    fn give_to_anchor(&self) -> Result<[Command; 2]> {
+        let [mut folder, mut trees] = ["chown"; 2].map(Command::new);
+        folder.arg("draftmesh:").arg(self.secrets_path());
+        trees.args(["-R", "draftmesh:"]).args([self.path(MODELS), self.data()]);
+        trees.args(self.secrets().anchors_paths()?);
+        Ok([folder, trees])
+    }
+
     /// Starts the services, now and at every boot.
     pub(super) fn start(&self) -> Result<()> {
         if self.no_systemd {
             return Ok(());
         }
         if self.root.is_none() {
-            let folders = [self.secrets_path(), self.path(MODELS), self.data()];
-            run(Command::new("chown").args(["-R", "draftmesh:"]).args(folders))?;
+            self.give_to_anchor()?.iter_mut().try_for_each(run)?;
             // The services must be able to read these files, whatever root's umask was.
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
         }
@@ -348,4 +356,33 @@ pub(super) fn founder_ids(settings: &Table) -> Vec<AnchorId> {
 
 fn founders(anchor: &Table) -> impl Iterator<Item = &str> {
     anchor.get("anchors").and_then(Value::as_array).into_iter().flatten().filter_map(Value::as_str)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+
+    #[test]
+    fn setting_a_server_up_again_gives_the_anchors_user_every_secret_but_the_gateways_records() {
+        let root = tempfile::tempdir().unwrap();
+        let here = Installation { root: Some(root.path().into()), no_systemd: false };
+        here.secrets().create(&["localhost".into()]).unwrap();
+        let records = ["gateway-history.json", "gateway-revocations.json", "gateway-keys.new"];
+        records.iter().for_each(|it| fs::write(here.secrets_path().join(it), "").unwrap());
+
+        let commands = here.give_to_anchor().unwrap();
+        let is_given = |path: &Path| {
+            commands.iter().any(|chown| {
+                let is_recursive = chown.get_args().any(|it| it == "-R");
+                chown.get_args().any(|it| path == it || is_recursive && path.starts_with(it))
+            })
+        };
+        assert!(is_given(&here.secrets_path()) && is_given(&here.data().join("server.pem")));
+        for file in here.secrets_path().read_dir().unwrap().map(|it| it.unwrap().path()) {
+            let is_record = records.iter().any(|name| file.ends_with(name));
+            assert_eq!(is_given(&file), !is_record, "{}", file.display());
+        }
+    }
 }
