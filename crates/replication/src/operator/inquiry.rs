@@ -60,7 +60,8 @@ pub enum Refusal {
     /// These anchors hold the same ledger as the one to be kept, and have gone on without some of its writes.
     #[error(
         "the ledger was rolled back on {}; to undo that, stop those anchors, put back their later \
-         disks or move their --data away, and start them again",
+         disks or move their --data away, and start them again. If most voters' disks are then empty, \
+         run `draftmesh anchors recover`",
         names(.0)
     )]
     RolledBack(Vec<AnchorId>),
