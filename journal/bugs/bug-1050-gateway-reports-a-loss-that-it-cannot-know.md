@@ -13,3 +13,6 @@
 **Test.** `a_gateway_that_has_missed_too_many_timelines_says_that_it_cannot_tell_and_what_to_do`.
 
 **What is still open.** The gateway does not serve again by itself, even if nothing was lost. `a_gateway_that_has_missed_too_many_timelines_serves_again_by_itself` shows that, and is expected to fail.
+
+No cure exists in a state of bounded size. The gateway may have left in any timeline, and a rollback to just before that one gives a history which differs only in the forgotten part. To tell the two apart, the ledger must keep something of every timeline that had a write.
+Dropping timelines with no write first would help only in an idle cluster, and a larger bound only moves the limit. Serving anyway would be a guess, and would hide a real rollback.

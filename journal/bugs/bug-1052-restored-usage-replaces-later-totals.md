@@ -11,6 +11,7 @@ Each timeline of a ledger's history now counts on a sheet of its own, and a time
 
 Each restart or election costs a sheet, of 160 bytes and a line for each key that is then used. A crash loop would fill the room and push out the oldest totals, so a day that has 32 sheets gets another only for an accepted loss.
 The bug therefore remains for one day's totals if an image is taken on such a day, or is restored with its memory and causes no election, and no operator accepts the rollback.
+No exact cure fits in bounded room. Any restart may be the rollback, so adding two copies needs the counts as they stood at every restart, which is a sheet for each. Taking the larger of each pair of counts would still be short, and would count a condensed sheet's use twice.
 A reply that was running in the image and ended in both copies counts twice, as it does after a recovery.
 
 ## Test

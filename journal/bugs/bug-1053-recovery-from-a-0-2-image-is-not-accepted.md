@@ -16,6 +16,10 @@ After a `recover` or `choose` in the middle of an ordinary upgrade, that costs o
 The steps wait in memory, since a disk that was rolled back would accept a loss that no operator has seen. If that node restarts first, gateways still refuse the ledger, and `status` asks for `choose`.
 They also refuse it for as long as an absent member holds the version back.
 
+Two cures were considered, and neither was built. Giving the steps to every member's memory does not help a recovery on one node, and each copy would be one more acceptance that might be committed late.
+The other is to commit a marker under version 20, as [bug 991](bug-991-choose-opens-a-private-chat.md) does, and to make the acceptance the first timeline of version 21, with an id that depends only on the marker. A rolled-back disk would then repeat the same acceptance, which gateways do not take for a new one.
+That looks sound, but a directory's steps and the records of private chats must be committed before the acceptance, and do not fit in such a marker. Until then the fault is safe: gateways give 503, and `status` names the command.
+
 ## Test
 `a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises` shows the fix.
 `a_loss_that_is_accepted_under_the_previous_version_is_announced_although_its_anchor_restarts` shows that a restart loses the steps, and is expected to fail. No test shows the wait for an absent member.
