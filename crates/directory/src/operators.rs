@@ -5,32 +5,59 @@ use std::slice::from_ref;
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
+use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::{
-    CellChange, CellsError, CellsRequest, SecretsOrigin, ServiceStatus,
+    CellChange, CellsError, CellsRequest, LostKeys, SecretsOrigin, ServiceStatus,
 };
-use protocol::cells::{LostClaims, Stage};
 use protocol::{Address, CellId, ClusterId};
+use serde::Serialize;
 
 use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
 use crate::{copies, hand_over, model_names};
 
+type Answer = Result<ServiceStatus, CellsError>;
+
+/// Sends an operator's request over a link to a node of the directory, and returns the answer.
+pub async fn operate(link: Link, request: &CellsRequest) -> Result<Answer, link::Error> {
+    if link.version() < LostKeys::FIRST_LINK_VERSION {
+        let (mut requests, mut answers) = link.split();
+        requests.send(request).await?;
+        return answers.recv().await;
+    }
+    let (mut requests, mut answers) = link.split::<_, Result<(ServiceStatus, LostKeys), _>>();
+    requests.send(request).await?;
+    Ok(answers.recv().await?.map(|(status, lost_keys)| ServiceStatus { lost_keys, ..status }))
+}
+
 /// Answers each request, until the link ends. `origin` is as for [`Directory::new`](crate::Directory::new).
 pub(crate) async fn serve(cells: &CurrentLinks, origin: SecretsOrigin, link: Link) {
+    let with_lost_keys = |mut status: ServiceStatus| {
+        let lost_keys = std::mem::take(&mut status.lost_keys);
+        (status, lost_keys)
+    };
+    match link.version() < LostKeys::FIRST_LINK_VERSION {
+        true => converse(cells, origin, link, |status| status).await,
+        false => converse(cells, origin, link, with_lost_keys).await,
+    }
+}
+
+async fn converse<Message: Serialize>(
+    cells: &CurrentLinks,
+    origin: SecretsOrigin,
+    link: Link,
+    message: impl Fn(ServiceStatus) -> Message,
+) {
     let version = link.version();
     let (mut answers, mut requests) = link.split();
     while let Ok(request) = requests.recv().await
-        && let answer =
-            answer(&cells.get(), origin, request).await.map_err(|it| it.for_link(version))
-        && answers.send(&answer).await.is_ok()
-    {}
+        && let answer = answer(&cells.get(), origin, request).await
+        && answers.send(&answer.map(&message).map_err(|it| it.for_link(version))).await.is_ok()
+    {
+    }
 }
 
-async fn answer(
-    cells: &CellLinks,
-    origin: SecretsOrigin,
-    request: CellsRequest,
-) -> Result<ServiceStatus, CellsError> {
+async fn answer(cells: &CellLinks, origin: SecretsOrigin, request: CellsRequest) -> Answer {
     if !cells.ledger.has_joined() || cells.ledger.catch_up().await.is_err() {
         return Err(CellsError::Unavailable);
     }
@@ -42,8 +69,7 @@ async fn answer(
         CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
         CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
         CellsRequest::ForgetAcceptingRepeats(cell) => {
-            hand_over::note(cells, cell, LostClaims::Accepted).await?;
-            change(cells, cell, CellChange::Forget).await?;
+            forget(cells, cell, CellChange::Forget, true).await?
         }
     }
     Ok(survey(cells, added, is_change).await)
@@ -55,10 +81,7 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
     let may_be_taker =
         view.layout.stage(cell) == Some(Stage::Joining) && view.imported.contains(&cell);
     if change == CellChange::Forget || change == CellChange::Remove && may_be_taker {
-        return hand_over::forget(cells, cell, change).await.map_err(|failure| match failure {
-            Failure::Directory(error) => error,
-            _ => CellsError::NotHandedOver(cell),
-        });
+        return forget(cells, cell, change, false).await;
     }
     if change == CellChange::Resume
         && let Some(listed) = view.layout.cells.get(&cell)
@@ -73,6 +96,18 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
         _ = promptly(model_names::settle(cells, cell, &listed.description)).await;
     }
     Ok(())
+}
+
+async fn forget(
+    cells: &CellLinks,
+    cell: CellId,
+    change: CellChange,
+    accepts_repeats: bool,
+) -> Result<(), CellsError> {
+    hand_over::forget(cells, cell, change, accepts_repeats).await.map_err(|failure| match failure {
+        Failure::Directory(error) => error,
+        _ => CellsError::NotHandedOver(cell),
+    })
 }
 
 /// The status of the cluster that `anchors` belong to. Those that answer must all be in the same one.
@@ -159,6 +194,7 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>, is_change: bool) ->
         added: added.and_then(|cluster| view.layout.cell_of(cluster)),
         awaited: view.unread,
         claims: view.claims,
+        lost_keys: cells.ledger.lost_keys(),
         layout: view.layout,
     }
 }
