@@ -18,4 +18,6 @@ Bug 726's two tests in `api/shutdown.rs`, whose streams must lack `Connection: c
 
 ## What is still open
 The two kinds of client under "Cost" get no notice that they obey, so one request of each can fail.
+No answer suits every client of the first kind. Node's `undici` can send the very same headers, and `Connection: close` would hide a cut from it, which is worse than one failed request.
+Resetting the connection at a cut would not show it either, since Node 20's source takes `ECONNRESET` for the end of such a body. For the second kind the headers have already been sent, and HTTP/1.1 has no later notice.
 `a_stopping_gateway_tells_a_client_that_only_looks_like_node_to_close_its_connection` shows the first kind, and is expected to fail.

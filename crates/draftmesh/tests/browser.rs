@@ -72,6 +72,11 @@ fn stop_and_private_hold_in_every_copy_of_a_chat() {
 }
 
 #[test]
+fn the_pages_work_beside_a_gateway_of_another_release() {
+    run("upgrade.test.js");
+}
+
+#[test]
 fn the_chat_page_serves_a_real_model_in_firefox() {
     run("firefox.test.js");
 }

@@ -1,10 +1,15 @@
-//! The chat page and the dashboard: plain files, built into the binary.
+//! The chat page and the dashboard, each of which is served as one document.
 //!
 //! They are the same for everyone. What they show of a chat or of the cluster, they fetch with a
 //! credential.
 
+mod bundle;
+mod document;
+mod files;
+mod previous_release;
+
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -16,6 +21,7 @@ use axum::{Json, Router};
 use secrets::Kind;
 use serde_json::json;
 
+use self::document::Document;
 use crate::openai::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
@@ -38,7 +44,7 @@ impl PageOptions {
 }
 
 fn built_in_languages() -> BTreeMap<String, BTreeMap<String, String>> {
-    serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages")
+    serde_json::from_str(files::LANGUAGES.1).expect("a test reads the built-in languages")
 }
 
 impl Default for PageOptions {
@@ -47,82 +53,44 @@ impl Default for PageOptions {
     }
 }
 
-macro_rules! ours {
-    ($($name:literal),*) => { [$(($name, include_str!(concat!("../pages/", $name)))),*] };
-}
+static CHAT: LazyLock<Document> = LazyLock::new(|| Document::assemble("chat/chat.html"));
+static DASHBOARD: LazyLock<Document> =
+    LazyLock::new(|| Document::assemble("dashboard/dashboard.html"));
 
-/// Includes a file that `build.rs` has put in the build's output folder.
-macro_rules! built {
-    ($($name:literal),*) => { [$(($name, include_str!(concat!(env!("OUT_DIR"), "/", $name)))),*] };
-}
-
-const ASSETS: &[(&str, &str)] = &ours![
-    "base.css",
-    "dom.js",
-    "icon.svg",
-    "chat/chat.css",
-    "chat/chat.js",
-    "chat/clipboard.js",
-    "chat/conversation.js",
-    "chat/decisions.js",
-    "chat/eraser.js",
-    "chat/idle.js",
-    "chat/markdown.js",
-    "chat/service.js",
-    "chat/settings.js",
-    "chat/status.js",
-    "chat/storage.js",
-    "chat/turns.js",
-    "dashboard/api.js",
-    "dashboard/cells.js",
-    "dashboard/charts.js",
-    "dashboard/dashboard.css",
-    "dashboard/dashboard.js",
-    "dashboard/format.js",
-    "dashboard/keys.js",
-    "dashboard/nodes.js",
-    "dashboard/page.js",
-    "dashboard/terminals.js",
-    "dashboard/usage.js"
-];
-const LIBRARIES: &[(&str, &str)] = &built!["marked.js", "dompurify.js", "uplot.js", "uplot.css"];
-const LANGUAGES: &str = include_str!(concat!(env!("OUT_DIR"), "/languages.json"));
-
-/// The pages' content security policy. It allows no inline script or style, and nothing from
-/// another origin. With `trusted-types`, the browser lets only DOMPurify turn a string into markup.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-    require-trusted-types-for 'script'; trusted-types dompurify";
+/// The content security policy of anything but a page.
+const RUN_NOTHING: &str = "default-src 'none'; frame-ancestors 'none'";
 
 pub(crate) fn router() -> Router<Arc<Gateway>> {
-    let pages = ["/", "/operator"]
-        .map(String::from)
-        .into_iter()
-        .zip(ours!["chat/chat.html", "dashboard/dashboard.html"]);
-    let assets = ASSETS.iter().chain(LIBRARIES).map(|&file| (format!("/assets/{}", file.0), file));
     let router = Router::new()
+        .route("/", get(async || page(&CHAT)))
+        .route("/operator", get(async || page(&DASHBOARD)))
         // The dashboard's links are relative, so it works only at the address with no slash.
         .route("/operator/", get(async || Redirect::permanent("../operator")))
+        .route("/assets/icon.svg", get(async || icon()))
         .route("/assets/logo", get(logo))
         .route("/assets/settings.json", get(settings));
-    pages.chain(assets).fold(router, |router, (path, (name, text))| {
-        router.route(&path, get(async move || (headers(content_type(name)), text)))
+    previous_release::assets().fold(router, |router, (name, text)| {
+        let content_type = match name.ends_with(".css") {
+            true => "text/css; charset=utf-8",
+            false => "text/javascript; charset=utf-8",
+        };
+        let serve = async move || (headers(content_type, RUN_NOTHING), text);
+        router.route(&format!("/assets/{name}"), get(serve))
     })
 }
 
-fn content_type(name: &str) -> &'static str {
-    match name.rsplit('.').next() {
-        Some("html") => "text/html; charset=utf-8",
-        Some("css") => "text/css; charset=utf-8",
-        Some("svg") => "image/svg+xml",
-        _ => "text/javascript; charset=utf-8",
-    }
+fn page(document: &'static Document) -> Response {
+    (headers("text/html; charset=utf-8", &document.policy), document.html.as_str()).into_response()
 }
 
-fn headers(content_type: &'static str) -> [(HeaderName, &'static str); 6] {
+fn icon() -> Response {
+    (headers("image/svg+xml", RUN_NOTHING), files::text("icon.svg")).into_response()
+}
+
+fn headers(content_type: &'static str, policy: &'static str) -> [(HeaderName, &'static str); 6] {
     [
         (header::CONTENT_TYPE, content_type),
-        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::CONTENT_SECURITY_POLICY, policy),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::REFERRER_POLICY, "no-referrer"),
         // If the browser looked up the host of a link in a reply, that host would learn something
@@ -146,10 +114,10 @@ async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
     let (status, known) = latest_page(&gateway).await;
     let page = &known.settings;
     match page.logo_type() {
-        Some(content_type) => (status, headers(content_type), page.logo.clone()).into_response(),
-        None => {
-            (status, headers("image/svg+xml"), include_str!("../pages/icon.svg")).into_response()
+        Some(content_type) => {
+            (status, headers(content_type, RUN_NOTHING), page.logo.clone()).into_response()
         }
+        None => (status, icon()).into_response(),
     }
 }
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { Cluster, assertAccessible, draftmesh, launch, newPage, until } from "./rig.js";
+import { Cluster, assertAccessible, draftmesh, launch, newPage, stopAll, until } from "./rig.js";
 
 let cluster, browser;
 before(async () => {
@@ -10,7 +10,7 @@ before(async () => {
     launch(),
   ]);
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 test("the dashboard shows the whole service, any one cell, and the loss of a cell", async (t) => {
   const page = await newPage(t, browser);

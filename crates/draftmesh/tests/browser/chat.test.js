@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron, letters } from "./patron.js";
-import { Cluster, assertAccessible, launch, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, stopAll, until } from "./rig.js";
 
 /** Several seconds of writing, so that a fault lands in the middle. Each test checks that it did. */
 const LONG = 400;
@@ -10,7 +10,7 @@ const ENDLESS = 7000;
 
 let cluster, browser;
 before(async () => ([cluster, browser] = await Promise.all([Cluster.start(), launch()])));
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 const arrive = (test, tokens, options) =>
   Patron.arrive(test, { cluster, browser, tokens, ...options });

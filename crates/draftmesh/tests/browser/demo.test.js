@@ -5,11 +5,20 @@ import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { Cluster, assertAccessible, launch, newPage, oracle, smallModel, until } from "./rig.js";
+import {
+  Cluster,
+  assertAccessible,
+  launch,
+  newPage,
+  oracle,
+  smallModel,
+  stopAll,
+  until,
+} from "./rig.js";
 
 let cluster, browser;
 before(async () => ([cluster, browser] = await Promise.all([Cluster.start(), launch()])));
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 const isAlive = (name) =>
   fetch(cluster.node(name).metrics).then(

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Patron } from "./patron.js";
-import { Cluster, launch, until } from "./rig.js";
+import { Cluster, launch, stopAll, until } from "./rig.js";
 
 const OUTAGE_MS = 1000 * (process.env.OUTAGE_S ?? 0);
 
@@ -12,7 +12,7 @@ let cluster, browser;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start("--cells=2"), launch()]);
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 test("a chat goes on, through reloads, while the directory is down and after it is back", async (t) => {
   const arrive = () => Patron.arrive(t, { cluster, browser, tokens: 300 });

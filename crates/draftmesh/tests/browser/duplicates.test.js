@@ -4,13 +4,13 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, launch, until } from "./rig.js";
+import { Cluster, launch, stopAll, until } from "./rig.js";
 
 let cluster, browser;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start(), launch()]);
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 /**
  * Two tabs that wait for the second token of one open reply, which never comes, and the privacy level

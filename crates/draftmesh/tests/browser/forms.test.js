@@ -4,13 +4,13 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Patron } from "./patron.js";
-import { Cluster, assertAccessible, draftmesh, launch, newPage, until } from "./rig.js";
+import { Cluster, assertAccessible, draftmesh, launch, newPage, stopAll, until } from "./rig.js";
 
 let cluster, browser;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start("--fleet=none"), launch()]);
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 async function signIn(test, path = "/operator") {
   const page = await newPage(test, browser);

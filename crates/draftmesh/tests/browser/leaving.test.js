@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Patron } from "./patron.js";
-import { Cluster, launch, until } from "./rig.js";
+import { Cluster, launch, stopAll, until } from "./rig.js";
 
 const IDLE_MS = 300_000;
 
@@ -12,7 +12,7 @@ let cluster, browser;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start("--fleet=none"), launch()]);
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 /** A patron who has had one reply. The page has no permissions that a browser would ask about. */
 async function chat(test, options) {

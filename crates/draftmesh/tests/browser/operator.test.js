@@ -9,6 +9,7 @@ import {
   freeAddress,
   launch,
   newPage,
+  stopAll,
   until,
 } from "./rig.js";
 
@@ -25,7 +26,7 @@ before(async () => {
     ignore_eos: true,
   }));
 });
-after(() => (stopLoad(), Promise.all([cluster.stop(), browser.close()])));
+after(() => (stopLoad?.(), stopAll()));
 
 const status = (...flags) => draftmesh(["status", "--data", cluster.data, ...flags]);
 

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, assertAccessible, launch, newPage, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, newPage, stopAll, until } from "./rig.js";
 
 const SYSTEM_PROMPT = { role: "system", content: "The library closes at eight." };
 const PHONE = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
@@ -29,7 +29,7 @@ before(async () => {
     system_prompt: SYSTEM_PROMPT.content,
   });
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 const arrive = (test, tokens, options) =>
   Patron.arrive(test, { cluster, browser, tokens, ...options });

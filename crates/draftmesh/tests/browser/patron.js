@@ -62,8 +62,8 @@ export class Patron {
     const { body } = this.asked.at(-1);
     const right = oracle({ ...body, messages: [...opening, ...body.messages] });
     assert.equal(await this.reply(), right);
-    const drawsExactly = async (markdown) => {
-      const { render } = await import("/assets/chat/markdown.js");
+    const drawsExactly = (markdown) => {
+      const { render } = globalThis.modules["chat/markdown.js"];
       const [shown, due] = [
         [...document.querySelectorAll(".reply")].at(-1).children,
         render(markdown),

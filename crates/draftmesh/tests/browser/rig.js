@@ -41,12 +41,19 @@ export async function freeAddress() {
   return `127.0.0.1:${port}`;
 }
 
+/** How to stop each cluster and browser that has been asked for, even if it has yet to start. */
+const stops = [];
+
+/** Every test file ends with this, since a cluster or a browser that is left keeps Node running. */
+export const stopAll = () => Promise.all(stops.splice(0).map((stop) => stop()));
+
 export class Cluster {
   data = mkdtempSync(join(tmpdir(), "draftmesh-"));
   children = [];
 
   static async start(...flags) {
     const cluster = new Cluster();
+    stops.push(() => cluster.stop());
     const up = ["up", "--listen=127.0.0.1:0", "--pacing=sleep", "--data", cluster.data, ...flags];
     const { stdout } = cluster.spawn([PROGRAM, ...up], "pipe");
     cluster.greeting = "";
@@ -147,7 +154,7 @@ export class Cluster {
   async stop() {
     const running = this.children.filter((child) => child.exitCode === null && !child.signalCode);
     await Promise.all(running.map((child) => (child.kill("SIGTERM"), once(child, "exit"))));
-    rmSync(this.data, { recursive: true });
+    rmSync(this.data, { recursive: true, force: true });
   }
 }
 
@@ -168,7 +175,9 @@ export function findBrowser(name, variable) {
 
 export function launch() {
   const executablePath = findBrowser("chromium", "CHROMIUM");
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  const launched = chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  stops.push(async () => (await launched).close());
+  return launched;
 }
 
 /** A tab of its own for a test, which fails if the page throws or breaks its security policy. */

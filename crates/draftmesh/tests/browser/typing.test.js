@@ -4,16 +4,19 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, assertAccessible, launch, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, stopAll, until } from "./rig.js";
 
 const TOO_LONG = "📚".repeat(7000);
 const WARNING = "Sending will replace that question";
+
+/** Without its query, a stopping gateway would take the page for a load balancer to wait for. */
+const HEALTH = /\/health\?by=client$/;
 
 let cluster, browser;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start("--fleet=none"), launch()]);
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 const arrive = (test, tokens, options) =>
   Patron.arrive(test, { cluster, browser, tokens, ...options });
@@ -200,7 +203,7 @@ test("a reply says Reconnecting while the anchors have no quorum, and then goes 
 test("a wait for the first token is Reconnecting only if no anchor serves", async (t) => {
   const patron = await arrive(t, 10);
   const outage = { status: 503, json: { error: { code: "service_unavailable" } } };
-  await patron.page.route("**/health", (route) => route.fulfill(outage));
+  await patron.page.route(HEALTH, (route) => route.fulfill(outage));
   await patron.page.evaluate(() => {
     const ping = (stream) => stream.enqueue(new TextEncoder().encode(": ping\n"));
     const start = (stream) => void setInterval(ping, 100, stream);
@@ -210,7 +213,7 @@ test("a wait for the first token is Reconnecting only if no anchor serves", asyn
   });
   await patron.ask("Hello");
   await patron.sees("Reconnecting");
-  await patron.page.route("**/health", (route) => route.fulfill({ json: { status: "ok" } }));
+  await patron.page.route(HEALTH, (route) => route.fulfill({ json: { status: "ok" } }));
   await patron.page.getByText("Reconnecting").waitFor({ state: "hidden" });
 });
 
@@ -218,8 +221,8 @@ test("a button stays under the pointer while a reply grows, and the page then ca
   const patron = await arrive(t, 200, { viewport: { width: 360, height: 600 } });
   await patron.ask("First");
   await patron.hasEnded();
-  const moves = await patron.page.evaluate(async () => {
-    const { keepingUp } = await import("/assets/chat/turns.js");
+  const moves = await patron.page.evaluate(() => {
+    const { keepingUp } = globalThis.modules["chat/turns.js"];
     const button = document.querySelector("[data-action=copy]");
     const moveAfter = (type) => {
       button.dispatchEvent(new PointerEvent(type, { bubbles: true }));

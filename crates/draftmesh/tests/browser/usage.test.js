@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 
-import { Cluster, assertAccessible, draftmesh, launch, newPage, until } from "./rig.js";
+import { Cluster, assertAccessible, draftmesh, launch, newPage, stopAll, until } from "./rig.js";
 
 const NAMES = ["<img src=x onerror=alert(1)>", "=1+1"];
 
@@ -20,7 +20,7 @@ before(async () => {
     });
   }
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 async function post(path, key, body) {
   const request = {

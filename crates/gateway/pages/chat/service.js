@@ -30,9 +30,10 @@ export async function accepts(credential) {
   return answer?.status !== 401;
 }
 
-function askHealth(query = "") {
+/** Without its query, a stopping gateway would take this for a load balancer's check. */
+function askHealth() {
   const request = { cache: "no-store", signal: AbortSignal.timeout(HEALTH_MS) };
-  return fetch(`health${query}`, request).catch(() => null);
+  return fetch("health?by=client", request).catch(() => null);
 }
 
 /** False only if the gateway says that no anchor is serving. */
@@ -45,7 +46,7 @@ async function isServing() {
 
 /** Whether a new connection might be served. The present one may be the last to a gateway that is stopping. */
 async function mayReconnect() {
-  const answer = await askHealth("?by=client");
+  const answer = await askHealth();
   return answer !== null && answer.status < 500;
 }
 

@@ -1,6 +1,7 @@
 // The operator's settings, and the page's texts in the browser's language.
 
 import { sleep } from "../dom.js";
+import { default as builtIn } from "../languages.json";
 
 /** `sampling`, `erase_after_s`, `has_peers`, `is_stand_in`, and `privacy`: the least that a chat is given. */
 export const settings = {};
@@ -37,7 +38,8 @@ function translate({ languages, name, greeting }) {
     .flatMap((tag) => [tag, tag.split("-")[0]])
     .map((tag) => tag.toLowerCase());
   const language = wanted.find((tag) => languages[tag]) ?? "en";
-  texts = { ...languages.en, ...languages[language] };
+  // The settings may come from a gateway of another release, which lacks some of this page's texts.
+  texts = { ...builtIn.en, ...languages.en, ...builtIn[language], ...languages[language] };
   // The operator may have written in a language that the browser prefers to the page's.
   const tags = [...wanted, language];
   const preferred = tags.slice(0, tags.indexOf(language) + 1);

@@ -22,7 +22,7 @@ export function shown(name) {
 
 function revokeButton({ id, name, kind }) {
   if (!kind) return "";
-  const made = button("action", "Revoke", { id, name, kind });
+  const made = button("action", "Revoke", { id: id ?? "", name, kind });
   made.ariaLabel = `Revoke ${shown(name)}`;
   return made;
 }
@@ -126,9 +126,9 @@ onSubmit("add", async () => {
 });
 
 // The name goes in the query, because a browser would take "." or ".." out of a path.
-// The id spares a later key of the same name.
+// The id spares a later key of the same name. A gateway of release 0.2.0 lists none.
 onSubmit("revoke", () => {
   const { name, id } = revoking.dataset;
-  return submit(revoking, "DELETE", `keys?${new URLSearchParams({ name, id })}`);
+  return submit(revoking, "DELETE", `keys?${new URLSearchParams(id ? { name, id } : { name })}`);
 });
 added.addEventListener("close", () => (byId("secret").value = ""));

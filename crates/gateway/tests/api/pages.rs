@@ -1,9 +1,13 @@
 //! Patrons, the operator, and the files of their pages.
 
+use std::collections::BTreeSet;
+
 use protocol::page::Page;
 use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
 use protocol::serving::{FromGateway, Refusal, ToGateway};
 use protocol::{AnchorId, Privacy};
+use regex::Regex;
+use ring::digest::{SHA256, digest};
 use serde_json::{Value, json};
 
 use crate::rig::{Rig, opened};
@@ -170,15 +174,40 @@ async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
     assert_eq!(overview.await["peers"][0]["name"], "é?[2J???x");
 }
 
-/// Behind a balancer, a gateway of 0.2.0 would answer this address with a module of its own.
+/// Behind a balancer, a gateway of another release could answer any further request.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the page could get modules of two releases")]
-async fn a_pages_modules_have_addresses_that_no_other_release_uses() {
+async fn a_page_links_to_no_script_or_style_sheet() {
     let rig = Rig::start().await;
-    let page = rig.get("/").await.chunk().await.unwrap();
-    let page = String::from_utf8_lossy(&page);
-    assert!(
-        !page.contains(r#""assets/chat/chat.js""#),
-        "the page could get modules of two releases"
-    );
+    let address =
+        Regex::new(r#"(?m)^ *<(?:script|link|img)\b[^>]* (?:src|href)="([^"]*)""#).unwrap();
+    for (path, image) in [("/", "assets/logo"), ("/operator", "assets/icon.svg")] {
+        let response = rig.get(path).await;
+        let policy = response.headers["content-security-policy"].to_str().unwrap().to_owned();
+        let page = String::from_utf8(response.bytes().await.to_vec()).unwrap();
+        let linked: BTreeSet<_> = address.captures_iter(&page).map(|it| it[1].to_owned()).collect();
+        assert!(linked.iter().eq([image]), "{path} links to {linked:?}");
+        // The policy also keeps a script from importing another.
+        for directive in policy.split("; ").filter(|it| it.starts_with('s')) {
+            let mut sources = directive.split(' ').skip(1);
+            assert!(sources.all(|it| it.starts_with("'sha256-")), "{directive}");
+        }
+    }
+}
+
+/// If this fails, put the file as it was into `pages/0.2.0`, and list it in `previous_release.rs`.
+#[tokio::test(start_paused = true)]
+async fn a_page_of_the_previous_release_gets_its_own_files() {
+    let rig = Rig::start().await;
+    // `sha256sum` wrote this list in the pages' folder of release 0.2.0.
+    for line in include_str!("pages-0.2.0.sha256").lines() {
+        let (expected, name) = line.split_once("  ").unwrap();
+        let file = match name {
+            // This stands for the libraries, which are empty in a build without npm.
+            "package-lock.json" => include_bytes!("../../pages/package-lock.json")[..].into(),
+            _ => rig.get(&format!("/assets/{name}")).await.bytes().await,
+        };
+        let hash = digest(&SHA256, &file);
+        let hash: String = hash.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
+        assert_eq!(hash, expected, "{name} is not as in 0.2.0");
+    }
 }

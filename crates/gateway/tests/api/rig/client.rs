@@ -51,8 +51,12 @@ pub(crate) async fn send(io: Box<dyn Io>, request: Request<Full<Bytes>>) -> Resp
 }
 
 impl Response {
+    pub(crate) async fn bytes(self) -> Bytes {
+        self.body.collect().await.unwrap().to_bytes()
+    }
+
     pub(crate) async fn json(self) -> Value {
-        serde_json::from_slice(&self.body.collect().await.unwrap().to_bytes()).unwrap()
+        serde_json::from_slice(&self.bytes().await).unwrap()
     }
 
     /// The status, and the field that the error names.

@@ -1,0 +1,318 @@
+// The chat page: what the patron does, and what they see and hear.
+
+import { byId, element, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
+import { copy, emptyClipboardAt, rescheduleClipboard, watchClipboard } from "./clipboard.js";
+import { Conversation, endVisit } from "./conversation.js";
+import { eraser } from "./eraser.js";
+import { watchForIdleness } from "./idle.js";
+import { accepts, follow } from "./service.js";
+import { loadSettings, say, settings } from "./settings.js";
+import { setStatus } from "./status.js";
+import {
+  drawLastReply,
+  drawTurns,
+  keepingUp,
+  lastReply,
+  noteOn,
+  rememberFold,
+  scrollToEnd,
+} from "./turns.js";
+
+/** How often an empty chat asks whether the cluster has peers by now. */
+const SETTINGS_EVERY_MS = 60_000;
+/** If a first question of this many characters does not fit, the system prompt is to blame. */
+const SHORT_QUESTION = 100;
+
+let question = byId("question");
+const spoken = byId("spoken");
+let chat = Conversation.restore();
+/** Stops the reply that is being written. */
+let writing = new AbortController();
+
+function draw() {
+  drawTurns(chat.turns, chat.edited);
+  drawBox();
+  byId("stand-in").hidden = !settings.is_stand_in;
+  byId("welcome").hidden = chat.turns.length > 0 || !byId("sign-in").hidden;
+  drawControls();
+  scrollToEnd();
+}
+
+function drawBox() {
+  if (question.value !== chat.typed) question.value = chat.typed;
+  setStatus({ warning: chat.edit && "editing" });
+}
+
+function drawControls() {
+  const isWriting = Boolean(chat.unfinished);
+  const hadFocus = [byId("send"), byId("stop")].includes(document.activeElement);
+  byId("send").hidden = isWriting;
+  byId("stop").hidden = !isWriting;
+  // Move the focus to the conversation and not to Stop, where a second press of Enter would end the
+  // reply.
+  if (hadFocus) byId("scroller").focus({ preventScroll: true });
+
+  const [lead, why] = whoCanRead();
+  byId("privacy").hidden = clusterPrivacy() === "private" && lead === "readers_none";
+  byId("privacy").classList.toggle("on", chat.private);
+  byId("private").ariaChecked = byId("private").ariaDisabled = chat.private;
+  byId("readers").replaceChildren(say(lead), element("span", "why", why ? ` ${say(why)}` : ""));
+}
+
+/** With no peers the page says nothing of them, so none that joins later may read this chat. */
+const clusterPrivacy = () => (settings.has_peers ? settings.privacy : "private");
+
+/** The request asks for this level too, so the notice is true even if the cluster's has changed. */
+const privacy = () => (chat.private ? "private" : clusterPrivacy());
+
+function whoCanRead() {
+  if (privacy() !== "private") return [`readers_${privacy()}`, "readers_why"];
+  return chat.mayHaveBeenRead ? ["readers_earlier"] : ["readers_none", "readers_none_why"];
+}
+
+function putOffErasure() {
+  chat.expires = Date.now() + 1000 * settings.erase_after_s;
+  if (chat.wasCopied) rescheduleClipboard(chat.expires);
+  chat.save();
+}
+
+function noteCopy() {
+  chat.wasCopied = true;
+  putOffErasure();
+  emptyClipboardAt(chat.expires);
+}
+
+async function write(turn, { isNew = false } = {}) {
+  const { signal } = (writing = new AbortController());
+  const tokens = follow({
+    credential: chat.credential,
+    body: chat.request(turn),
+    key: turn.keys.at(-1),
+    seen: turn.seen,
+    isRepeat: turn.isRepeat,
+    isUnused: isNew,
+    shown: () => turn.reply,
+    shownReasoning: () => turn.reasoning,
+    newKey: (options) => chat.newKey(turn, options),
+    onTrouble: (trouble) => setStatus({ trouble }),
+    signal,
+  });
+  let frame = null;
+  const drawOnce = () => {
+    frame = null;
+    if (!signal.aborted && !turn.end) keepingUp(() => drawLastReply(turn));
+  };
+  setText(spoken, say("writing"));
+  try {
+    for await (const token of tokens) {
+      if (signal.aborted) return;
+      chat.dropReplaced();
+      turn.reasoning += token.reasoning;
+      turn.reply += token.text;
+      [turn.seen, turn.isRepeat] = [token.id, false];
+      if (frame === null) frame = requestAnimationFrame(drawOnce);
+      turn.end = token.finish ?? null;
+      putOffErasure();
+    }
+    if (!signal.aborted) finish(turn, turn.end);
+  } catch (error) {
+    if (signal.aborted) return;
+    if (error.status === 401) askForKey();
+    if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(turn));
+    else giveUp(turn, "refused");
+  }
+}
+
+const isTooLong = ({ status, code, param }) =>
+  status === 413 || (code === "context_length_exceeded" && param === "messages");
+
+/** Asks the patron to shorten a question only if that could help. */
+function adviceOnLength(turn) {
+  const isFirst = turn === chat.turns[0];
+  if (isFirst && (turn.origin === "button" || turn.question.length <= SHORT_QUESTION))
+    return "refused";
+  if (turn.origin === "button") return "chat_full";
+  return isFirst ? "question_too_long" : "chat_too_long";
+}
+
+/** Ends a turn whose reply is not whole. It replaces no others unless some of the reply came. */
+function giveUp(turn, end) {
+  turn.end = end;
+  if (chat.replaced.length) return takeBack(end);
+  // Hanging up is not enough: the stream would run to its end, waiting to be resumed.
+  eraser.add(chat.credential, [turn]);
+  finish(turn, end);
+}
+
+function finish(turn, end) {
+  turn.end = end;
+  chat.save();
+  setStatus({ trouble: null });
+  keepingUp(() => {
+    drawTurns(chat.turns, chat.edited);
+    drawControls();
+  });
+  // Give a screen reader the whole reply, once. If it were told of every token it would only
+  // stutter.
+  setText(spoken, [end === "stopped" ? "" : lastReply().innerText, noteOn(turn)].join(" ").trim());
+}
+
+/** Puts the chat back as it was before its last question, and says why. */
+function takeBack(notice) {
+  chat.takeBack();
+  setText(spoken, "");
+  setStatus({ notice, trouble: null });
+  draw();
+}
+
+function ask(asking) {
+  const turn = chat.ask(asking, privacy());
+  putOffErasure();
+  setStatus({ notice: null });
+  draw();
+  write(turn, { isNew: true });
+}
+
+function send() {
+  // A lone surrogate cannot be sent as UTF-8.
+  const text = question.value.trim().replace(/\p{Surrogate}/gu, "\uFFFD");
+  if (chat.unfinished || !text) return;
+  const { edit } = chat;
+  chat.typed = "";
+  chat.edit = null;
+  ask({ question: text, origin: edit ? "edit" : "draft", index: edit?.index });
+}
+
+function stop() {
+  if (!chat.unfinished) return;
+  writing.abort();
+  giveUp(chat.unfinished, "stopped");
+}
+
+/** Puts a turn's question in the box, or with no turn, puts the draft back. */
+function edit(turn) {
+  chat.edit = turn && { index: chat.turns.indexOf(turn), text: turn.question };
+  chat.save();
+  setStatus({ notice: null });
+  drawBox();
+  drawTurns(chat.turns, chat.edited);
+  question.focus();
+}
+
+const ACTIONS = {
+  edit,
+  keep: () => edit(null),
+  continue() {
+    byId("scroller").focus({ preventScroll: true });
+    ask({ question: say("continue_question"), origin: "button" });
+  },
+  async copy(turn) {
+    noteCopy();
+    setStatus({ notice: (await copy(turn.reply.trim())) ? "copied" : "not_copied" });
+  },
+  retry(turn) {
+    byId("scroller").focus({ preventScroll: true });
+    ask({ question: turn.question, origin: "button", index: chat.turns.indexOf(turn) });
+  },
+  print: () => print(),
+};
+
+/** The patron is leaving, so this ends the chats of all tabs. */
+function endChat() {
+  endVisit();
+  rescheduleClipboard(0);
+  eraseChat();
+}
+
+async function eraseChat() {
+  writing.abort();
+  chat.end();
+  const next = (chat = new Conversation());
+  // Replace the input box with a new one, since the old one's undo history would bring back what
+  // the patron typed.
+  question.value = "";
+  question.replaceWith((question = question.cloneNode()));
+  byId("key").value = "";
+  byId("key").replaceWith(byId("key").cloneNode());
+  setText(spoken, "");
+  draw();
+  checkCredential();
+  setStatus({ notice: "erasing", trouble: null });
+  const allErased = await eraser.drain();
+  if (chat === next && !chat.turns.length)
+    setStatus({ notice: allErased ? "erased" : "erased_here" });
+}
+
+function makePrivate() {
+  if (chat.private) setText(spoken, say("private_stays"));
+  chat.private = true;
+  chat.save();
+  keepingUp(drawControls);
+}
+
+async function checkCredential() {
+  if (!(await accepts(chat.credential))) askForKey();
+}
+
+function askForKey() {
+  byId("sign-in").hidden = false;
+  byId("composer").hidden = byId("welcome").hidden = true;
+  byId("key").focus();
+}
+
+async function signIn() {
+  const key = byId("key").value.trim();
+  setText(byId("refused"), "");
+  if (!(await accepts(key))) return setText(byId("refused"), say("key_refused"));
+  await loadSettings(key);
+  // Streams can be erased only with the credential that opened them.
+  chat.eraseStreams();
+  chat.credential = key;
+  putOffErasure();
+  byId("key").value = "";
+  byId("sign-in").hidden = true;
+  byId("composer").hidden = false;
+  draw();
+  question.focus();
+}
+
+await loadSettings(chat.credential);
+ignoreSecondClicks();
+document.addEventListener("input", () => {
+  chat.wasTypedIn = true;
+  chat.typed = question.value;
+  putOffErasure();
+});
+onSubmit("composer", send);
+onSubmit("sign-in", signIn);
+document.addEventListener("keydown", (event) => {
+  if (event.key === "Escape" && !byId("idle").open) stop();
+  if (event.target !== question || event.key !== "Enter" || event.shiftKey || event.isComposing)
+    return;
+  event.preventDefault();
+  send();
+});
+byId("stop").addEventListener("click", stop);
+byId("private").addEventListener("click", makePrivate);
+for (const id of ["end", "idle-erase"]) byId(id).addEventListener("click", endChat);
+byId("turns").addEventListener("click", ({ target: { dataset } }) =>
+  ACTIONS[dataset.action]?.(chat.turns[dataset.index]),
+);
+byId("turns").addEventListener(
+  "toggle",
+  ({ target }) => rememberFold(chat.turns[target.parentNode.dataset.index] ?? {}, target.open),
+  { capture: true },
+);
+setInterval(async () => {
+  if (chat.turns.length) return;
+  await loadSettings(chat.credential);
+  drawControls();
+}, SETTINGS_EVERY_MS);
+watchClipboard(noteCopy);
+watchForIdleness({ deadline: () => chat.deadline, onActivity: putOffErasure, erase: eraseChat });
+
+for (const part of document.querySelectorAll("header, main")) part.hidden = false;
+draw();
+eraser.drain();
+checkCredential();
+if (chat.unfinished) write(chat.unfinished);

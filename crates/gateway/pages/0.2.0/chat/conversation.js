@@ -1,0 +1,176 @@
+// The conversation that this tab remembers. The terminal is shared, so it is kept only in
+// sessionStorage.
+
+import { eraser } from "./eraser.js";
+import { settings } from "./settings.js";
+import { inEveryTab, inThisTab } from "./storage.js";
+
+const saved = inThisTab("draftmesh.chat");
+/**
+ * A random name for the time since End chat was last pressed in any tab. A chat lasts only as long
+ * as the visit in which it began. A message to the other tabs would not do, because a tab that is
+ * discarded or closed would never hear it.
+ */
+const visit = inEveryTab("draftmesh.visit");
+
+const random = (words) => crypto.getRandomValues(new Uint32Array(words));
+const secret = () => Array.from(random(4), (word) => word.toString(16).padStart(8, "0")).join("");
+const isShared = (turn) => turn.privacy !== "private";
+
+/** Ends the chat in every tab of this browser. Each erases its own as soon as it runs. */
+export const endVisit = () => visit.write(null);
+
+/** One chat: its own credential, its turns, and what has been typed and not sent. */
+export class Conversation {
+  credential = `patron-${secret()}`;
+  private = false;
+  turns = [];
+  /** The turns that the last one replaces. They are kept until its reply begins. */
+  replaced = [];
+  /** The next question, as far as it has been typed. */
+  draft = "";
+  /** While an earlier question is in the box instead: its turn's `index`, and its new `text`. */
+  edit = null;
+  /** A turn that has since been dropped was not private. */
+  wasShared = false;
+  /** Text that was typed and then deleted is still in the undo history. */
+  wasTypedIn = false;
+  /** Some of it may be on the clipboard. */
+  wasCopied = false;
+  /** The visit in which it was first saved. */
+  visit = null;
+  /** When it is to be erased, unless the patron does something first. */
+  expires = null;
+
+  /** A browser can reopen a closed tab hours later, with its storage. */
+  static restore() {
+    const chat = Object.assign(new Conversation(), saved.read());
+    if (Date.now() < (chat.deadline ?? Infinity)) return chat;
+    chat.end();
+    return new Conversation();
+  }
+
+  get hasKey() {
+    return !this.credential.startsWith("patron-");
+  }
+
+  get isEmpty() {
+    return !(this.turns.length || this.wasTypedIn || this.hasKey || this.wasCopied);
+  }
+
+  /** The time from which it must not be shown, or null while there is nothing to erase. */
+  get deadline() {
+    if (this.visit && this.visit !== visit.read()) return 0;
+    return this.isEmpty ? null : this.expires;
+  }
+
+  save() {
+    if (this.isEmpty && !this.private) return saved.write(null);
+    if (!this.visit && !visit.read()) visit.write(secret());
+    this.visit ??= visit.read();
+    saved.write(this);
+  }
+
+  /** The text in the box. */
+  get typed() {
+    return this.edit?.text ?? this.draft;
+  }
+
+  set typed(text) {
+    if (this.edit) this.edit.text = text;
+    else this.draft = text;
+  }
+
+  /** The turn whose question is back in the box, if any is. */
+  get edited() {
+    return this.turns[this.edit?.index];
+  }
+
+  /** The turn whose reply has not ended, if there is one. */
+  get unfinished() {
+    return this.turns.find((turn) => !turn.end);
+  }
+
+  /**
+   * Adds a turn in place of those from `index` on. `origin` is where its question came from:
+   * "draft", "edit" or "button".
+   */
+  ask({ question, origin, index = this.turns.length }, privacy) {
+    const [seed] = random(1);
+    const turn = {
+      question,
+      origin,
+      privacy,
+      seed,
+      sampling: { ...settings.sampling, temperature: settings.sampling.temperature ?? 0.7 },
+      keys: [],
+      reasoning: "",
+      reply: "",
+      seen: 0,
+      end: null,
+    };
+    // Later turns repeat this one, so they must be as private as it was.
+    this.private ||= privacy === "private";
+    this.replaced = this.turns.splice(index, Infinity, turn);
+    this.newKey(turn);
+    return turn;
+  }
+
+  /** Forgets the turns that the last one replaces, here and on the servers. */
+  dropReplaced() {
+    if (!this.replaced.length) return;
+    this.wasShared ||= this.replaced.some(isShared);
+    eraser.add(this.credential, this.replaced.splice(0));
+  }
+
+  /** Undoes `ask`: the replaced turns come back, and a typed question returns to the box. */
+  takeBack() {
+    const turn = this.turns.pop();
+    const index = this.turns.length;
+    this.turns.push(...this.replaced.splice(0));
+    if (turn.origin === "edit" && !this.edit) this.edit = { index, text: turn.question };
+    else if (turn.origin !== "button") this.draft = `${turn.question}\n\n${this.draft}`.trimEnd();
+    // A peer may have been sent a question that was accepted and then stopped.
+    this.wasShared ||= turn.end === "stopped" && isShared(turn);
+    eraser.add(this.credential, [turn]);
+    this.save();
+  }
+
+  /** Whether peers may have read any of it. */
+  get mayHaveBeenRead() {
+    return this.wasShared || [...this.turns, ...this.replaced].some(isShared);
+  }
+
+  /** Saved before it is used, so that no stream can exist that this chat could not erase. */
+  newKey(turn, { prefix = "", isLastUnused = false } = {}) {
+    if (isLastUnused) turn.keys.pop();
+    turn.keys.push(prefix + secret());
+    // Until the new stream has been compared with what is shown, a reload must not skip its start.
+    turn.isRepeat = turn.seen > 0;
+    this.save();
+    return turn.keys.at(-1);
+  }
+
+  /** The same every time for one turn, as a resume needs. */
+  request(turn) {
+    const earlier = this.turns.slice(0, this.turns.indexOf(turn)).filter(({ reply }) => reply);
+    const messages = earlier.flatMap(({ question, reply }) => [
+      { role: "user", content: question },
+      { role: "assistant", content: reply },
+    ]);
+    messages.push({ role: "user", content: turn.question });
+    const { sampling, seed, privacy } = turn;
+    return { model: "default", messages, stream: true, ...sampling, seed, privacy };
+  }
+
+  /** Begins to erase all its streams from the servers. */
+  eraseStreams() {
+    eraser.add(this.credential, [...this.turns, ...this.replaced]);
+  }
+
+  /** Forgets the chat here at once, and begins to erase it from the servers. */
+  end() {
+    this.eraseStreams();
+    saved.write(null);
+  }
+}

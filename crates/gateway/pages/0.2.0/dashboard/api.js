@@ -1,0 +1,42 @@
+// The operator's API. The key is kept for this tab alone.
+
+const KEY = "draftmesh.operator";
+
+export const isSignedIn = () => Boolean(sessionStorage.getItem(KEY));
+export const signIn = (key) => sessionStorage.setItem(KEY, key);
+export const signOut = () => sessionStorage.removeItem(KEY);
+
+/**
+ * Never throws. The status is 0 if the gateway did not answer. A body of CSV is a Blob.
+ * A request that needs the ledger is given longer, since it may wait for a quorum.
+ */
+export async function call(method, path, body) {
+  try {
+    const headers = {
+      Authorization: `Bearer ${sessionStorage.getItem(KEY)}`,
+      "Content-Type": "application/json",
+    };
+    const signal = AbortSignal.timeout(/^(status|history)/.test(path) ? 5000 : 15_000);
+    const request = { method, headers, body: JSON.stringify(body), signal };
+    const answer = await fetch(`operator/${path}`, request);
+    const isFile = answer.headers.get("Content-Type")?.startsWith("text/csv");
+    return {
+      ok: answer.ok,
+      status: answer.status,
+      body: answer.status === 204 ? null : await (isFile ? answer.blob() : answer.json()),
+    };
+  } catch {
+    return { ok: false, status: 0, body: { error: { message: "This gateway did not answer." } } };
+  }
+}
+
+/** Has the browser save the CSV at `path` as a file with this `name`. Returns what `call` does. */
+export async function download(path, name) {
+  const answer = await call("GET", path);
+  if (answer.ok) {
+    const href = URL.createObjectURL(answer.body);
+    Object.assign(document.createElement("a"), { href, download: name }).click();
+    setTimeout(() => URL.revokeObjectURL(href), 60_000);
+  }
+  return answer;
+}

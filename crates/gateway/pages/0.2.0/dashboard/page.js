@@ -1,0 +1,93 @@
+// The form that edits the chat page's settings, for the whole cluster.
+
+import { byId, onSubmit, setText } from "../dom.js";
+import { call } from "./api.js";
+
+const [dialog, fields] = [byId("editing"), byId("edit").elements];
+const SAMPLING = ["temperature", "top_p", "max_tokens"];
+const MAX_LOGO_BYTES = 128 * 1024;
+const LANGUAGES = new Intl.DisplayNames("en", { type: "language", fallback: "none" });
+/** The settings as they were when the form was opened. */
+let opened = null;
+
+const complain = (text) => setText(dialog.querySelector("[role=alert]"), text);
+
+/** One line for each language, such as "es=Pregunte". A line with no tag is for all the others. */
+const toLines = (texts) =>
+  Object.entries(texts)
+    .map(([tag, text]) => (tag || text.includes("=") ? `${tag}=${text}` : text))
+    .map((line) => line.replace(/\s*\n\s*/g, " "))
+    .join("\n");
+
+/** The tag as browsers send it, in lower case, or null if it names no language. */
+function languageTag(typed) {
+  try {
+    const locale = new Intl.Locale(typed.replaceAll("_", "-"));
+    return LANGUAGES.of(locale.language) ? locale.baseName.toLowerCase() : null;
+  } catch {
+    return null;
+  }
+}
+
+/** Throws if any line could be misread. `label` names the field in the error. */
+function fromLines(label, lines) {
+  const texts = {};
+  for (const line of lines.split("\n").filter((line) => line.trim())) {
+    const [, typed = "", text] = line.trim().match(/^(?:([^=]*?)\s*=\s*)?(.*)$/s);
+    const tag = typed && languageTag(typed);
+    const fail = (why) => {
+      throw new Error(`${label}: ${why}`);
+    };
+    if (tag === null)
+      fail(`“${typed}” is not a language’s tag, such as es. If it is text, put = before the line.`);
+    if (!text) fail(`“${line.trim()}” has no text.`);
+    if (tag in texts && tag) fail(`there are two lines for ${tag}.`);
+    if (tag in texts) fail("only one line may have no language. Start the others like es=.");
+    texts[tag] = text;
+  }
+  return texts;
+}
+
+/** Throws if the file would leave the page with no logo, or with a broken one. */
+async function chosenLogo() {
+  const [file] = fields.logo.files;
+  if (!file) return fields.no_logo.checked ? "" : opened.logo;
+  // Read at most one byte more than a logo may have, which is enough for the gateway to say that it
+  // is too large.
+  const bytes = new Uint8Array(await file.slice(0, MAX_LOGO_BYTES + 1).arrayBuffer());
+  if (file.size <= MAX_LOGO_BYTES && !(await createImageBitmap(file).catch(() => null))) {
+    const fault = file.size ? "cannot be shown" : "is empty";
+    throw new Error(`That file ${fault}: the logo must be a PNG, JPEG or WebP image.`);
+  }
+  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+}
+
+byId("edit-page").addEventListener("click", async () => {
+  const { ok, body } = await call("GET", "page");
+  byId("edit").reset();
+  complain(ok ? "" : body.error.message);
+  byId("save").disabled = !ok;
+  if (ok) {
+    opened = body;
+    for (const name of ["name", "greeting"]) fields[name].value = toLines(body[name]);
+    fields.system_prompt.value = body.system_prompt;
+    for (const name of SAMPLING) fields[name].value = body.sampling[name] ?? "";
+  }
+  dialog.showModal();
+});
+
+async function save() {
+  const number = (name) => [name, fields[name].value ? Number(fields[name].value) : null];
+  const { ok, body } = await call("PUT", "page", {
+    revision: opened.revision,
+    name: fromLines("Page name", fields.name.value),
+    greeting: fromLines("Greeting", fields.greeting.value),
+    logo: await chosenLogo(),
+    system_prompt: fields.system_prompt.value.trim(),
+    sampling: Object.fromEntries(SAMPLING.map(number)),
+  });
+  if (ok) dialog.close();
+  else complain(body.error.message);
+}
+
+onSubmit("edit", () => save().catch((error) => complain(error.message)));
