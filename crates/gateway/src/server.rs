@@ -178,8 +178,9 @@ async fn serve_http(
                 response = error.into_response();
             }
             guard.pace().await;
-            // A client that kept its connection might send a request just as the gateway closes it.
-            if gateway.shutdown.has_begun() {
+            // In both cases `/health` fails, and a balancer that passes TCP through can move only a
+            // new connection. A stopping gateway might also close this one just as it is used.
+            if gateway.shutdown.has_begun() || gateway.service.anchors_serving() == 0 {
                 closing_notice.add_to(&mut response);
             }
             drop(held);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron, letters } from "./patron.js";
-import { Cluster, assertAccessible, launch, stopAll, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, markup, stopAll, until } from "./rig.js";
 
 /** Several seconds of writing, so that a fault lands in the middle. Each test checks that it did. */
 const LONG = 400;
@@ -188,7 +188,7 @@ test("End chat erases it here at once, and on the servers as soon as they answer
   assert.equal(await page.getByLabel("Your question").inputValue(), "");
   const stored = () =>
     page.evaluate(() => JSON.stringify([sessionStorage, localStorage, document.cookie]));
-  assert.doesNotMatch((await stored()) + (await page.content()), /secret/);
+  assert.doesNotMatch((await stored()) + (await markup(page)), /secret/);
 
   await page.context().setOffline(false);
   await patron.sees("Your chat has been erased.");

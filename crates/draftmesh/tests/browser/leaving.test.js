@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Patron } from "./patron.js";
-import { Cluster, launch, stopAll, until } from "./rig.js";
+import { Cluster, launch, markup, stopAll, until } from "./rig.js";
 
 const IDLE_MS = 300_000;
 
@@ -47,7 +47,7 @@ async function holdsNothing(page) {
   const box = page.getByLabel("Your question");
   await box.press("Control+z");
   const stored = await page.evaluate(() => JSON.stringify([sessionStorage, localStorage]));
-  assert.doesNotMatch(stored + (await page.content()) + (await box.inputValue()), /secret/);
+  assert.doesNotMatch(stored + (await markup(page)) + (await box.inputValue()), /secret/);
 }
 
 const COPYING = {

@@ -8,6 +8,7 @@ import {
   draftmesh,
   freeAddress,
   launch,
+  markup,
   newPage,
   stopAll,
   until,
@@ -42,7 +43,7 @@ test("nothing is shown without the operator's key, or after signing out", async 
   assert(cluster.greeting.includes(`dashboard: ${cluster.url}/operator`));
   const page = await signIn(t, cluster.api_key);
   await page.getByText("That is not the operator’s key").waitFor();
-  assert.doesNotMatch(await page.content(), /anchor-0/);
+  assert.doesNotMatch(await markup(page), /anchor-0/);
   await assertAccessible(page);
   assert.throws(
     () => status("--url", cluster.url, "--operator-key", cluster.api_key),

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, assertAccessible, launch, newPage, stopAll, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, markup, newPage, stopAll, until } from "./rig.js";
 
 const SYSTEM_PROMPT = { role: "system", content: "The library closes at eight." };
 const PHONE = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
@@ -278,7 +278,7 @@ test("a chat that is left alone is erased after a warning, which can put that of
   await page.clock.fastForward(30_000);
   await patron.sees("Your chat has been erased.");
   assert.doesNotMatch(
-    (await page.content()) + (await page.evaluate(() => JSON.stringify(sessionStorage))),
+    (await markup(page)) + (await page.evaluate(() => JSON.stringify(sessionStorage))),
     /secret/,
   );
   assert.equal(await patron.replay(patron.asked[0]), 410);
@@ -301,7 +301,7 @@ test("a tab that is reopened hours later does not show its chat", async (t) => {
   await patron.page.clock.fastForward(8 * 3600_000);
   await patron.page.goto(cluster.url);
   await patron.sees("Good evening");
-  assert.doesNotMatch(await patron.page.content(), /secret/);
+  assert.doesNotMatch(await markup(patron.page), /secret/);
   await until("it is erased", async () => (await patron.replay(patron.asked[0])) === 410);
 });
 

@@ -194,6 +194,14 @@ export async function newPage(test, browser, options = {}) {
   return page;
 }
 
+/** All of a page's HTML but its script and styles, which are the same for everyone. */
+export const markup = (page) =>
+  page.evaluate(() => {
+    const copy = document.documentElement.cloneNode(true);
+    for (const code of copy.querySelectorAll("head > script, head > style")) code.remove();
+    return copy.outerHTML;
+  });
+
 /** No fault that axe can find, in light or in dark, and nothing off the side of the screen. */
 export async function assertAccessible(page) {
   await page.evaluate(axe.source);

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use axum::http::HeaderValue;
 use protocol::serving::{FromGateway, Refusal};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{FINISHED, OWNER, Response, Rig};
+use crate::rig::{FINISHED, OWNER, Response, Rig, settle};
 
 const ACCEPT: (&str, &str) = ("accept", "application/vnd.draftmesh.keep-alive, */*");
 
@@ -94,6 +95,31 @@ async fn only_a_client_that_can_fail_over_is_told_that_its_gateway_is_cut_off() 
             for _ in 0..10 {
                 assert_eq!(response.chunk().await.unwrap(), expected);
             }
+        }
+    }
+}
+
+/// A balancer that passes TCP through chooses another gateway only for a new connection.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_no_anchor_serves_tells_each_client_to_drop_its_connection() {
+    let rig = Rig::start().await;
+    let notices = |response: Response| {
+        ["connection", "keep-alive"].map(|name| response.headers.get(name).cloned())
+    };
+    let from_node = ("connection", "keep-alive");
+    for serving in [0, 1, 3] {
+        (0..3).for_each(|anchor| rig.set_serving(anchor, anchor < serving));
+        settle().await;
+        let notice = |text| (serving == 0).then(|| HeaderValue::from_static(text));
+        for path in ["/health?by=client", "/"] {
+            assert_eq!(notices(rig.get(path).await), [notice("close"), None], "{path}");
+        }
+        if serving == 0 {
+            let refused = rig.ask(&[from_node], json!({})).await.unwrap();
+            assert_eq!((refused.status, notices(refused)), (503, [notice("close"), None]));
+            // This answer has no length, so `Connection: close` would hide a cut from Node.
+            let kept_alive = rig.ask(&[from_node, ACCEPT], json!({"stream": false})).await.unwrap();
+            assert_eq!(notices(kept_alive), [None, notice("timeout=0")]);
         }
     }
 }
