@@ -69,3 +69,23 @@ for (const isAway of [false, true]) {
     assert.equal(levels.size, 1);
   });
 }
+
+test("End chat erases the stream of a duplicate that has been closed", async (t) => {
+  const { tabs, levels, erased } = await twoTabs(t);
+  await tabs[0].getByRole("switch").click();
+  await until("both tabs have asked again", () => levels.size >= 3);
+  await tabs[1].close();
+  await tabs[0].getByRole("button", { name: "End chat" }).click();
+  await tabs[0].getByText("Your chat has been erased.").waitFor();
+  for (const key of levels.keys()) assert(erased.has(key), "a stream is left");
+});
+
+test("a refusal in one tab does not stop the reply in its duplicate", async (t) => {
+  const { tabs, levels } = await twoTabs(t);
+  await tabs[1].route(COMPLETIONS, (route, request) =>
+    request.method() === "POST" ? route.fulfill({ status: 403 }) : route.fallback(),
+  );
+  const send = tabs[0].getByRole("button", { name: "Send" });
+  await until("it has ended or begun again", async () => levels.size > 1 || send.isVisible());
+  assert.equal(levels.size, 2);
+});

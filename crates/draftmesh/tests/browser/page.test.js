@@ -313,6 +313,27 @@ test("the page follows a reply on a phone held sideways", async (t) => {
   assert(y > 0 && y + height < 320, `the last line is at ${y}`);
 });
 
+test("the notice goes by a running reply, if that is less private than the next will be", async (t) => {
+  const patron = await arrive(t, 10);
+  const json = await (await fetch(`${cluster.url}/assets/settings.json`)).json();
+  await patron.page.route("**/assets/settings.json", (route) => route.fulfill({ json }));
+  await patron.page.route(COMPLETIONS, (route, request) =>
+    route.fulfill({ status: request.method() === "DELETE" ? 204 : 503 }),
+  );
+  const noticeAfterReload = async (changes) => {
+    Object.assign(json, changes);
+    await patron.page.reload();
+    await patron.page.getByRole("main").waitFor();
+    return patron.page.locator("#readers").innerText();
+  };
+  const open = await noticeAfterReload({ privacy: "open", has_peers: true });
+  await patron.ask("Hello");
+  for (const changes of [{ privacy: "trusted" }, { privacy: "private" }, { has_peers: false }])
+    assert.equal(await noticeAfterReload(changes), open);
+  await patron.page.getByRole("switch").click();
+  await patron.sees("Private now.");
+});
+
 test("a private cluster's page does not say that peers read it, and asks that none does", async (t) => {
   for (const id of [0, 1, 2]) await cluster.restartWith(`anchor-${id}`, "--privacy=private");
   const settings = async () => (await fetch(`${cluster.url}/assets/settings.json`)).json();

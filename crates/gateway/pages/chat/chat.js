@@ -64,8 +64,11 @@ const clusterPrivacy = () => (settings.has_peers ? settings.privacy : "private")
 /** The request asks for this level too, so the notice is true even if the cluster's has changed. */
 const privacy = () => (chat.private ? "private" : clusterPrivacy());
 
+/** A running reply keeps the level that it was asked for, whatever the next one will ask for. */
 function whoCanRead() {
-  if (privacy() !== "private") return [`readers_${privacy()}`, "readers_why"];
+  const levels = [privacy(), chat.unfinished?.privacy];
+  const least = ["open", "trusted"].find((level) => levels.includes(level));
+  if (least) return [`readers_${least}`, "readers_why"];
   return chat.mayHaveBeenRead ? ["readers_earlier"] : ["readers_none", "readers_none_why"];
 }
 
@@ -147,7 +150,7 @@ function giveUp(turn, end) {
   turn.end = end;
   if (chat.replaced.length) return takeBack(end);
   // Hanging up is not enough: the stream would run to its end, waiting to be resumed.
-  chat.withdraw([turn]);
+  chat.abandon(turn);
   finish(turn, end);
 }
 
@@ -226,6 +229,7 @@ const ACTIONS = {
 
 /** The patron is leaving, so this ends the chats of all tabs. */
 function endChat() {
+  chat.eraseStreamsOfCopies();
   endVisit();
   rescheduleClipboard(0);
   eraseChat();
@@ -271,6 +275,8 @@ function heedOtherTabs() {
   if (chat.deadline === 0) eraseChat();
   if (chat.unfinished && withdrawnTurns.has(chat.unfinished.id)) stop();
   if (!chat.private && privateChats.has(chat.id)) makePrivate();
+  // Two tabs that add to the list at once can overwrite each other's keys.
+  chat.shareKeys();
 }
 
 async function checkCredential() {

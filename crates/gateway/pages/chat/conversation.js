@@ -1,7 +1,7 @@
 // The conversation that this tab remembers. The terminal is shared, so it is kept only in
 // sessionStorage.
 
-import { privateChats, withdrawnTurns } from "./decisions.js";
+import { privateChats, streamKeys, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
 import { settings } from "./settings.js";
 import { inEveryTab, inThisTab } from "./storage.js";
@@ -14,6 +14,9 @@ const saved = inThisTab("draftmesh.chat");
  */
 const visit = inEveryTab("draftmesh.visit");
 
+/** Far fewer than the shared list keeps, so that open tabs never push out each other's keys. */
+const MOST_SHARED_KEYS = 10;
+
 const random = (words) => crypto.getRandomValues(new Uint32Array(words));
 const secret = () => Array.from(random(4), (word) => word.toString(16).padStart(8, "0")).join("");
 const isShared = (turn) => turn.privacy !== "private";
@@ -23,6 +26,7 @@ export function endVisit() {
   visit.write(null);
   privateChats.clear();
   withdrawnTurns.clear();
+  streamKeys.clear();
 }
 
 /** One chat: its own credential, its turns, and what has been typed and not sent. */
@@ -34,6 +38,8 @@ export class Conversation {
   turns = [];
   /** The turns that the last one replaces. They are kept until its reply begins. */
   replaced = [];
+  /** Every Idempotency-Key that this copy has had, even for turns that have since been dropped. */
+  keys = [];
   /** The next question, as far as it has been typed. */
   draft = "";
   /** While an earlier question is in the box instead: its turn's `index`, and its new `text`. */
@@ -139,6 +145,12 @@ export class Conversation {
     eraser.add(this.credential, turns);
   }
 
+  /** Erases a reply that has ended early. Other tabs give it up too only if the patron stopped it. */
+  abandon(turn) {
+    if (turn.end === "stopped") this.withdraw([turn]);
+    else eraser.add(this.credential, [turn]);
+  }
+
   /** Undoes `ask`: the replaced turns come back, and a typed question returns to the box. */
   takeBack() {
     const turn = this.turns.pop();
@@ -148,7 +160,7 @@ export class Conversation {
     else if (turn.origin !== "button") this.draft = `${turn.question}\n\n${this.draft}`.trimEnd();
     // A peer may have been sent a question that was accepted and then stopped.
     this.wasShared ||= turn.end === "stopped" && isShared(turn);
-    this.withdraw([turn]);
+    this.abandon(turn);
     this.save();
   }
 
@@ -164,6 +176,8 @@ export class Conversation {
     // A new stream is as private as the chat is now, whenever its question was asked.
     if (this.private && isShared(turn)) [this.wasShared, turn.privacy] = [true, "private"];
     turn.keys.push(prefix + secret());
+    this.keys.push(turn.keys.at(-1));
+    this.shareKeys();
     // Until the new stream has been compared with what is shown, a reload must not skip its start.
     turn.isRepeat = turn.seen > 0;
     this.save();
@@ -185,6 +199,20 @@ export class Conversation {
   /** Begins to erase all its streams from the servers. */
   eraseStreams() {
     eraser.add(this.credential, [...this.turns, ...this.replaced]);
+  }
+
+  /** Tells its copies of its keys, since this tab may be closed before the chat is ended. */
+  shareKeys() {
+    const shared = new Set(streamKeys.all());
+    const entries = this.keys.slice(-MOST_SHARED_KEYS).map((key) => `${this.id} ${key}`);
+    for (const entry of entries) if (!shared.has(entry)) streamKeys.add(entry);
+  }
+
+  /** Begins to erase the streams that only its copies know. Some of their keys may have been refused. */
+  eraseStreamsOfCopies() {
+    const entries = streamKeys.all().map((entry) => entry.split(" "));
+    const ofCopies = entries.filter(([id, key]) => id === this.id && !this.keys.includes(key));
+    eraser.add(this.credential, [{ keys: [], refusedKeys: ofCopies.map(([, key]) => key) }]);
   }
 
   /** Forgets the chat here at once, and begins to erase it from the servers. */

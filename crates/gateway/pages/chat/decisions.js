@@ -13,6 +13,7 @@ function sharedIds(/** @type {string} */ name) {
   const stored = inEveryTab(name);
   const all = () => stored.read() ?? [];
   return {
+    all,
     has: (/** @type {string} */ id) => all().includes(id),
     add: (/** @type {string} */ id) => stored.write([...new Set([...all(), id])].slice(-MOST_KEPT)),
     clear: () => stored.write(null),
@@ -22,3 +23,5 @@ function sharedIds(/** @type {string} */ name) {
 export const privateChats = sharedIds("draftmesh.private");
 /** The turns whose replies were stopped or replaced. */
 export const withdrawnTurns = sharedIds("draftmesh.withdrawn");
+/** A chat's id and one of its Idempotency-Keys, which is of no use without the chat's credential. */
+export const streamKeys = sharedIds("draftmesh.keys");
