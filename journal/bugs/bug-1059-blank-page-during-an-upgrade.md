@@ -10,8 +10,21 @@ A page fetched each of its modules by itself, at addresses that were the same in
 Each page is now one response, with its scripts and styles inside it (`gateway/src/pages/`). Its content security policy allows those by their digests, and no other.
 The chat page also carries its own texts, for any that another release's settings lack. The demo page has only one server, and is unchanged.
 
-The pages of 0.2.0 cannot be changed, and still ask any gateway for their modules. So those addresses now give exactly what 0.2.0 gave, and `pages/0.2.0` keeps the twelve files that have since changed.
+The pages of 0.2.0 cannot be changed, and still ask any gateway for their modules. A later gateway redirects such a request to the same path and closes the connection, up to 19 times, until the balancer picks a gateway of 0.2.0.
 
+The table gives the blank loads in Chromium behind HAProxy, out of those that got the page of 0.2.0. No load of the new page was blank.
+
+| mode and balancing | one old gateway of 3 | one old gateway of 10 |
+|---|---|---|
+| HTTP, round robin | 0 of 15 | no load got the old page |
+| HTTP, least connections | 0 of 15 | no load got the old page |
+| HTTP, random | 0 of 15 | 10 of 15, in 111 loads |
+| TCP, round robin | 0 of 15 | 0 of 15 |
+| TCP, least connections | 0 of 15 | 0 of 9 |
+| TCP, random | 0 of 15 | 0 of 15 |
+
+## Other designs
+The first version served the files of 0.2.0 itself. It left no load to chance, but kept a copy of twelve files, about 1,500 lines, only for an old program.
 Addresses with a digest in them were rejected. They prevent the mixing, but the other gateway then answers 404, and the page is blank all the same.
 A bundler from npm was rejected because the gateway must build without npm.
 
@@ -19,5 +32,9 @@ A bundler from npm was rejected because the gateway must build without npm.
 A proxy that adds a policy of its own, such as `script-src 'self'`, blocks the new pages' scripts. The modules may use only the forms of `import` and `export` that `bundle.rs` lists.
 
 ## Tests
-`a_page_links_to_no_script_or_style_sheet` replaces the test that was expected to fail, which looked for one address. `a_page_of_the_previous_release_gets_its_own_files` compares the old addresses with the release's digests.
+`a_page_links_to_no_script_or_style_sheet` replaces the test that was expected to fail, which looked for one address. `a_page_of_the_previous_release_is_sent_back_to_the_balancer_and_gets_no_newer_file` follows the redirects.
 `browser/upgrade.test.js` uses both pages while every request for a file gets 404.
+
+## What is still open
+A page of 0.2.0 stays blank if 20 requests in a row for one of its files reach upgraded gateways. A reload then most likely gets the new page. This cannot happen between later releases.
+`a_page_of_the_previous_release_loads_although_only_upgraded_gateways_are_asked` is expected to fail.

@@ -61,22 +61,15 @@ static DASHBOARD: LazyLock<Document> =
 const RUN_NOTHING: &str = "default-src 'none'; frame-ancestors 'none'";
 
 pub(crate) fn router() -> Router<Arc<Gateway>> {
-    let router = Router::new()
+    Router::new()
         .route("/", get(async || page(&CHAT)))
         .route("/operator", get(async || page(&DASHBOARD)))
         // The dashboard's links are relative, so it works only at the address with no slash.
         .route("/operator/", get(async || Redirect::permanent("../operator")))
         .route("/assets/icon.svg", get(async || icon()))
         .route("/assets/logo", get(logo))
-        .route("/assets/settings.json", get(settings));
-    previous_release::assets().fold(router, |router, (name, text)| {
-        let content_type = match name.ends_with(".css") {
-            true => "text/css; charset=utf-8",
-            false => "text/javascript; charset=utf-8",
-        };
-        let serve = async move || (headers(content_type, RUN_NOTHING), text);
-        router.route(&format!("/assets/{name}"), get(serve))
-    })
+        .route("/assets/settings.json", get(settings))
+        .route("/assets/{*file}", get(previous_release::ask_again))
 }
 
 fn page(document: &'static Document) -> Response {

@@ -3,19 +3,16 @@
 /// A file's path under `pages/`, and its text.
 pub(super) type File = (&'static str, &'static str);
 
-macro_rules! files_in {
-    ($folder:literal: $($name:literal),*) => {
-        &[$(($name, include_str!(concat!("../../", $folder, "/", $name)))),*]
-    };
+macro_rules! ours {
+    ($($name:literal),*) => { &[$(($name, include_str!(concat!("../../pages/", $name)))),*] };
 }
-pub(super) use files_in;
 
 /// Includes files that `build.rs` has put in the build's output folder.
 macro_rules! built {
     ($($name:literal),*) => { &[$(($name, include_str!(concat!(env!("OUT_DIR"), "/", $name)))),*] };
 }
 
-pub(super) const OURS: &[File] = files_in!["pages":
+const OURS: &[File] = ours![
     "base.css",
     "dom.js",
     "icon.svg",

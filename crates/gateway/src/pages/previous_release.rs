@@ -1,44 +1,29 @@
-//! The files that the pages of release 0.2.0 fetch from `/assets/`.
+//! Requests for the scripts and style sheets that the pages of release 0.2.0 load one by one.
 //!
-//! Those pages load each script and style sheet by itself. Behind a load balancer, a page from a
-//! gateway of 0.2.0 asks this gateway for some of them, and must get exactly what its own would send.
-//! This module and `pages/0.2.0` can go once no release has to run beside 0.2.0.
+//! Behind a load balancer, such a page asks this gateway for some of them. Only a gateway of its own
+//! release has the right file, so the browser is sent back to the balancer until it reaches one.
 
-use super::files::{self, File, files_in};
+use axum::extract::Query;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Redirect, Response};
+use serde::Deserialize;
 
-/// The files that have changed since 0.2.0, as they were.
-const SUPERSEDED: &[File] = files_in!["pages/0.2.0":
-    "dom.js",
-    "chat/chat.js",
-    "chat/conversation.js",
-    "chat/eraser.js",
-    "chat/service.js",
-    "chat/settings.js",
-    "chat/turns.js",
-    "dashboard/api.js",
-    "dashboard/keys.js",
-    "dashboard/page.js",
-    "dashboard/terminals.js",
-    "dashboard/usage.js"
-];
+use crate::openai::headers::NO_STORE;
 
-const UNCHANGED: &[&str] = &[
-    "base.css",
-    "chat/chat.css",
-    "chat/clipboard.js",
-    "chat/idle.js",
-    "chat/markdown.js",
-    "chat/status.js",
-    "chat/storage.js",
-    "dashboard/cells.js",
-    "dashboard/charts.js",
-    "dashboard/dashboard.css",
-    "dashboard/dashboard.js",
-    "dashboard/format.js",
-    "dashboard/nodes.js",
-];
+/// Chromium and Firefox give up at about 20.
+const MOST_REDIRECTS: u8 = 19;
 
-pub(super) fn assets() -> impl Iterator<Item = File> {
-    let unchanged = UNCHANGED.iter().map(|&name| (name, files::text(name)));
-    SUPERSEDED.iter().copied().chain(unchanged).chain(files::LIBRARIES.iter().copied())
+#[derive(Deserialize)]
+pub(super) struct Progress {
+    #[serde(default)]
+    redirects: u8,
+}
+
+pub(super) async fn ask_again(Query(Progress { redirects }): Query<Progress>) -> Response {
+    if redirects >= MOST_REDIRECTS {
+        return (StatusCode::NOT_FOUND, NO_STORE).into_response();
+    }
+    let again = Redirect::temporary(&format!("?redirects={}", redirects + 1));
+    // A balancer that passes TCP through chooses a gateway only for a new connection.
+    (NO_STORE, [(header::CONNECTION, "close")], again).into_response()
 }

@@ -69,7 +69,7 @@ async fn when_memory_is_short_stalled_connections_with_no_key_are_closed_and_no_
     let mut stalled = Vec::new();
     for _ in 0..600 {
         stalled.push(rig.connect().await.unwrap());
-        let request = b"GET /assets/uplot.js HTTP/1.1\r\n\r\n";
+        let request = b"GET /operator HTTP/1.1\r\n\r\n";
         stalled.last_mut().unwrap().write_all(request).await.unwrap();
     }
     settle().await;
