@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, assertAccessible, launch, newPage, until } from "./rig.js";
+import { Cluster, assertAccessible, launch, markup, newPage, stopAll, until } from "./rig.js";
 
 const SYSTEM_PROMPT = { role: "system", content: "The library closes at eight." };
 const PHONE = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
@@ -29,7 +29,7 @@ before(async () => {
     system_prompt: SYSTEM_PROMPT.content,
   });
 });
-after(() => Promise.all([cluster.stop(), browser.close()]));
+after(stopAll);
 
 const arrive = (test, tokens, options) =>
   Patron.arrive(test, { cluster, browser, tokens, ...options });
@@ -278,7 +278,7 @@ test("a chat that is left alone is erased after a warning, which can put that of
   await page.clock.fastForward(30_000);
   await patron.sees("Your chat has been erased.");
   assert.doesNotMatch(
-    (await page.content()) + (await page.evaluate(() => JSON.stringify(sessionStorage))),
+    (await markup(page)) + (await page.evaluate(() => JSON.stringify(sessionStorage))),
     /secret/,
   );
   assert.equal(await patron.replay(patron.asked[0]), 410);
@@ -301,7 +301,7 @@ test("a tab that is reopened hours later does not show its chat", async (t) => {
   await patron.page.clock.fastForward(8 * 3600_000);
   await patron.page.goto(cluster.url);
   await patron.sees("Good evening");
-  assert.doesNotMatch(await patron.page.content(), /secret/);
+  assert.doesNotMatch(await markup(patron.page), /secret/);
   await until("it is erased", async () => (await patron.replay(patron.asked[0])) === 410);
 });
 
@@ -311,6 +311,27 @@ test("the page follows a reply on a phone held sideways", async (t) => {
   await patron.hasEnded();
   const { y, height } = await patron.page.getByText("The end.", { exact: true }).boundingBox();
   assert(y > 0 && y + height < 320, `the last line is at ${y}`);
+});
+
+test("the notice goes by a running reply, if that is less private than the next will be", async (t) => {
+  const patron = await arrive(t, 10);
+  const json = await (await fetch(`${cluster.url}/assets/settings.json`)).json();
+  await patron.page.route("**/assets/settings.json", (route) => route.fulfill({ json }));
+  await patron.page.route(COMPLETIONS, (route, request) =>
+    route.fulfill({ status: request.method() === "DELETE" ? 204 : 503 }),
+  );
+  const noticeAfterReload = async (changes) => {
+    Object.assign(json, changes);
+    await patron.page.reload();
+    await patron.page.getByRole("main").waitFor();
+    return patron.page.locator("#readers").innerText();
+  };
+  const open = await noticeAfterReload({ privacy: "open", has_peers: true });
+  await patron.ask("Hello");
+  for (const changes of [{ privacy: "trusted" }, { privacy: "private" }, { has_peers: false }])
+    assert.equal(await noticeAfterReload(changes), open);
+  await patron.page.getByRole("switch").click();
+  await patron.sees("Private now.");
 });
 
 test("a private cluster's page does not say that peers read it, and asks that none does", async (t) => {

@@ -1,9 +1,12 @@
 //! Patrons, the operator, and the files of their pages.
 
+use std::collections::BTreeSet;
+
 use protocol::page::Page;
 use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
 use protocol::serving::{FromGateway, Refusal, ToGateway};
 use protocol::{AnchorId, Privacy};
+use regex::Regex;
 use serde_json::{Value, json};
 
 use crate::rig::{Rig, opened};
@@ -170,15 +173,49 @@ async fn a_peers_name_cannot_steer_a_terminal_or_reverse_a_line() {
     assert_eq!(overview.await["peers"][0]["name"], "é?[2J???x");
 }
 
-/// Behind a balancer, a gateway of 0.2.0 would answer this address with a module of its own.
+/// Behind a balancer, a gateway of another release could answer any further request.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the page could get modules of two releases")]
-async fn a_pages_modules_have_addresses_that_no_other_release_uses() {
+async fn a_page_links_to_no_script_or_style_sheet() {
     let rig = Rig::start().await;
-    let page = rig.get("/").await.chunk().await.unwrap();
-    let page = String::from_utf8_lossy(&page);
-    assert!(
-        !page.contains(r#""assets/chat/chat.js""#),
-        "the page could get modules of two releases"
-    );
+    let address =
+        Regex::new(r#"(?m)^ *<(?:script|link|img)\b[^>]* (?:src|href)="([^"]*)""#).unwrap();
+    for (path, image) in [("/", "assets/logo"), ("/operator", "assets/icon.svg")] {
+        let response = rig.get(path).await;
+        let policy = response.headers["content-security-policy"].to_str().unwrap().to_owned();
+        let page = String::from_utf8(response.bytes().await.to_vec()).unwrap();
+        let linked: BTreeSet<_> = address.captures_iter(&page).map(|it| it[1].to_owned()).collect();
+        assert!(linked.iter().eq([image]), "{path} links to {linked:?}");
+        // The policy also keeps a script from importing another.
+        for directive in policy.split("; ").filter(|it| it.starts_with('s')) {
+            let mut sources = directive.split(' ').skip(1);
+            assert!(sources.all(|it| it.starts_with("'sha256-")), "{directive}");
+        }
+    }
+}
+
+/// Asks for a module as a page of 0.2.0 does, and follows redirects. Returns how many, and the last status.
+async fn fetch_old_module(rig: &Rig) -> (usize, u16) {
+    let (mut query, mut redirects) = (String::new(), 0);
+    loop {
+        let response = rig.get(&format!("/assets/chat/chat.js{query}")).await;
+        assert_eq!(response.headers["cache-control"], "no-store");
+        if response.status != 307 || redirects > 20 {
+            return (redirects, response.status);
+        }
+        assert_eq!(response.headers["connection"], "close");
+        query = response.headers["location"].to_str().unwrap().into();
+        redirects += 1;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_of_the_previous_release_is_sent_back_to_the_balancer_and_gets_no_newer_file() {
+    assert_eq!(fetch_old_module(&Rig::start().await).await, (19, 404));
+}
+
+/// What is left of bug 1059.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the page stays blank")]
+async fn a_page_of_the_previous_release_loads_although_only_upgraded_gateways_are_asked() {
+    assert_eq!(fetch_old_module(&Rig::start().await).await.1, 200, "the page stays blank");
 }
