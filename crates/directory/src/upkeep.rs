@@ -82,11 +82,8 @@ async fn look_after(cells: &CellLinks, id: CellId, cluster: ClusterId) {
 async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), Failure> {
     let (ledger, cell) = (&cells.ledger, &view.layout.cells[&id]);
     let mut status = rollback::check(cells, &cell.description).await?;
-    let was_on_its_own = status.copy.is_none();
-    if status
-        .copy
-        .is_none_or(|copy| (copy.generation, copy.cell) != (view.layout.directory.generation, id))
-    {
+    let (was_on_its_own, generation) = (status.copy.is_none(), view.layout.directory.generation);
+    if status.copy.is_none_or(|copy| (copy.generation, copy.cell) != (generation, id)) {
         status = enrol(cells, id, &cell.description, was_on_its_own).await?;
     }
     if status.description != cell.description {
@@ -126,10 +123,8 @@ async fn enrol(
     cells.ledger.catch_up().await.or(Err(Failure::Late))?;
     // Such a cell may also have served on its own. Once it is enrolled nothing shows that, so the need to
     // read it again is committed first, for whichever leader takes the next step.
-    if is_on_its_own
-        && cells.ledger.directory().imported.contains(&id)
-        && cells.ledger.version() >= 21
-    {
+    let counts_as_read = cells.ledger.directory().imported.contains(&id);
+    if is_on_its_own && counts_as_read && cells.ledger.version() >= 21 {
         cells.change(DirectoryCommand::MarkUnread(id)).await?;
     }
     let DirectoryView { layout, ancestors, next_claim: floor, .. } = cells.ledger.directory();
