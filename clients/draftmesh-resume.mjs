@@ -97,6 +97,8 @@ export function resumingFetch(gateways, { attempts = ATTEMPTS, fetch = globalThi
     const events = call.events(response);
     const pull = async (output) => {
       const { done, value } = await events.next().catch((error) => {
+        // No one else has this reply's key, so it would run to its end unread.
+        close();
         finish();
         throw error;
       });
