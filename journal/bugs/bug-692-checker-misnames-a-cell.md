@@ -9,4 +9,6 @@ The checker compared cell numbers, so it took one reply for two. The failing bui
 
 **Cost.** None.
 
+**The seed, run again.** It still removed the first cell while that joined, and added it under a second number. The checker no longer misnamed it, but found that the removal itself was [bug 1082](bug-1082-first-cell-is-removed-with-its-replies.md).
+
 **Test.** `a_cluster_that_is_added_again_is_the_same_cell_under_its_new_number` broke the rule `OneStream` before the fix.

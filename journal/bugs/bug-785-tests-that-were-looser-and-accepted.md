@@ -15,4 +15,8 @@ An independent check has judged each entry of that list against today's promises
 A lost gateway now excuses a 429 only if it left a request unfinished, and for 10 s from then, however long it stays away. A stalled one must also have left such a request.
 `a_lost_gateway_excuses_a_429_only_while_a_stream_that_it_left_may_still_run` failed before that change.
 
-**Still open.** The restored pilot and the erased text keep their tests that are expected to fail. No fix of those has been tried.
+**Still open.** The restored pilot and the erased text keep their tests that are expected to fail. Cures for both were worked out, and none was built.
+
+- **The erased text** is on a disk that may hold the only copy of confirmed commands. [Bug 166](bug-166-stopped-anchor-keeps-text.md) says why that disk can be neither dropped nor rewritten without a quorum.
+- **The restored pilot** could give way by itself if the others' history had all the writes that it has counted. But its record of that count reaches the disk only with the next entry, so after a crash it can lack a confirmed write.
+  [Bug 137](bug-137-restored-pilot-gives-up-its-commits.md) would then return, and lose data to spare an operator one command. A sound rule would first replay the whole log, and the other anchors would have to reach the same verdict from a report. That may be possible.

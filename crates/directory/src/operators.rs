@@ -77,6 +77,11 @@ async fn answer(cells: &CellLinks, origin: SecretsOrigin, request: CellsRequest)
 
 async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(), CellsError> {
     let view = cells.ledger.directory();
+    // The first cell takes requests while it joins, so its replies would be lost if it went at once.
+    let is_first = view.layout.is_founding() && view.layout.cells.keys().next() == Some(&cell);
+    if change == CellChange::Remove && is_first {
+        return Err(CellsError::LastDefault);
+    }
     // A cell that is removed before it serves goes at once, but may have taken over another's records.
     let may_be_taker =
         view.layout.stage(cell) == Some(Stage::Joining) && view.imported.contains(&cell);

@@ -17,8 +17,10 @@ mod routing;
 mod service;
 mod sites;
 
+use std::time::Duration;
+
 use protocol::cells::Routing;
-use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
 use protocol::holdings::LOST_CHATS;
 use protocol::keys::KeyRefusal;
 use protocol::serving::{OpenStream, Refusal};
@@ -55,6 +57,22 @@ fn a_running_cluster_becomes_the_first_cell_with_its_streams_private_chats_and_k
                 Err(Refusal::Revoked)
             );
         }
+    });
+}
+
+/// Bug 1082. The gateways would tell the clients of its running replies that those had been erased.
+#[test]
+fn the_first_cell_is_not_removed_while_it_joins_and_can_be_forgotten() {
+    let order = |change| operate(CellsRequest::Change(CellId(0), change));
+    let mut service = Service::apart();
+    service.run(async { open(0, opening(1, None)).await.unwrap() });
+    // Its slow disks keep it joining.
+    nodes(0).for_each(|id| service.disks[id as usize].set_delay(Duration::from_millis(400)));
+    service.run(async move {
+        let added = operate(CellsRequest::Add(addresses(0))).await.unwrap();
+        assert!(added.layout.is_founding());
+        assert_eq!(order(CellChange::Remove).await.err(), Some(CellsError::LastDefault));
+        assert!(order(CellChange::Forget).await.unwrap().layout.has_forgotten(CellId(0)));
     });
 }
 

@@ -103,8 +103,9 @@ impl Changes {
     ) -> Result<ServiceStatus> {
         let status = self.directory.send(&CellsRequest::List).await?;
         if let Some(listed) = status.layout.cells.get(&cell) {
+            let is_beyond_removal = listed.stage == Stage::Leaving || status.layout.is_founding();
             ensure!(
-                silence(&status, cell).is_some() || listed.stage == Stage::Leaving,
+                silence(&status, cell).is_some() || is_beyond_removal,
                 "{cell} answers, so it is not lost; `draftmesh cells remove {}` loses nothing",
                 cell.0
             );
