@@ -16,4 +16,4 @@ A first cell that cannot finish joining must be given up with `cells forget`, wh
 A later cell that is joining is still removed at once, since the service sends it no request.
 
 ## Test
-`the_first_cell_is_not_removed_while_it_joins_and_can_be_forgotten`.
+`the_first_cell_is_not_removed_while_it_joins_and_can_be_forgotten`. The seed passes with the fix.
