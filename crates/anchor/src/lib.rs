@@ -59,6 +59,8 @@ use self::supply::SupplyReporter;
 pub use self::terminals::Terminals;
 pub use self::voter::{Voter, VoterSettings};
 
+/// The name of [`Settings::counts_file`] in an anchor's data folder.
+pub const COUNTS_FILE: &str = "terminal-counts.json";
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
 /// A pause before exiting, so that gateways hear that this anchor has stopped serving, and get its
@@ -94,6 +96,8 @@ pub struct Settings {
     pub kv_cache: KvCacheSettings,
     /// The file in shared memory in which copies of KV blocks outlive a crash.
     pub host_file: Option<PathBuf>,
+    /// The file in which terminals' counts of tokens outlive a crash.
+    pub counts_file: Option<PathBuf>,
     /// Where the model runs.
     pub model_thread: ModelThread,
     /// How to speculate.
@@ -197,7 +201,8 @@ impl Anchor {
             Arc::new(RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing));
         let model_folder = settings.model_changes.as_ref().map(|it| it.folder.clone());
         let (status_client, status) = StatusClient::new(policy.privacy);
-        let terminals = Arc::new(Terminals::new(matches!(model_thread, ModelThread::Simulated(_))));
+        let terminals =
+            Arc::new(Terminals::new(is_simulated, ledger.boot_id(), settings.counts_file));
         let supply = SupplyReporter::new(
             id,
             ledger.clone(),

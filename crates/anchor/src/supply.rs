@@ -3,6 +3,7 @@
 //! Each terminal's count of tokens is usually saved up for minutes. But a quorum is needed to save it,
 //! so all counts are saved as soon as any anchor is drained, stops or fails: this one may be next.
 //! They are also saved whenever this anchor has no streams, since no reply then waits behind them.
+//! Until then they are in a file, from which the next process recovers them after a crash.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -39,7 +40,6 @@ pub(crate) struct SupplyReporter {
 
 #[derive(Default)]
 struct Reported {
-    batches: u64,
     /// The pass loop's counters, as they were for the latest batch.
     join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
 }
@@ -78,7 +78,17 @@ impl SupplyReporter {
                 self.sample().await;
             }
         };
-        tokio::select! { biased; never = sampling => never, never = self.keep_reporting() => never }
+        // This has a loop of its own, since a sample that waited for the disk would look like a stall.
+        let writing = async {
+            loop {
+                sleep(SAMPLE_EVERY).await;
+                self.terminals.write_counts().await;
+            }
+        };
+        let recovering = self.terminals.recover_counts(&self.ledger);
+        let (never, ..): (Infallible, Infallible, Infallible, ()) =
+            futures::future::join4(sampling, self.keep_reporting(), writing, recovering).await;
+        never
     }
 
     /// Saves all that is left, once the anchor has handed its streams over. Takes a bounded time.
@@ -107,7 +117,7 @@ impl SupplyReporter {
             } else if is_due {
                 let reported = &mut *self.reported.lock().await;
                 let branches = self.growth_of_branches(reported).await;
-                self.commit(reported, branches, false).await;
+                self.commit(branches, false).await;
             }
         }
     }
@@ -123,12 +133,12 @@ impl SupplyReporter {
         let reported = &mut *self.reported.lock().await;
         // The quorum may be about to go, so what is at hand does not wait for the pass loop.
         self.terminals.hasten_tokens();
-        self.commit(reported, BTreeMap::new(), is_stopping).await;
+        self.commit(BTreeMap::new(), is_stopping).await;
         // The pass loop answers in order, so the sample has every token that the branches' totals do.
         let (branches, is_sampled) =
             futures::future::join(self.growth_of_branches(reported), self.sample()).await;
         self.terminals.hasten_tokens();
-        self.commit(reported, branches, is_stopping).await;
+        self.commit(branches, is_stopping).await;
         if is_sampled {
             let supplied = reported.join_tokens.values().map(|it| it.accepted_tokens).sum();
             self.saved_tokens.send_replace(supplied);
@@ -150,20 +160,14 @@ impl SupplyReporter {
         branches
     }
 
-    /// Commits `branches`, and whatever news of terminals is due.
-    async fn commit(
-        &self,
-        reported: &mut Reported,
-        mut branches: BTreeMap<JoinTokenId, Tally>,
-        is_stopping: bool,
-    ) {
+    /// Commits `branches`, and whatever news of terminals is due. The caller must have locked `reported`.
+    async fn commit(&self, mut branches: BTreeMap<JoinTokenId, Tally>, is_stopping: bool) {
         loop {
-            let terminals = self.terminals.take_changes(&self.ledger, is_stopping);
+            let (number, terminals) = self.terminals.take_changes(&self.ledger, is_stopping).await;
             if !branches.is_empty() || !terminals.is_empty() {
-                reported.batches += 1;
                 let (model, branches) = (self.model.clone(), std::mem::take(&mut branches));
                 let supply = Supply { model, branches, terminals };
-                self.ledger.report_supply(reported.batches, supply).await;
+                self.ledger.report_supply(number, supply).await;
             }
             if !self.terminals.has_hastened_tokens() {
                 return;

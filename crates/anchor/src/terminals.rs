@@ -3,22 +3,27 @@
 //! The server for peers notes who comes and goes, and the pass loop is asked once a second what it has
 //! measured. The ledger is sent only what has changed, and gateways read the rest from this anchor's memory.
 
+mod counts_file;
 mod entry;
 mod recent;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
-use std::time::SystemTime;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
 
 use ledger::Ledger;
 use protocol::drafting::DrafterId;
 use protocol::serving::Refusal;
-use protocol::terminals::{Absence, ListChanges, ListRequest, ListRow, ListSource};
+use protocol::terminals::{Absence, ListChanges, ListRequest, ListRow, ListSource, TerminalId};
 use speculation::PeerId;
-use tokio::time::Instant;
+use tokio::sync::Mutex as AsyncMutex;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
 
+use self::counts_file::CountsFile;
 use self::recent::Recent;
 pub(crate) use self::recent::{Introduction, PoolSample};
 use crate::draft_models::DraftModels;
@@ -27,6 +32,9 @@ use crate::draft_models::DraftModels;
 const BATCH_ROWS: usize = 512;
 /// The last batch of an anchor that is stopping has room for as many peers as an anchor usually takes.
 const LAST_BATCH_ROWS: usize = 4096;
+/// The longest that anything waits for the file of counts. A gateway waits twice as long for a page.
+const DISK_TIMEOUT: Duration = Duration::from_secs(1);
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 
 /// The terminals that an anchor has heard from.
 #[derive(Default)]
@@ -34,11 +42,19 @@ pub struct Terminals {
     recent: Mutex<Recent>,
     /// A simulation must not read the system's clock, so it counts from this instant.
     simulated_since: Option<Instant>,
+    /// The id under which this process sends its batches.
+    sender: u64,
+    counts_file: Option<Arc<AsyncMutex<CountsFile>>>,
 }
 
 impl Terminals {
-    pub(crate) fn new(is_simulated: bool) -> Self {
-        Self { simulated_since: is_simulated.then(Instant::now), ..Self::default() }
+    pub(crate) fn new(is_simulated: bool, sender: u64, counts_file: Option<PathBuf>) -> Self {
+        Self {
+            recent: Mutex::default(),
+            simulated_since: is_simulated.then(Instant::now),
+            sender,
+            counts_file: counts_file.map(|path| Arc::new(CountsFile::open(path).into())),
+        }
     }
 
     /// Notes why a peer is not joining.
@@ -71,14 +87,52 @@ impl Terminals {
         self.recent().has_hastened_tokens()
     }
 
-    /// The next batch for the ledger, which must be applied exactly once.
-    pub(crate) fn take_changes(&self, ledger: &Ledger, is_stopping: bool) -> ListChanges {
+    /// The next batch for the ledger, and its number. It must be committed before another is taken.
+    pub(crate) async fn take_changes(
+        &self,
+        ledger: &Ledger,
+        is_stopping: bool,
+    ) -> (u64, ListChanges) {
         let ((saved, ledger_time), now_ms) = (ledger.terminal_list(), self.now_ms());
         let limit = if is_stopping { LAST_BATCH_ROWS } else { BATCH_ROWS };
-        let mut recent = self.recent();
-        recent.saved = saved;
-        let sightings = recent.take_sightings(limit, is_stopping, now_ms);
-        ListChanges { now_ms, sightings, expired: recent.find_expired(ledger_time) }
+        let (number, changes, leaves_tokens) = {
+            let mut recent = self.recent();
+            recent.saved = saved;
+            let sightings = recent.take_sightings(limit, is_stopping, now_ms);
+            let changes =
+                ListChanges { now_ms, sightings, expired: recent.find_expired(ledger_time) };
+            let leaves_tokens = recent.unsent_tokens().next().is_some();
+            (recent.batch_number, changes, leaves_tokens)
+        };
+        // The file has those tokens under this batch's number, which the ledger is about to use up.
+        if leaves_tokens && !is_stopping {
+            self.write_counts().await;
+        }
+        (number, changes)
+    }
+
+    /// Brings the file of counts up to date. A disk that hangs delays the caller only for a while.
+    pub(crate) async fn write_counts(&self) {
+        let Some(file) = self.counts_file.clone() else { return };
+        let writing = async {
+            let mut file = file.lock_owned().await;
+            let batches = self.recent().last_batches(self.sender);
+            spawn_blocking(move || file.write(batches)).await
+        };
+        _ = timeout(DISK_TIMEOUT, writing).await;
+    }
+
+    /// Gives the ledger the counts that earlier processes have left in the file.
+    pub(crate) async fn recover_counts(&self, ledger: &Ledger) {
+        let Some(file) = &self.counts_file else { return };
+        let batches = file.lock().await.inherited.clone();
+        ledger.joined().await;
+        for batch in &batches {
+            while ledger.recover_tokens(batch).await.is_err() {
+                sleep(BETWEEN_ATTEMPTS).await;
+            }
+        }
+        file.lock().await.inherited.clear();
     }
 
     /// Answers a gateway.
@@ -90,7 +144,7 @@ impl Terminals {
     ) -> Result<Vec<ListRow>, Refusal> {
         match request {
             _ if source == ListSource::Ledger => ledger.answer_about_terminals(request).await,
-            ListRequest::Read(after) => Ok(self.recent().page(after, self.now_ms())),
+            ListRequest::Read(after) => Ok(self.page(after).await),
             ListRequest::Forget(operator, _) if !ledger.grants().borrow().is_operator(operator) => {
                 Err(Refusal::Revoked)
             }
@@ -99,6 +153,13 @@ impl Terminals {
                 Ok(Vec::new())
             }
         }
+    }
+
+    /// Counts are written before they are shown, so that no crash lowers one that an operator has seen.
+    async fn page(&self, after: Option<TerminalId>) -> Vec<ListRow> {
+        let rows = self.recent().page(after, self.now_ms());
+        self.write_counts().await;
+        rows
     }
 
     fn now_ms(&self) -> u64 {

@@ -27,6 +27,7 @@ async fn lone_anchor(disk: MemoryDisk) -> Anchor {
         peer_listen: any_port,
         identity: Identity::unchecked(),
         host_file: None,
+        counts_file: None,
         max_peers: 1,
         secrets: None,
         model_changes: None,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::KeyLimits;
 use crate::report::PeerStats;
+use crate::usage::BatchId;
 use crate::{CallerId, CellId, JoinTokenId, digest};
 
 /// The path of the WebSocket on which a peer sends a [`CheckIn`].
@@ -179,6 +180,29 @@ impl ListChanges {
     /// Whether it would change nothing.
     pub fn is_empty(&self) -> bool {
         self.sightings.is_empty() && self.expired.is_empty()
+    }
+}
+
+/// The counts of tokens in one of an anchor's batches, without the rest of its news.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenBatch {
+    /// Which batch.
+    pub id: BatchId,
+    /// What it adds to each terminal's count.
+    pub tokens: Vec<(TerminalId, u64)>,
+}
+
+impl TokenBatch {
+    /// The changes that add these tokens. They make no new row, so a forgotten terminal stays forgotten,
+    /// and their sightings are older than any row's.
+    pub fn to_changes(&self) -> ListChanges {
+        let sighting = |&(id, tokens): &(_, _)| Sighting {
+            id,
+            max_names: 0,
+            terminal: Terminal { tokens, ..Terminal::default() },
+        };
+        let sightings = self.tokens.iter().map(sighting).collect();
+        ListChanges { now_ms: u64::MAX, sightings, expired: Vec::new() }
     }
 }
 

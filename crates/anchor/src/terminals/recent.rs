@@ -10,8 +10,9 @@ use protocol::JoinTokenId;
 use protocol::drafting::DrafterId;
 use protocol::report::PeerStats;
 use protocol::terminals::{
-    Absence, ListRow, PAGE_ROWS, Presence, Retirement, Sighting, Terminal, TerminalId,
+    Absence, ListRow, PAGE_ROWS, Presence, Retirement, Sighting, Terminal, TerminalId, TokenBatch,
 };
+use protocol::usage::BatchId;
 use speculation::PeerId;
 
 use super::entry::{Connection, Entry, REFRESH_MS};
@@ -64,6 +65,10 @@ pub(super) struct Recent {
     stall_ended_ms: Option<u64>,
     /// The last of the ledger's rows whose age has been looked at.
     swept_to: Option<TerminalId>,
+    /// The number of the latest batch of sightings.
+    pub(super) batch_number: u64,
+    /// The tokens in that batch, which the ledger may not have yet.
+    batch_tokens: Vec<(TerminalId, u64)>,
 }
 
 impl Recent {
@@ -149,8 +154,22 @@ impl Recent {
         self.entries.values().any(|entry| entry.is_hastened)
     }
 
-    /// Up to `limit` rows that the ledger should have. Join tokens take turns, so that none can delay
-    /// another's. An anchor that `is_stopping` holds back nothing.
+    /// The tokens that are in no batch yet.
+    pub(super) fn unsent_tokens(&self) -> impl Iterator<Item = (TerminalId, u64)> {
+        self.entries.iter().map(|(&id, entry)| (id, entry.terminal.tokens)).filter(|it| it.1 > 0)
+    }
+
+    /// The batches that would give the ledger every token, if this process, the `sender`, ended now.
+    pub(super) fn last_batches(&self, sender: u64) -> Vec<TokenBatch> {
+        let numbered =
+            (self.batch_number..).zip([self.batch_tokens.clone(), self.unsent_tokens().collect()]);
+        let batches =
+            numbered.map(|(number, tokens)| TokenBatch { id: BatchId { sender, number }, tokens });
+        batches.filter(|batch| !batch.tokens.is_empty()).collect()
+    }
+
+    /// The next batch, which has up to `limit` rows. The ledger must have confirmed the last one. Join
+    /// tokens take turns, so that none can delay another's. An anchor that `is_stopping` holds back nothing.
     pub(super) fn take_sightings(
         &mut self,
         limit: usize,
@@ -178,7 +197,11 @@ impl Recent {
             let entry = self.entries.get_mut(&id).expect("it is due");
             Sighting { id, max_names: entry.max_names, terminal: entry.take_row(now_ms) }
         };
-        turns.into_iter().take(limit).map(take).collect()
+        let sightings = Vec::from_iter(turns.into_iter().take(limit).map(take));
+        let tokens = sightings.iter().map(|it| (it.id, it.terminal.tokens));
+        self.batch_tokens = tokens.filter(|it| it.1 > 0).collect();
+        self.batch_number += 1;
+        sightings
     }
 
     /// Looks through the next few of the ledger's rows. `now` is the time by the ledger's clock.

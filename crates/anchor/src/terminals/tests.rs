@@ -1,3 +1,5 @@
+mod crashes;
+
 use std::time::Duration;
 
 use ledger::TerminalList;
@@ -307,7 +309,7 @@ fn a_terminal_is_listed_as_missing_although_another_has_its_name() {
 
 #[test]
 #[should_panic(expected = "a crash lost tokens")]
-fn a_busy_anchors_crash_loses_no_count_that_the_list_has_shown() {
+fn a_busy_anchor_that_is_lost_with_its_disk_loses_no_count_that_the_list_has_shown() {
     let mut cluster = Cluster::default();
     cluster.anchors[0].join(PeerId(0), peer(1, "desk"), 0);
     for _ in 0..2 {

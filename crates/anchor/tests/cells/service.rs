@@ -249,6 +249,7 @@ async fn run(
         listen,
         identity,
         host_file: None,
+        counts_file: None,
         secrets: None,
         model_changes: None,
         draft_models: None,

@@ -224,6 +224,7 @@ pub(crate) fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
         peer_listen: format!("{}:7001", host(id)),
         identity: Identity::unchecked(),
         host_file: None,
+        counts_file: None,
         max_peers: 1,
         secrets: None,
         model_changes: None,

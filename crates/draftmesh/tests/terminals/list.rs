@@ -378,3 +378,25 @@ async fn an_idle_anchor_that_crashes_has_saved_the_tokens_that_its_terminals_sup
     library.cluster.kill(&anchor).await.unwrap();
     assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_anchors_crash_loses_no_count_that_the_list_has_shown() {
+    let library = Library::relying_on_peers(3, Topology::default()).await;
+    let (mut desk, _load) = (library.named("desk").spawn().unwrap(), library.load());
+    library.until_row("desk", |it| it.tokens_supplied > 0).await;
+    library.until_saved().await;
+    let until_above = async |tokens| {
+        library.until_row("desk", |it| it.tokens_supplied > tokens).await.tokens_supplied
+    };
+    let shown = until_above(until_above(0).await + 50).await;
+    // The list waits only a second for a slow disk, so wait until the file has had more time than that.
+    until_above(until_above(shown).await).await;
+    // A terminal that had gone would have its count saved, and one that went on would add to it.
+    signal(&desk, Signal::SIGSTOP);
+    let mut anchors = library.cluster.manifest().nodes;
+    anchors.retain(|node| node.role == Role::Anchor);
+    anchors.iter().for_each(|it| library.cluster.signal(&it.name, Signal::SIGSTOP).unwrap());
+    desk.kill().await.unwrap();
+    library.kill_and_restart_every_server().await;
+    until_above(shown).await;
+}

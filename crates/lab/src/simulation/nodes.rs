@@ -168,6 +168,7 @@ fn anchor_settings(
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),
         host_file: None,
+        counts_file: None,
         max_peers: 64,
         secrets: None,
         model_changes: None,

@@ -6,7 +6,9 @@ use std::time::Duration;
 use protocol::Address;
 use protocol::integrity::checksum;
 use protocol::serving::Refusal;
-use protocol::terminals::{ListChanges, ListRequest, ListRow, PAGE_ROWS, Presence, Sighting};
+use protocol::terminals::{
+    ListChanges, ListRequest, ListRow, PAGE_ROWS, Presence, Sighting, TokenBatch,
+};
 use protocol::usage::{BatchId, Supply};
 use replication::Preview;
 
@@ -28,6 +30,18 @@ impl Ledger {
         let batch = BatchId { sender: checksum(&sightings), number: 1 };
         let terminals = ListChanges { now_ms: u64::MAX, sightings, ..ListChanges::default() };
         let command = Command::NoteSupply(batch, Supply { terminals, ..Supply::default() });
+        self.try_commit(command).await.map(drop).ok_or(Refusal::Unavailable)
+    }
+
+    /// Adds the tokens in a batch of a process that has ended, unless the ledger has had that batch or a
+    /// later one. A ledger that does not remember the process cannot tell, and adds none.
+    pub async fn recover_tokens(&self, batch: &TokenBatch) -> Result<(), Refusal> {
+        self.catch_up().await?;
+        if !self.local.state().daily_totals().knows_sender(batch.id.sender) {
+            return Ok(());
+        }
+        let supply = Supply { terminals: batch.to_changes(), ..Supply::default() };
+        let command = Command::NoteSupply(batch.id, supply);
         self.try_commit(command).await.map(drop).ok_or(Refusal::Unavailable)
     }
 

@@ -74,6 +74,11 @@ impl DailyTotals {
         self.revision += 1;
     }
 
+    /// Whether it remembers the latest batch from `sender`, and so can tell a repeat.
+    pub(crate) fn knows_sender(&self, sender: u64) -> bool {
+        self.batches.verified().iter().any(|it| it.sender == sender)
+    }
+
     /// Notes a batch, and returns whether it is new.
     pub(super) fn accept(&mut self, batch: BatchId) -> bool {
         Arc::make_mut(&mut self.batches).edit(|latest| {

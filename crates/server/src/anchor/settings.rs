@@ -65,6 +65,7 @@ impl Flags {
                 shared_memory::host_file(&self.shared_memory, &self.data)
                     .context("cannot use --data")?,
             ),
+            counts_file: Some(self.data.join(anchor::COUNTS_FILE)),
             model_thread: match self.pacing {
                 Pacing::Sleep => ModelThread::Shared,
                 _ => ModelThread::Dedicated,

@@ -166,13 +166,14 @@ pub(super) fn check_met_no_revocation(identity: &Identity, oldest_valid: u32) ->
     Ok(())
 }
 
-/// Even a ledger that cannot be read may be the only copy, so any file but the server's key counts.
+/// Even a ledger that cannot be read may be the only copy, so any file counts that is not known to
+/// be something else.
 pub(super) fn may_hold_ledger(data: &Path) -> Result<bool> {
     if !data.exists() {
         return Ok(false);
     }
     let mut entries = data.read_dir().with_context(|| format!("cannot read {}", data.display()))?;
-    let harmless = ["server.pem", "lost+found"].map(Into::into);
+    let harmless = ["server.pem", anchor::COUNTS_FILE, "lost+found"].map(Into::into);
     Ok(entries.any(|entry| !entry.is_ok_and(|it| harmless.contains(&it.file_name()))))
 }
 
