@@ -1,16 +1,32 @@
-# Bug 630: terminals' counts of tokens can be out by one pass
+# Bug 630: terminals' counts of tokens are lost in a crash, or out by one pass
 
 **Found by** a review of the terminals before the last release.
 
-**How it showed.** Draft tokens that were accepted after their terminal had left were counted for no one.
+**How it showed.** Draft tokens that were accepted after their terminal had left were counted for no one. And a busy anchor's crash lowered the counts that the list had shown, by up to ten minutes' worth.
 
-**Cause.** The pool and the list both forgot a connection as soon as it ended.
+**Cause.** The pool and the list both forgot a connection as soon as it ended. And an anchor kept counts only in memory between the writes of a row, which are ten minutes apart so that the log does not show when a terminal was in use.
 
-**Fix.** Both remember it for a while. **The case of an anchor's failure is open:** counts are not committed with the tokens, so a crash loses those that were not saved, and a pass that is made again after a failover is counted twice. Exact counts would need the ledger to record each token's peer, which it must not know.
+**Fix.** The pool and the list both remember a connection for a while.
 
-Two cures were rejected without being built. A list of only the saved counts would keep no more of them, and a working terminal's count would stand still for ten minutes.
-Saving each count before it is shown would write every working terminal's row every few seconds while a dashboard is open. The log would then show when each was in use, which the list promises not to keep.
+An anchor now also keeps its unsent counts in one file, which it replaces every second, before it shows any count, and before it sends a batch that leaves some behind. The file has no times.
+It holds the latest batch, and the rest as the batch that would follow. The next process sends both under the crashed one's id. The ledger already ignores a batch whose number it has passed,
+so a stale file, an old disk or a second crash counts nothing twice. A ledger that does not remember that id is sent nothing. No command or message changed, so this works beside 0.2.0.
 
-**Cost.** Each anchor remembers 4,096 departed peers.
+| other design | why not |
+|---|---|
+| List only the saved counts | It keeps no more of them, and a working terminal's count would stand still for ten minutes |
+| Commit each count before it is shown | The log would show when each terminal was in use |
+| Keep the copy on another anchor | That would survive a lost disk, but not a power cut or a lone anchor's crash. The holder also cannot tell a dead anchor from one that is cut off, and which will go on to send the same counts |
 
-**Test.** `a_token_that_is_accepted_after_its_peer_has_left_is_still_counted` and `tokens_that_a_slow_pass_accepts_after_their_terminal_has_left_are_counted`. `a_busy_anchors_crash_loses_no_count_that_the_list_has_shown` is expected to fail.
+None of those was built.
+
+**Still open.**
+- An anchor that never returns with its disk still loses up to ten minutes of counts.
+- A pass that was verified but not committed is made again after a failover, and both times count. The pool counts a token as it is verified, and no one tells it which tokens the ledger refused. Nothing was built for this, and no test shows it.
+- A new terminal's tokens can be lost in the five seconds before the ledger has its row.
+
+**Cost.** Each anchor remembers 4,096 departed peers. While terminals supply tokens, it replaces and syncs a file about once a second, with about 70 bytes for each of them. A disk that hangs delays a page of the list, or a batch, by a second.
+
+**Test.** `a_busy_anchors_crash_loses_no_count_that_the_list_has_shown` kills real anchors, and failed without the fix. `a_crash_at_any_step_loses_no_written_count_and_no_older_file_counts_a_token_twice` tries generated histories.
+`a_token_that_is_accepted_after_its_peer_has_left_is_still_counted` and `tokens_that_a_slow_pass_accepts_after_their_terminal_has_left_are_counted` cover departed peers.
+`a_busy_anchor_that_is_lost_with_its_disk_loses_no_count_that_the_list_has_shown` is expected to fail.
