@@ -110,4 +110,4 @@ Real peers were also slower under load than when they were timed alone, since fo
 ## What peers' messages cost
 
 That charge of 0.4 ms was adopted later. [Bursts like those of peers' messages](tracing-real-peers.md#threads-that-are-preempted) lengthened passes by 6 to 17%, and the release's real peers fell short of the prediction by a fifth at 32 streams.
-There the charge is 13 ms on a pass of about 60 ms. So it is an estimate that roughly fits those runs, and no new run has tested it.
+There the charge is 13 ms on a pass of about 60 ms. So it is an estimate that roughly fits those runs, and no new run has tested it. [A rehearsal of those runs](bugs/bug-637-prediction-overstates-peers.md) is close at 32 streams, and too hopeful at 8.

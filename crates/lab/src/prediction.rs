@@ -125,6 +125,42 @@ mod tests {
 
     use super::*;
 
+    fn recorded(agreement: f32, passes: Curve) -> RecordedDrafter {
+        let chats = vec![Chat::new(vec![Message::new(Role::User, "Can I print?")]); 8];
+        let answers = answer(&mut Target::new(Weights::built_in()), &chats, 64).unwrap();
+        let mut model = StandInBatchDraft::new(Weights::built_in(), agreement);
+        RecordedDrafter {
+            name: String::new(),
+            recording: record(&mut model, &answers).into(),
+            passes,
+        }
+    }
+
+    /// SmolLM2-360M on a Zen 3, rebuilt from published figures. `journal/bugs/bug-637-*.md` has their sources.
+    fn smollm2_on_a_zen_3(streams: usize) -> Measurements {
+        let curve = |points: &[(usize, f64)], factor: f64| {
+            Curve::new(
+                points.iter().map(|&(size, ms)| (size, Duration::from_secs_f64(factor * ms / 1e3))),
+            )
+        };
+        let on_anchor = |factor| {
+            let mut passes = curve(&[(1, 8.0), (11, 17.2), (43, 44.8), (170, 183.0)], factor);
+            passes.fit_prompts(100, passes.pass(60, 0, 0));
+            passes.fit_drafts(32, 100, passes.pass(32 + 95, 0, 0));
+            passes
+        };
+        let on_peer = |factor| curve(&[(1, 55.0), (4, 59.0), (8, 87.0), (138, 1_000.0)], factor);
+        let drafters = [(0.69, 135.0), (0.91, 240.0), (1.0, 360.0)];
+        Measurements {
+            shape: Shape { prompt_tokens: 240, reply_tokens: 440, streams },
+            target: on_anchor(1.0),
+            own_drafter: on_anchor(135.0 / 360.0),
+            drafters: drafters
+                .map(|(agreement, mb)| recorded(agreement, on_peer(mb / 1_727.0)))
+                .into(),
+        }
+    }
+
     /// With no drafts and with a peer, for a target that takes 50 ms for one token and `ms_for_64` for
     /// 64. Each of the peer's drafters has an agreement, and the ms that a step takes.
     fn predict(ms_for_64: u64, drafters: &[(f32, u64)]) -> [f64; 2] {
@@ -135,13 +171,7 @@ mod tests {
     fn predict_for(streams: usize, ms_for_64: u64, drafters: &[(f32, u64)]) -> [f64; 2] {
         let curve =
             |ms: [u64; 2]| Curve::new([1, 64].into_iter().zip(ms.map(Duration::from_millis)));
-        let chats = vec![Chat::new(vec![Message::new(Role::User, "Can I print?")]); 8];
-        let answers = answer(&mut Target::new(Weights::built_in()), &chats, 64).unwrap();
-        let drafter = |&(agreement, ms): &(f32, u64)| {
-            let mut model = StandInBatchDraft::new(Weights::built_in(), agreement);
-            let recording = record(&mut model, &answers).into();
-            RecordedDrafter { name: String::new(), recording, passes: curve([ms, 6 * ms]) }
-        };
+        let drafter = |&(agreement, ms): &(f32, u64)| recorded(agreement, curve([ms, 6 * ms]));
         let measurements = Measurements {
             shape: Shape { prompt_tokens: 32, reply_tokens: 60, streams },
             target: curve([50, ms_for_64]),
@@ -164,6 +194,30 @@ mod tests {
     fn peers_messages_are_predicted_to_take_much_of_a_busy_anchors_gain() {
         let [alone, helped] = predict_for(32, 200, &[(0.7, 20)]);
         assert!(alone / helped < 1.1, "{alone} {helped}");
+    }
+
+    /// `real_ms` are the times with no drafts and with both kinds, from `docs/real-benchmark.md`.
+    fn assert_within_15_percent_of_a_real_run(streams: usize, peers: usize, real_ms: [f64; 2]) {
+        let (measured, evening) =
+            (smollm2_on_a_zen_3(streams), Evening { streams, peers, round_trip_ms: 2.0 });
+        let [alone, helped] = [Arm::NoPeers, Arm::Both].map(|arm| measured.tpot_ms(evening, arm));
+        assert!((alone / real_ms[0] - 1.0).abs() < 0.05, "the rebuilt model takes {alone} ms");
+        let (gain, real_gain) = (alone / helped, real_ms[0] / real_ms[1]);
+        assert!(
+            (gain / real_gain - 1.0).abs() < 0.15,
+            "the predicted gain is {gain}, not {real_gain}"
+        );
+    }
+
+    #[test]
+    fn the_predicted_gain_at_32_streams_is_near_what_real_peers_gave() {
+        assert_within_15_percent_of_a_real_run(32, 48, [44.8, 49.3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the predicted gain is")]
+    fn the_predicted_gain_at_8_streams_is_near_what_real_peers_gave() {
+        assert_within_15_percent_of_a_real_run(8, 12, [17.2, 17.8]);
     }
 
     #[test]
