@@ -23,6 +23,8 @@ const SHARE: f64 = 0.04;
 /// saving, so that three anchors on one machine together take no more than all of it.
 const JOBS_SHARE_OF_SAVING: f64 = 1.0 / 3.0;
 /// With `SHARE` this is under a sixth, whose loss would make a reply that has no drafts take a fifth longer.
+/// That holds only for an anchor that has its processors to itself. A limit low enough for three would not pay
+/// for the jobs of an anchor's usual 200 honest peers on two cores.
 const MAX_JOBS_SHARE: f64 = 0.12;
 /// Processors are short while the thread waits for one for this share of the time that it runs.
 const SHORTAGE: f64 = 0.5;

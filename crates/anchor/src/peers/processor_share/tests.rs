@@ -125,6 +125,23 @@ fn costly_peers_get_no_more_than_their_tokens_save_and_never_a_sixth_of_the_proc
     }
 }
 
+/// The share of one machine that three anchors give to costly peers which supply this share of the tokens.
+fn taken_by_three_anchors(supplies: f64) -> f64 {
+    3.0 * besiege(2, [Crowd { each_for_jobs: 4e-3, supplies, ..HONEST }], true)[0].0
+}
+
+#[test]
+fn peers_that_supply_nothing_get_under_a_sixth_of_a_machine_that_three_anchors_share() {
+    assert!(taken_by_three_anchors(0.0) < 1.0 / 6.0);
+}
+
+#[test]
+#[should_panic(expected = "a reply with no drafts would be slowed")]
+fn peers_that_serve_only_some_replies_get_under_a_sixth_of_a_machine_that_three_anchors_share() {
+    let taken = taken_by_three_anchors(0.5);
+    assert!(taken < 1.0 / 6.0, "a reply with no drafts would be slowed, since peers took {taken}");
+}
+
 #[test]
 fn no_peer_is_dropped_while_processors_are_idle_or_peers_are_within_their_share() {
     assert_eq!(besiege(2, [flood(3_000.0, 3e-4)], false)[0].1, 3_000.0);
