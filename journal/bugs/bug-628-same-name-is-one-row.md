@@ -10,6 +10,9 @@
 
 **Still open.** They share one count of tokens, and one that has left has no row while another has its name. That needs an identity which outlasts a connection. Two designs were rejected without being built. A random id in `--cache` is copied with the image, or lost at each nightly wipe, which would add a missing row every night. An id from the network card changes with a dock or a random address, and would give every existing terminal a second row at the upgrade. `--name` tells such terminals apart.
 
+No rule can be exact without that identity. Take two clones that are wiped every night, and are never on together. They send the same bytes as one terminal that restarts, so an anchor can neither divide their tokens nor know that one has gone.
+Clones that are on together do show their number, but usually to different anchors. One anchor that kept a row for a departed namesake would list it as missing after it had only joined another, so that was not built either.
+
 **Cost.** A terminal that joins again before its anchor has noticed that it left has two rows for those few seconds.
 
 **Test.** `terminals_with_one_join_token_and_name_are_listed_apart`, `every_terminal_of_a_shared_name_has_its_own_version_wherever_a_page_ends` and

@@ -17,4 +17,10 @@ Two more were weighed later, and not built either.
 - **A reading for each stream**, chosen once ledger version 21 is in force. No stored reply has the token, so those would be safe. But the merging of end tokens, the tokenizer and the grammars' token trie each exist once for a model, and each would need both readings.
 - **A corrected copy of the file**, made by `init` and `draftmesh model`. An anchor that is started by hand must still read the original as before, and so must `draftmesh generate`. One path would then give two texts, and the oracle would disagree with a cluster that was set up from the same file.
 
+**One cure was built, and undone.** It guessed only among the tokens that the file types as control tokens, which is one line. We gave SmolLM2-135M's GGUF file an ordinary added token that is spelt like an end token, and served it with three anchors of 0.2.0.
+One was then stopped and started with the cure. It exited with "refused by the other anchors: this one has another model fingerprint", while the same anchor without the cure served. So a cluster with a Gemma's GGUF file could not be upgraded one server at a time.
+Refusing such a file was not built, since Gemma's published files must load.
+
+llama.cpp's `src/llama-vocab.cpp` also ends a reply at `</s>` whatever its type, unless the vocabulary has Gemma 4's `<|tool_response>`. So a Gemma 3's GGUF file stops at that tag there too. To get the text of `transformers`, give the model's name or folder, which is converted.
+
 **Test.** `a_token_that_ends_another_familys_replies_does_not_end_this_models`, in `hub`. `a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens` is expected to fail.
