@@ -78,16 +78,9 @@ impl SupplyReporter {
                 self.sample().await;
             }
         };
-        // This has a loop of its own, since a sample that waited for the disk would look like a stall.
-        let writing = async {
-            loop {
-                sleep(SAMPLE_EVERY).await;
-                self.terminals.write_counts().await;
-            }
-        };
-        let recovering = self.terminals.recover_counts(&self.ledger);
-        let (never, ..): (Infallible, Infallible, Infallible, ()) =
-            futures::future::join4(sampling, self.keep_reporting(), writing, recovering).await;
+        let keeping = self.terminals.keep_counts(&self.ledger);
+        let (never, ..): (Infallible, Infallible, ()) =
+            futures::future::join3(sampling, self.keep_reporting(), keeping).await;
         never
     }
 

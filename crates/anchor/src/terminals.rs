@@ -34,6 +34,7 @@ const BATCH_ROWS: usize = 512;
 const LAST_BATCH_ROWS: usize = 4096;
 /// The longest that anything waits for the file of counts. A gateway waits twice as long for a page.
 const DISK_TIMEOUT: Duration = Duration::from_secs(1);
+const WRITE_EVERY: Duration = Duration::from_secs(1);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 
 /// The terminals that an anchor has heard from.
@@ -112,7 +113,7 @@ impl Terminals {
     }
 
     /// Brings the file of counts up to date. A disk that hangs delays the caller only for a while.
-    pub(crate) async fn write_counts(&self) {
+    async fn write_counts(&self) {
         let Some(file) = self.counts_file.clone() else { return };
         let writing = async {
             let mut file = file.lock_owned().await;
@@ -122,8 +123,9 @@ impl Terminals {
         _ = timeout(DISK_TIMEOUT, writing).await;
     }
 
-    /// Gives the ledger the counts that earlier processes have left in the file.
-    pub(crate) async fn recover_counts(&self, ledger: &Ledger) {
+    /// Gives the ledger the counts that earlier processes have left in the file, and keeps the file up to
+    /// date. Returns only if there is no file.
+    pub(crate) async fn keep_counts(&self, ledger: &Ledger) {
         let Some(file) = &self.counts_file else { return };
         let batches = file.lock().await.inherited.clone();
         ledger.joined().await;
@@ -133,6 +135,10 @@ impl Terminals {
             }
         }
         file.lock().await.inherited.clear();
+        loop {
+            sleep(WRITE_EVERY).await;
+            self.write_counts().await;
+        }
     }
 
     /// Answers a gateway.
