@@ -20,4 +20,4 @@ One more command in ledger version 21. The directory counts as down while it rea
 As after any reading of a cell that has served, chats that began earlier go on as private.
 
 ## Test
-`crates/anchor/tests/cells/lost_enrolment.rs`. One of its tests cuts the directory's power after each of its first 16 exchanges with the cell.
+`crates/anchor/tests/cells/lost_enrolment.rs`. One of its tests cuts the directory's power at 16 moments, one round trip to the cell apart.
