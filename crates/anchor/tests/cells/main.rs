@@ -6,6 +6,7 @@ mod events;
 mod forgetting;
 mod leases;
 mod lost_changes;
+mod lost_enrolment;
 mod mixed_releases;
 mod model_names;
 mod one_key;
