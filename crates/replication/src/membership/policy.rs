@@ -131,13 +131,8 @@ pub(crate) enum Change {
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
     let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
     let is_locked = replicas.values().any(|it| it.locked);
-    let voters = || replicas.values().filter(|it| it.voter).map(|it| &it.site);
-    let spread = Spread::new(replicas.values().map(|it| &it.site), has_witness);
-    // The sites may leave no way to take a dead voter's vote, as always while two of them have equal votes. It
-    // would then block every restart.
-    let has_dead_voter = replicas.values().any(|it| it.voter && it.health <= Health::Lost);
-    let may_lock = (has_witness || has_dead_voter || spread.is_tied(voters()))
-        && can_be_locked(voters().count());
+    // Locked voters are safe against only one old disk, which an operator accepts by adding a witness.
+    let may_lock = has_witness && can_be_locked(replicas.values().filter(|it| it.voter).count());
     match change_of_members(replicas, has_witness) {
         Some(Change::Consult(_) | Change::Promote(_) | Change::Demote(_)) if is_locked => {
             Some(Change::Unlock)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use draftmesh_replication::{MemoryDisk, operator};
 
+use crate::branches::keep;
 use crate::cluster::{Cluster, ms};
 use crate::random_faults::{for_seeds, pile_up_faults};
 
@@ -118,7 +119,9 @@ fn a_voter_can_restart_just_after_another_site_was_lost() {
     cluster.recovers_on(&others);
 }
 
+/// See `journal/bugs/bug-947-dead-voter-while-a-site-is-down.md`.
 #[test]
+#[should_panic(expected = "the restarted voter waits")]
 fn a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down() {
     let layout = "aabbc";
     let mut cluster = on_sites(layout, 0);
@@ -129,10 +132,38 @@ fn a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third
     }
     for restarted in 1..4 {
         cluster.restart_after(restarted, |_| {});
+        cluster.run(BEFORE_A_RESTART);
+        assert!(cluster.status(restarted).serving, "the restarted voter waits");
         cluster.recovers_on(&[1, 2, 3]);
     }
     [0, 4].into_iter().for_each(|dead| cluster.start(dead));
     settle(&mut cluster, layout);
+}
+
+#[test]
+fn two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down() {
+    let layout = "aabbc";
+    let mut cluster = on_sites(layout, 0);
+    settle(&mut cluster, layout);
+    cluster.kill(4);
+    cluster.run(BEFORE_A_RESTART);
+    cluster.isolate(3);
+    cluster.commits_through(&[0, 1, 2]);
+    let copies = [0, 1].map(|anchor| (anchor, cluster.disk(anchor).copy()));
+    keep(&mut cluster, 2, "on three disks");
+    cluster.allow_splits();
+    (0..3).for_each(|anchor| cluster.kill(anchor));
+    for (anchor, copy) in copies {
+        cluster.disk(anchor).roll_back(&copy);
+        cluster.start(anchor);
+    }
+    cluster.heal();
+    cluster.run(BEFORE_A_RESTART);
+    let is_wrong = |&it: &usize| cluster.status(it).serving && cluster.state(it).kept.is_empty();
+    assert!(![0, 1, 3].iter().any(is_wrong), "they serve without a commit");
+    cluster.start(2);
+    cluster.recovers_on(&[0, 1, 2, 3]);
+    assert!((0..4).all(|anchor| cluster.state(anchor).kept == ["on three disks"]));
 }
 
 #[test]

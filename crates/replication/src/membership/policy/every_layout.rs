@@ -158,9 +158,13 @@ fn check_the_end(start: &Replicas) {
             assert_eq!(is_locked, !crate::sites_defeat_witness(&sites), "{start:#?}");
         }
     }
-    let blocks_restarts =
-        |it: &MemberState| it.consulted && !it.locked && it.health == Health::Lost;
-    assert!(!replicas.values().any(blocks_restarts), "a dead voter is awaited: {replicas:#?}");
+    if replicas.values().any(|it| it.witness && !it.leaving) {
+        let blocks_restarts =
+            |it: &MemberState| it.consulted && !it.locked && it.health == Health::Lost;
+        assert!(!replicas.values().any(blocks_restarts), "a dead voter is awaited: {replicas:#?}");
+    } else if replicas.values().all(|it| !it.witness) {
+        assert!(replicas.values().all(|it| !it.locked), "locked with no witness: {replicas:#?}");
+    }
     let members = replicas.iter().map(|(id, it)| {
         let MemberState { leaving, witness, locked, .. } = *it;
         (*id, Member { site: it.site.clone(), leaving, witness, locked, ..Member::default() })
