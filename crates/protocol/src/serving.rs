@@ -8,7 +8,7 @@ mod chat_identity;
 mod delivery;
 mod limit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -462,6 +462,9 @@ pub enum ToGateway {
     /// Where the cluster's witnesses are, from link version 15 on. A gateway dials them only while no anchor
     /// serves, so that a recovery on one of them can learn of its revocations.
     Witnesses(Vec<Address>),
+    /// The keys whose revocations an operator has declined through this anchor, while the ledger's version could
+    /// not record that in its history. From link version 15 on.
+    Declined(BTreeSet<CallerId>),
 }
 
 impl ToGateway {

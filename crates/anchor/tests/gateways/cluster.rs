@@ -432,7 +432,10 @@ impl Gateway {
             }
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
             ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
-            ToGateway::History(_) | ToGateway::Writes(_) | ToGateway::Witnesses(_) => {}
+            ToGateway::History(_)
+            | ToGateway::Writes(_)
+            | ToGateway::Witnesses(_)
+            | ToGateway::Declined(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {
                     sleep(self.reading_time).await;

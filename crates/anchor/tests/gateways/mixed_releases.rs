@@ -12,10 +12,11 @@ use model::{Message, Role, SimulatedClock};
 use prometheus_client::registry::Registry;
 use protocol::Privacy;
 use protocol::history::History;
+use protocol::holdings::Withdrawals;
 use protocol::serving::{OpenStream, ToGateway};
 use replication::operator::{plan_recovery, recover};
 use replication::{Machine, MemoryDisk, Replica};
-use secrets::remote::accept_loss;
+use secrets::remote::{accept_loss, repeat};
 use stand_in::{Target, Weights};
 use tokio::time::{sleep, timeout};
 
@@ -183,6 +184,35 @@ fn continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous
     assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
 }
 
+/// Returns once `anchor` has told a new gateway something that `is_awaited`.
+async fn until_told(anchor: u32, is_awaited: impl Fn(ToGateway) -> bool) {
+    let link = links().dial(&address(anchor), Purpose::Gateway).await.unwrap();
+    let (_requests, mut news) = link.split::<(), ToGateway>();
+    let told = async { while !is_awaited(news.recv().await.unwrap()) {} };
+    timeout(Duration::from_secs(20), told).await.expect("gateways are told");
+}
+
+#[test]
+fn a_revocation_that_is_declined_under_the_previous_version_is_announced_at_once_and_recorded_later()
+ {
+    let (mut sim, _disks) = partly_upgraded::<20>();
+    let key = opening(0).caller;
+    sim.client("operator", async move {
+        Gateway::served_by(0).await;
+        let answer = Withdrawals { declined: [key].into(), ..Withdrawals::default() };
+        repeat(&links(), &address(0), &answer).await.unwrap();
+        until_told(0, |it| it == ToGateway::Declined([key].into())).await;
+        Ok(())
+    });
+    sim.run().unwrap();
+    sim.bounce(host(2));
+    sim.client("gateway", async move {
+        until_told(1, |it| matches!(it, ToGateway::History(it) if it.has_declined(key))).await;
+        Ok(())
+    });
+    sim.run().unwrap();
+}
+
 fn after_a_loss_is_accepted_under_the_previous_version() -> turmoil::Sim<'static> {
     let (mut sim, _disks) = partly_upgraded::<20>();
     sim.client("operator", async {
@@ -199,11 +229,8 @@ fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_vers
     let mut sim = after_a_loss_is_accepted_under_the_previous_version();
     sim.bounce(host(2));
     sim.client("gateway", async {
-        let (_requests, mut news) =
-            links().dial(&address(1), Purpose::Gateway).await?.split::<(), ToGateway>();
         let is_accepted = |it| matches!(it, ToGateway::History(it) if it.acceptances().count() > 0);
-        let announced = async { while !is_accepted(news.recv().await.unwrap()) {} };
-        timeout(Duration::from_secs(20), announced).await.expect("gateways hear of the acceptance");
+        until_told(1, is_accepted).await;
         Ok(())
     });
     sim.run().unwrap();

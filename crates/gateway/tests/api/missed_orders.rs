@@ -114,7 +114,6 @@ async fn an_anchor_that_awaits_a_second_recovery_hears_of_a_revocation_which_the
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the revoked key works again")]
 async fn a_revocation_that_a_recovery_lacks_holds_beside_a_member_of_the_previous_release() {
     let rig = Rig::start().await;
     assert_eq!(Ledger::default().serve(&rig, 3, &key().revoked()).await, 401);
@@ -122,9 +121,26 @@ async fn a_revocation_that_a_recovery_lacks_holds_beside_a_member_of_the_previou
     assert_eq!(recovered.serve(&rig, 3, &key()).await, 401, "the revoked key works again");
 }
 
-/// The gateway was out of reach during the restore, and starts with a revocation from the lost cluster.
+/// The gateway reports the revocation in every case. That does not show that the operator was asked about it.
 #[tokio::test(start_paused = true)]
-async fn a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key() {
+async fn during_an_upgrade_a_carried_revocation_ends_only_if_a_serving_anchor_says_that_it_is_declined()
+ {
+    let other = Grant::new("desk", Kind::ApiKey, KeyLimits::default(), "other-key");
+    for (anchor, declined, expected) in [(0, key(), 200), (0, other, 401), (2, key(), 401)] {
+        let mut rig = Rig::start().await;
+        assert_eq!(Ledger::default().serve(&rig, 3, &key().revoked()).await, 401);
+        let recovered = Ledger { generation: 1, replaced: vec![0], history: History::default() };
+        assert_eq!(recovered.serve(&rig, 2, &key()).await, 401);
+        let report = FromGateway::Revocations(vec![key().revoked()]);
+        assert!(rig.all_heard().await.contains(&(0, report)));
+        rig.say(anchor, ToGateway::Declined([declined.caller()].into()));
+        settle().await;
+        assert_eq!(rig.get("/v1/models").await.status, expected, "{} at {anchor}", declined.name);
+    }
+}
+
+/// The gateway was out of reach during the restore, and starts with a revocation from the lost cluster.
+async fn surviving_a_restore() -> Rig {
     let operator = Grant::new("admin", Kind::OperatorKey, KeyLimits::default(), "operator-key");
     let known =
         KnownKeys { export: Export::of([operator.clone()]), carried: vec![key().revoked()].into() };
@@ -134,7 +150,20 @@ async fn a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key() 
     let backed_up = ToGateway::Grants(vec![operator, spared, key()]);
     (0..3).for_each(|anchor| rig.say(anchor, backed_up.clone()));
     settle().await;
+    rig
+}
 
+/// Bug 1063. The restored ledger has the key in force, so `restore` has listed it as working.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a key that `restore` listed is refused")]
+async fn a_key_that_a_restore_lists_works_at_a_gateway_that_it_could_not_hear() {
+    let status = surviving_a_restore().await.get("/v1/models").await.status;
+    assert_eq!(status, 200, "a key that `restore` listed is refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key() {
+    let rig = surviving_a_restore().await;
     let mut said = String::new();
     for (route, bearer, expected) in [
         ("GET /v1/models", "Bearer other-key", 200),

@@ -1,6 +1,6 @@
 //! What gateways and operators ask of a ledger that may have lost something, or is about to be given up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use futures::future::try_join_all;
@@ -9,7 +9,7 @@ use protocol::history::History;
 use protocol::holdings::{Fate, Holdings, LOST_CHATS, PrivateChats, Withdrawals, lost_chats};
 use protocol::keys::{Grant, Grants};
 use protocol::serving::{Refusal, StreamAction};
-use protocol::{AccountId, StreamId};
+use protocol::{AccountId, CallerId, StreamId};
 use replication::Preview;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -91,11 +91,24 @@ impl Ledger {
         } else if !private_chats.is_empty() {
             commit(lost_chats::note(self.version())).await?;
         }
-        if self.version() >= 21 && !declined.is_empty() {
-            commit(Command::DeclineRevocations(declined)).await?;
+        if !declined.is_empty() {
+            self.decline_revocations(declined).await?;
         }
         let erasures = erased.into_iter().map(|(id, account)| self.erase_again(id, account));
         try_join_all(erasures).await.map(drop)
+    }
+
+    /// Version 20 cannot record this, so until the upgrade gateways have to hear it from this anchor.
+    async fn decline_revocations(&self, keys: BTreeSet<CallerId>) -> Result<(), Refusal> {
+        if self.version() < 21 {
+            self.local.declined_revocations.send_modify(|all| all.extend(&keys));
+        }
+        self.commit_or_defer(Command::DeclineRevocations(keys)).await
+    }
+
+    /// The keys whose revocations an operator has declined through this anchor, and that the history may lack.
+    pub fn declined_revocations(&self) -> BTreeSet<CallerId> {
+        self.local.declined_revocations.borrow().clone()
     }
 
     /// A reply that this ledger never had gets a tombstone only where a client's own erasure would leave one.

@@ -1,7 +1,6 @@
 //! Which anchors' copies of the layout, the keys and the page the gateway takes in.
 
-use protocol::history::History;
-use protocol::keys::{Grant, Grants};
+use protocol::keys::Grants;
 use protocol::serving::FromGateway;
 
 use super::{AnchorConnection, AnchorRouter};
@@ -18,16 +17,10 @@ impl AnchorRouter {
             self.shared.hear_copies(self.cluster, keys, page);
         }
         if keys.is_some() {
-            self.shared.keys.drop_carried(|grant| self.may_have_declined(grant));
+            let is_declined = |key| self.serving().any(|it| it.has_declined(key));
+            self.shared.keys.drop_carried(|grant| is_declined(grant.caller()));
         }
         self.report_revocations();
-    }
-
-    /// Whether an operator has declined to repeat this revocation, or would have no way to say so. A ledger that
-    /// runs the version of release 0.2 cannot record that, and a thief's revocation must not outlast the answer.
-    fn may_have_declined(&self, grant: &Grant) -> bool {
-        self.histories().any(|it| it.has_declined(grant.caller()))
-            || self.histories().all(|it| *it == History::default())
     }
 
     /// Tells each anchor of the revocations which it lacks, so that `anchors recover` and `choose` list them.
@@ -45,10 +38,6 @@ impl AnchorRouter {
                 connection.send(FromGateway::Revocations(lacking));
             }
         }
-    }
-
-    fn histories(&self) -> impl Iterator<Item = &History> {
-        self.serving().filter_map(|it| it.history.as_ref())
     }
 
     pub(super) fn share_layout(&self) {
