@@ -15,10 +15,40 @@ Now [every replica checks each leader](../checking-leaders.md), every write to t
 
 ## What is left
 - **A disk that stopped between a commit and its next write.** A running ledger writes at least every 75 ms, and far more often under load. Until then the disk is just like that of a leader which crashed before anyone else had the entry, and
-  that one must rejoin by itself. Only a second sync ahead of every confirmation would tell the two apart, and that would double the time of each commit.
+  that one must rejoin by itself. A second sync would tell the two apart, [at a price](#why-there-is-no-second-sync).
 - **Rollbacks in the middle of an upgrade.** A leader that runs release 0.2 says nothing of its log, so a replica follows it unless its own ledger has been raised to a later version. And until the voters' ledger has been raised, up to 255 of the
   last entries that release 0.2 wrote do not count. That release did not record whether they were committed, and a healthy replica may have such entries that were not.
 - **A disk of release 0.2 whose terms prove nothing.** The voters may have gone on under that release and compacted their logs, or have used the same terms again. It then looks like an old copy.
+
+## Why there is no second sync
+A replica could record that an entry is committed, and sync that, before it shows the entry to any client. This was worked out from the code and from earlier measurements, and was not built.
+
+**It would close the case only for the disks that made that sync.** The expected failure puts back the disk of the anchor that confirmed the write, so that test would pass. One more write is known to be enough there: see
+`a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stopped`. But a follower can store an entry and stop, while the others commit and confirm it. No further sync reaches that disk.
+In a simulated run of this, the leader went on for 300 ms, which is several more syncs. After the rollback its later disk was kept, and the follower's was overwritten.
+
+| ahead of each confirmation | a confirmed write survives if the operator puts back | each commit takes |
+|---|---|---|
+| nothing more, as now | a disk that was written again after the commit | one round trip and one sync |
+| a sync by the anchor that confirms | that anchor's disk | one round trip and two syncs |
+| a second round to a quorum | any two of the three disks | two round trips and two syncs |
+
+No number of rounds protects every disk that has the entry, unless each commit waits for all voters. One failed anchor would then stop the service.
+
+**Every reply would pay for it.** These are estimates, for a commit that takes twice as long:
+
+| figure | now | with a second sync |
+|---|---|---|
+| [a commit](../ledger.md) on three anchors | 3.5 to 8.3 ms | up to 17 ms |
+| TPOT | a pass, of 22 to 45 ms | the same, as long as a commit fits in a pass |
+| TTFT at p50 and peak load, which includes three commits in a row | 129 ms | up to 154 ms |
+| the pause when the leader is lost, which includes at least three commits | under 1 s | at least three syncs longer: up to 25 ms on those disks, and 0.36 s if a sync takes 120 ms |
+
+Fast disks on one site could afford that. The promises on pauses probably could not elsewhere. Across sites the limit of 1 s [has little margin](../release-check.md#what-the-test-suite-found), and a second round would add three round trips between sites.
+The limit of 2.5 s for disks that stall again and again would have to cover two stalls in each commit. The extra syncs would also queue with those that demote a dead leader, which [already take too long on slow disks](bug-1060-demotion-is-late-on-slow-disks.md).
+
+So the choice is between longer pauses after ordinary faults, and a loss that needs all of these: a quorum is restored from images, which the manual forbids; the later disk stopped within 75 ms of its only later write;
+and it is put back while the old copies run. The case stays open for that reason, and not because it cannot be narrowed.
 
 ## Cost
 See [the design](../checking-leaders.md#the-price).

@@ -18,7 +18,28 @@ It costs peers' drafts of later turns for a day. A cell does not pay that, since
 Version 20 of the ledger has no command for that record. So anchors commit a tombstone under a fixed id instead, and renew it until the upgrade lets the record take its place (`ledger/src/lost_chats.rs`). A note in one anchor's memory would have reached no other, and ended with its process.
 Version 20 also records every private turn, so such a turn is submitted as one of the chat that stands for all lost ones. Later turns then lose peers' drafts until a day after the upgrade.
 
+## What is left
 A turn that an anchor of release 0.2 submits is still open. Only the anchor that submits a request knows that it is a later turn, and that program never looks for the note.
+
+**Having upgraded gateways mark such turns was built, and taken out.** Once its ledger had replaced another, a gateway set `privacy` to `private` in each later turn that it sent to an anchor of release 0.2.
+It was run on real processes with one anchor of each release. Twelve later turns were each sent four times under one `Idempotency-Key`:
+
+| | repeats that got 200 | repeats that got 422 |
+|---|---|---|
+| no marking, after a recovery | 36 | 0 |
+| marking, in an upgrade with no recovery | 36 | 0 |
+| marking, after a recovery | 12 | 24 |
+
+Release 0.2 puts the request's `privacy` in the digest by which it recognises a repeat or a resume. So a request that was marked for one anchor is a different request at the next.
+Marking it for every anchor would only move the fault to the replies that began before the recovery, to gateways of release 0.2, and to the moment when the marking ends.
+The one other field that makes that release run a turn as private is a cell's routing, and a cluster that is no cell refuses a request which has it.
+
+| other option | why it was not built |
+|---|---|
+| gateways send later turns only to upgraded anchors | a server's gateway is upgraded together with its anchor, so the old gateway beside the old anchor would still leak. Losing the only upgraded anchor would also refuse every later turn |
+| a recovery shuts out release 0.2, by raising the ledger's version | this would close the leak. But a survivor that runs 0.2 could then neither take part nor rejoin, and no server could go back to that release, just when the cluster has lost its quorum |
+
+To avoid the leak, upgrade the remaining anchors before they serve from the recovered ledger.
 
 ## Test
 `a_chat_that_was_private_on_the_side_that_is_given_up_stays_private`, `continued_chats_stay_private_after_a_recovery`, `continued_chats_stay_private_after_a_rollback_is_accepted` and `later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer`.
