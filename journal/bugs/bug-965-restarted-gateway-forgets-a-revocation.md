@@ -8,7 +8,7 @@ A gateway tells the anchors of the revocations in its keyring. `server/src/gatew
 
 ## Fix
 One rule replaces the cases in which a gateway kept a revocation: a keyring forgets none by itself. Whenever other keys replace its own, it carries the revocations that they lack, until a ledger has them or an operator has declined them.
-A start is one such replacement, so the gateway begins by carrying every revocation that it had recorded. It reports them to every anchor that lacks them, whether that serves or not. The same rule fixes most of what was left of [bug 990](bug-990-recovery-on-a-witness-revives-a-key.md).
+A start is one such replacement, so the gateway begins by carrying every revocation that it had recorded. It reports them to every anchor that lacks them, whether that serves or not. The same rule also serves [bug 990](bug-990-recovery-on-a-witness-revives-a-key.md).
 
 It costs one more small file, which is written only while a revocation is carried. A gateway that was stopped before a choice, and so was not heard, may now carry a thief's revocation, as a paused one already did. `anchors choose --repeat none` ends that.
 
