@@ -10,6 +10,7 @@ That fix locked four voters on two sites. A locked voter that restarts needs onl
 
 ## Fix
 Voters are locked only beside a witness, as in release 0.2. Any others wait for every voter after a restart.
+The search of every layout then found voters that stayed locked after their witness had left, since their sites allowed no other change. Those are now unlocked too.
 
 ## Cost
 Bug 947 is open again.

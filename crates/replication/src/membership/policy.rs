@@ -138,6 +138,7 @@ pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<
             Some(Change::Unlock)
         }
         None if may_lock && !is_locked => Some(Change::Lock),
+        None if !may_lock && is_locked => Some(Change::Unlock),
         change => change,
     }
 }

@@ -162,7 +162,7 @@ fn check_the_end(start: &Replicas) {
         let blocks_restarts =
             |it: &MemberState| it.consulted && !it.locked && it.health == Health::Lost;
         assert!(!replicas.values().any(blocks_restarts), "a dead voter is awaited: {replicas:#?}");
-    } else if replicas.values().all(|it| !it.witness) {
+    } else {
         assert!(replicas.values().all(|it| !it.locked), "locked with no witness: {replicas:#?}");
     }
     let members = replicas.iter().map(|(id, it)| {
