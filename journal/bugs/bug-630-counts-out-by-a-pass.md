@@ -23,7 +23,7 @@ None of those was built.
 **Still open.**
 - An anchor that never returns with its disk still loses up to ten minutes of counts.
 - A pass that was verified but not committed is made again after a failover, and both times count. The pool counts a token as it is verified, and no one tells it which tokens the ledger refused. Nothing was built for this, and no test shows it.
-- A new terminal's tokens can be lost in the five seconds before the ledger has its row.
+- A new terminal's tokens can be lost in the five seconds before the ledger has its row. So can all that a process counted before its first batch, since the ledger does not know its id. An independent check showed that with two crashes in a row.
 
 **Cost.** Each anchor remembers 4,096 departed peers. While terminals supply tokens, it replaces and syncs a file about once a second, with about 70 bytes for each of them. A disk that hangs delays a page of the list, or a batch, by a second.
 
