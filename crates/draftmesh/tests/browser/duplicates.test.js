@@ -6,24 +6,28 @@ import { after, before, test } from "node:test";
 import { COMPLETIONS, Patron } from "./patron.js";
 import { Cluster, launch, stopAll, until } from "./rig.js";
 
+const IDLE_MS = 300_000;
+
 let cluster, browser;
 before(async () => {
   [cluster, browser] = await Promise.all([Cluster.start(), launch()]);
 });
 after(stopAll);
 
+const event = (id, choice) => `id: ${id}\ndata: ${JSON.stringify({ choices: [choice] })}\n\n`;
+
 /**
- * Two tabs that wait for the second token of one open reply, which never comes, and the privacy level
- * of each key that they have sent.
+ * Two tabs that wait for the second token of one open reply, and the privacy level of each key that
+ * they have sent. That token ends a reply, and comes only once its question is in `answered`.
  */
-async function twoTabs(t) {
-  const patron = await Patron.arrive(t, { cluster, browser });
+async function twoTabs(t, options) {
+  const patron = await Patron.arrive(t, { cluster, browser, ...options });
   await until("the page knows of peers", async () => {
     await patron.page.reload();
     await patron.page.getByRole("main").waitFor();
     return patron.page.getByRole("switch").isVisible();
   });
-  const [levels, erased] = [new Map(), new Set()];
+  const [levels, erased, answered] = [new Map(), new Set(), new Set()];
   await patron.page.unroute(COMPLETIONS);
   await patron.page.context().route(COMPLETIONS, (route, request) => {
     const { "idempotency-key": key, "last-event-id": seen } = request.headers();
@@ -31,15 +35,34 @@ async function twoTabs(t) {
       erased.add(key);
       return route.fulfill({ status: 204 });
     }
-    levels.set(key, request.postDataJSON().privacy);
+    const { privacy, messages } = request.postDataJSON();
+    levels.set(key, privacy);
     const error = { code: "stream_erased" };
     if (erased.has(key)) return route.fulfill({ status: 410, json: { error } });
-    const first = `id: 1\ndata: ${JSON.stringify({ choices: [{ delta: { content: "Well" } }] })}\n\n`;
-    return route.fulfill({ body: seen === "0" ? first : "" });
+    const events = [event(1, { delta: { content: "Well" } })];
+    if (answered.has(messages.at(-1).content))
+      events.push(event(2, { delta: { content: " then" }, finish_reason: "stop" }));
+    return route.fulfill({ body: events.slice(Number(seen)).join("") });
   });
   await patron.ask("A secret");
   await until("the reply has begun", patron.reply);
-  return { tabs: [patron.page, await patron.duplicateTab("A secret")], levels, erased };
+  return { tabs: [patron.page, await patron.duplicateTab("A secret")], levels, erased, answered };
+}
+
+const hasEnded = (tab) => tab.getByRole("button", { name: "Send" }).waitFor();
+const saysErased = (tab) => tab.getByText("Your chat has been erased.").waitFor();
+
+/** Two tabs with one whole reply. Half the idle time later, the duplicate asks another question. */
+async function duplicateAsks(t) {
+  const chat = await twoTabs(t, { clock: true });
+  const [first, duplicate] = chat.tabs;
+  chat.answered.add("A secret");
+  for (const tab of chat.tabs) await hasEnded(tab);
+  await first.clock.fastForward(IDLE_MS / 2);
+  await duplicate.getByLabel("Your question").fill("Another");
+  await duplicate.keyboard.press("Enter");
+  await duplicate.locator(".reply").nth(1).getByText("Well").waitFor();
+  return { ...chat, first, duplicate, key: [...chat.levels.keys()].at(-1) };
 }
 
 for (const isAway of [false, true]) {
@@ -88,4 +111,71 @@ test("a refusal in one tab does not stop the reply in its duplicate", async (t) 
   const send = tabs[0].getByRole("button", { name: "Send" });
   await until("it has ended or begun again", async () => levels.size > 1 || send.isVisible());
   assert.equal(levels.size, 2);
+});
+
+const ENDINGS = {
+  async "End chat"(tab) {
+    await tab.getByRole("button", { name: "End chat" }).click();
+    await saysErased(tab);
+  },
+  async "End chat in a third tab"(tab) {
+    const third = await tab.context().newPage();
+    await third.goto(cluster.url);
+    await third.getByRole("button", { name: "End chat" }).click();
+    await saysErased(tab);
+  },
+  async "the idle time"(tab) {
+    await tab.clock.fastForward(IDLE_MS);
+    await saysErased(tab);
+  },
+};
+
+for (const [ending, end] of Object.entries(ENDINGS)) {
+  for (const state of ["running", "whole"]) {
+    test(`${ending} erases a ${state} reply that only a closed duplicate asked for`, async (t) => {
+      const { first, duplicate, levels, erased, answered } = await duplicateAsks(t);
+      if (state === "whole") {
+        answered.add("Another");
+        await hasEnded(duplicate);
+      }
+      await duplicate.close();
+      await end(first);
+      assert.deepEqual(erased, new Set(levels.keys()));
+    });
+  }
+}
+
+test("Private erases the open stream of a closed duplicate", async (t) => {
+  const { first, duplicate, key, erased } = await duplicateAsks(t);
+  await duplicate.close();
+  await first.getByRole("switch").click();
+  await until("its stream is erased", () => erased.has(key));
+});
+
+test("with no peers, the notice goes by a duplicate's open stream until a private question erases it", async (t) => {
+  const { first, duplicate, key, erased } = await duplicateAsks(t);
+  await duplicate.close();
+  const settings = await (await fetch(`${cluster.url}/assets/settings.json`)).json();
+  const json = { ...settings, has_peers: false };
+  await first.route("**/assets/settings.json", (route) => route.fulfill({ json }));
+  await first.reload();
+  await first.getByRole("main").waitFor();
+  assert.match(await first.locator("#readers").innerText(), /^Other library computers can read/);
+  await first.getByLabel("Your question").fill("A third");
+  await first.keyboard.press("Enter");
+  await first.getByText("Private now.").waitFor();
+  await until("its stream is erased", () => erased.has(key));
+});
+
+test("an idle tab erases the reply of a duplicate in use only once it is whole", async (t) => {
+  const { first, duplicate, key, levels, erased, answered } = await duplicateAsks(t);
+  await first.clock.fastForward(IDLE_MS / 2);
+  await until("the idle tab has begun to erase", () => erased.size);
+  await first.getByText("Erasing from the library’s servers").waitFor();
+  answered.add("Another");
+  await hasEnded(duplicate);
+  assert.equal(await duplicate.locator(".reply").last().innerText(), "Well then");
+  assert.equal(levels.size, 2, "the duplicate had to ask again");
+  await saysErased(first);
+  assert(erased.has(key));
 });

@@ -2,8 +2,8 @@
 
 import { byId, element, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
 import { copy, emptyClipboardAt, rescheduleClipboard, watchClipboard } from "./clipboard.js";
-import { Conversation, endVisit } from "./conversation.js";
-import { privateChats, withdrawnTurns } from "./decisions.js";
+import { Conversation } from "./conversation.js";
+import { endVisit, privateChats, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
 import { watchForIdleness } from "./idle.js";
 import { accepts, follow } from "./service.js";
@@ -50,12 +50,17 @@ function drawControls() {
   // Move the focus to the conversation and not to Stop, where a second press of Enter would end the
   // reply.
   if (hadFocus) byId("scroller").focus({ preventScroll: true });
+  drawNotice();
+}
 
+function drawNotice() {
   const [lead, why] = whoCanRead();
   byId("privacy").hidden = clusterPrivacy() === "private" && lead === "readers_none";
   byId("privacy").classList.toggle("on", chat.private);
   byId("private").ariaChecked = byId("private").ariaDisabled = chat.private;
-  byId("readers").replaceChildren(say(lead), element("span", "why", why ? ` ${say(why)}` : ""));
+  const [readers, reason] = [byId("readers"), why ? ` ${say(why)}` : ""];
+  if (readers.textContent !== say(lead) + reason)
+    readers.replaceChildren(say(lead), element("span", "why", reason));
 }
 
 /** With no peers the page says nothing of them, so none that joins later may read this chat. */
@@ -66,7 +71,7 @@ const privacy = () => (chat.private ? "private" : clusterPrivacy());
 
 /** A running reply keeps the level that it was asked for, whatever the next one will ask for. */
 function whoCanRead() {
-  const levels = [privacy(), chat.unfinished?.privacy];
+  const levels = [privacy(), ...chat.runningLevels];
   const least = ["open", "trusted"].find((level) => levels.includes(level));
   if (least) return [`readers_${least}`, "readers_why"];
   return chat.mayHaveBeenRead ? ["readers_earlier"] : ["readers_none", "readers_none_why"];
@@ -229,7 +234,6 @@ const ACTIONS = {
 
 /** The patron is leaving, so this ends the chats of all tabs. */
 function endChat() {
-  chat.eraseStreamsOfCopies();
   endVisit();
   rescheduleClipboard(0);
   eraseChat();
@@ -267,6 +271,7 @@ function makePrivate() {
     write(turn, { isNew: true });
   }
   chat.save();
+  chat.enforcePrivacy();
   keepingUp(drawControls);
 }
 
@@ -275,8 +280,8 @@ function heedOtherTabs() {
   if (chat.deadline === 0) eraseChat();
   if (chat.unfinished && withdrawnTurns.has(chat.unfinished.id)) stop();
   if (!chat.private && privateChats.has(chat.id)) makePrivate();
-  // Two tabs that add to the list at once can overwrite each other's keys.
-  chat.shareKeys();
+  chat.enforcePrivacy();
+  keepingUp(drawNotice);
 }
 
 async function checkCredential() {
@@ -295,7 +300,7 @@ async function signIn() {
   if (!(await accepts(key))) return setText(byId("refused"), say("key_refused"));
   await loadSettings(key);
   // Streams can be erased only with the credential that opened them.
-  chat.eraseStreams();
+  chat.eraseOwnStreams();
   chat.credential = key;
   putOffErasure();
   byId("key").value = "";

@@ -1,33 +1,17 @@
 // The conversation that this tab remembers. The terminal is shared, so it is kept only in
 // sessionStorage.
 
-import { privateChats, streamKeys, withdrawnTurns } from "./decisions.js";
+import { privateChats, visit, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
 import { settings } from "./settings.js";
-import { inEveryTab, inThisTab } from "./storage.js";
+import { inThisTab } from "./storage.js";
+import { streams } from "./streams.js";
 
 const saved = inThisTab("draftmesh.chat");
-/**
- * A random name for the time since End chat was last pressed in any tab. A chat lasts only as long
- * as the visit in which it began. A message to the other tabs would not do, because a tab that is
- * discarded or closed would never hear it.
- */
-const visit = inEveryTab("draftmesh.visit");
-
-/** Far fewer than the shared list keeps, so that open tabs never push out each other's keys. */
-const MOST_SHARED_KEYS = 10;
 
 const random = (words) => crypto.getRandomValues(new Uint32Array(words));
 const secret = () => Array.from(random(4), (word) => word.toString(16).padStart(8, "0")).join("");
 const isShared = (turn) => turn.privacy !== "private";
-
-/** Ends the chat in every tab of this browser. Each erases its own as soon as it runs. */
-export function endVisit() {
-  visit.write(null);
-  privateChats.clear();
-  withdrawnTurns.clear();
-  streamKeys.clear();
-}
 
 /** One chat: its own credential, its turns, and what has been typed and not sent. */
 export class Conversation {
@@ -38,8 +22,6 @@ export class Conversation {
   turns = [];
   /** The turns that the last one replaces. They are kept until its reply begins. */
   replaced = [];
-  /** Every Idempotency-Key that this copy has had, even for turns that have since been dropped. */
-  keys = [];
   /** The next question, as far as it has been typed. */
   draft = "";
   /** While an earlier question is in the box instead: its turn's `index`, and its new `text`. */
@@ -82,7 +64,16 @@ export class Conversation {
     if (!this.visit && !visit.read()) visit.write(secret());
     this.visit ??= visit.read();
     if (this.private && !privateChats.has(this.id)) privateChats.add(this.id);
+    this.renewLease();
     saved.write(this);
+  }
+
+  /** Keeps an idle copy from erasing the stream that this one reads, until this one is idle too. */
+  renewLease() {
+    const turn = this.turns.at(-1);
+    // Whole seconds, so that the other tabs are not woken for every token.
+    const lease = { visit: this.visit, until: this.expires - (this.expires % 1000) };
+    if (turn) streams.setLease(turn.keys.at(-1), turn.end ? undefined : lease);
   }
 
   /** The text in the box. */
@@ -171,13 +162,13 @@ export class Conversation {
 
   /** Saved before it is used, so that no stream can exist that this chat could not erase. */
   newKey(turn, { prefix = "", isLastUnused = false } = {}) {
+    streams.setLease(turn.keys.at(-1), undefined);
     if (isLastUnused) (turn.refusedKeys ??= []).push(turn.keys.pop());
     turn.tag = null;
     // A new stream is as private as the chat is now, whenever its question was asked.
     if (this.private && isShared(turn)) [this.wasShared, turn.privacy] = [true, "private"];
     turn.keys.push(prefix + secret());
-    this.keys.push(turn.keys.at(-1));
-    this.shareKeys();
+    streams.add(turn.keys.at(-1), this.id, turn.privacy);
     // Until the new stream has been compared with what is shown, a reload must not skip its start.
     turn.isRepeat = turn.seen > 0;
     this.save();
@@ -196,28 +187,36 @@ export class Conversation {
     return { model: "default", messages, stream: true, ...sampling, seed, privacy };
   }
 
-  /** Begins to erase all its streams from the servers. */
-  eraseStreams() {
-    eraser.add(this.credential, [...this.turns, ...this.replaced]);
+  /** Begins to erase the streams of this copy's turns from the servers. */
+  eraseOwnStreams(options) {
+    eraser.add(this.credential, [...this.turns, ...this.replaced], options);
   }
 
-  /** Tells its copies of its keys, since this tab may be closed before the chat is ended. */
-  shareKeys() {
-    const shared = new Set(streamKeys.all());
-    const entries = this.keys.slice(-MOST_SHARED_KEYS).map((key) => `${this.id} ${key}`);
-    for (const entry of entries) if (!shared.has(entry)) streamKeys.add(entry);
+  /** Begins to erase the streams that `matter`, whichever copy of the chat opened them. */
+  eraseListedStreams(matter, options) {
+    const listed = streams.of(this.id).filter(matter);
+    const keys = listed.map(({ key }) => key).filter((key) => !eraser.has(this.credential, key));
+    // The list does not say which keys were refused.
+    if (keys.length) eraser.add(this.credential, [{ keys: [], refusedKeys: keys }], options);
   }
 
-  /** Begins to erase the streams that only its copies know. Some of their keys may have been refused. */
-  eraseStreamsOfCopies() {
-    const entries = streamKeys.all().map((entry) => entry.split(" "));
-    const ofCopies = entries.filter(([id, key]) => id === this.id && !this.keys.includes(key));
-    eraser.add(this.credential, [{ keys: [], refusedKeys: ofCopies.map(([, key]) => key) }]);
+  /** A stream keeps its level to its end, so a private chat may have none that a peer could be given. */
+  enforcePrivacy() {
+    if (this.private) this.eraseListedStreams(isShared);
   }
 
-  /** Forgets the chat here at once, and begins to erase it from the servers. */
+  /** The privacy levels of the replies that it or its copies may still be getting. */
+  get runningLevels() {
+    // A private chat has begun to erase all the streams that are less private.
+    const listed = this.private ? [] : streams.of(this.id);
+    const running = listed.filter(({ key }) => streams.isLeased(key));
+    return [this.unfinished, ...running].map((stream) => stream?.privacy);
+  }
+
+  /** Forgets the chat here at once, and begins to erase the streams of all its copies from the servers. */
   end() {
-    this.eraseStreams();
+    this.eraseOwnStreams({ waitsForLease: true });
+    this.eraseListedStreams(() => true, { waitsForLease: true });
     saved.write(null);
   }
 }

@@ -13,7 +13,6 @@ function sharedIds(/** @type {string} */ name) {
   const stored = inEveryTab(name);
   const all = () => stored.read() ?? [];
   return {
-    all,
     has: (/** @type {string} */ id) => all().includes(id),
     add: (/** @type {string} */ id) => stored.write([...new Set([...all(), id])].slice(-MOST_KEPT)),
     clear: () => stored.write(null),
@@ -23,5 +22,18 @@ function sharedIds(/** @type {string} */ name) {
 export const privateChats = sharedIds("draftmesh.private");
 /** The turns whose replies were stopped or replaced. */
 export const withdrawnTurns = sharedIds("draftmesh.withdrawn");
-/** A chat's id and one of its Idempotency-Keys, which is of no use without the chat's credential. */
-export const streamKeys = sharedIds("draftmesh.keys");
+
+/**
+ * A random name for the time since End chat was last pressed in any tab. A chat lasts only as long
+ * as the visit in which it began. A message to the other tabs would not do, because a tab that is
+ * discarded or closed would never hear it.
+ * @type {import("./storage.js").Stored<string>}
+ */
+export const visit = inEveryTab("draftmesh.visit");
+
+/** Ends the chat in every tab of this browser. Each erases its own as soon as it runs. */
+export function endVisit() {
+  visit.write(null);
+  privateChats.clear();
+  withdrawnTurns.clear();
+}

@@ -4,12 +4,14 @@
 import { sleep } from "../dom.js";
 import { erase } from "./service.js";
 import { inThisTab } from "./storage.js";
+import { streams } from "./streams.js";
 
 /**
  * A key that `wasRefused` at its only use has a stream only if the browser or a proxy sent the
  * request twice. It is erased all the same. That needs the directory if no cell has such a stream, so
  * the patron waits for only one attempt, and the rest are made in the background.
- * @typedef {{ credential: string, key: string, wasRefused?: boolean }} Stream
+ * A stream that `waitsForLease` is not erased while another tab may be reading it.
+ * @typedef {{ credential: string, key: string, wasRefused?: boolean, waitsForLease?: boolean }} Stream
  */
 
 /** @type {import("./storage.js").Stored<Stream[]>} */
@@ -25,14 +27,23 @@ export const eraser = {
    * Begins to erase the streams of `turns`. Only the credential that opened them can.
    * @param {string} credential
    * @param {{ keys: string[], refusedKeys?: string[] }[]} turns
+   * @param {{ waitsForLease?: boolean }} [options]
    */
-  add(credential, turns) {
-    const streams = turns.flatMap(({ keys, refusedKeys = [] }) => [
-      ...keys.map((key) => ({ credential, key })),
-      ...refusedKeys.map((key) => ({ credential, key, wasRefused: true })),
+  add(credential, turns, options) {
+    const added = turns.flatMap(({ keys, refusedKeys = [] }) => [
+      ...keys.map((key) => ({ credential, key, ...options })),
+      ...refusedKeys.map((key) => ({ credential, key, wasRefused: true, ...options })),
     ]);
-    this.keep([...this.waiting, ...streams]);
+    this.keep([...this.waiting, ...added]);
     this.drain();
+  },
+
+  /**
+   * @param {string} credential
+   * @param {string} key
+   */
+  has(credential, key) {
+    return this.waiting.some((stream) => stream.credential === credential && stream.key === key);
   },
 
   /** @param {Stream[]} waiting */
@@ -57,12 +68,14 @@ export const eraser = {
    * @param {(isErased: boolean) => void} report
    */
   async persist(stream, report) {
+    while (stream.waitsForLease && streams.isLeased(stream.key)) await sleep(1000);
     let status;
     while ((status = await erase(stream.credential, stream.key)) !== 204 && status !== 401) {
       if (stream.wasRefused && status === 503) report(false);
       await sleep(1000);
     }
     this.keep(this.waiting.filter((other) => other !== stream));
+    if (status === 204) streams.forget(stream.key);
     report(status === 204);
   },
 };

@@ -42,3 +42,16 @@ export const inThisTab = (name) => stored("sessionStorage", name);
  * @type {<T>(name: string) => Stored<T>}
  */
 export const inEveryTab = (name) => stored("localStorage", name);
+
+/**
+ * The names of the shared values that begin with `prefix`, without it.
+ * @param {string} prefix
+ */
+export function namesInEveryTab(prefix) {
+  try {
+    const names = Object.keys(localStorage).filter((name) => name.startsWith(prefix));
+    return names.map((name) => name.slice(prefix.length));
+  } catch {
+    return [];
+  }
+}

@@ -29,6 +29,7 @@ const OURS: &[File] = ours![
     "chat/settings.js",
     "chat/status.js",
     "chat/storage.js",
+    "chat/streams.js",
     "chat/turns.js",
     "dashboard/api.js",
     "dashboard/cells.js",

@@ -1,0 +1,53 @@
+// @ts-check
+// The list of streams that all tabs share. A duplicated tab makes its own keys, and may be closed
+// before its chat is ended or made private, so any copy of the chat must be able to find them.
+
+import { visit } from "./decisions.js";
+import { inEveryTab, namesInEveryTab } from "./storage.js";
+
+/**
+ * What is known of one Idempotency-Key, which is of no use without its chat's credential. A tab that
+ * waits for the stream's tokens holds a `lease`, since no tab can tell whether another is still open.
+ * @typedef {{ visit: string, until: number }} Lease
+ * @typedef {{ key: string, chat: string, privacy: string, began: number, lease?: Lease }} Entry
+ */
+
+/** Each stream has an item of its own, so that two tabs cannot overwrite each other's. */
+const PREFIX = "draftmesh.stream.";
+/** A chat whose tabs were all closed leaves its streams in the list. */
+const MOST_KEPT = 1000;
+
+/** @type {(key: string) => import("./storage.js").Stored<Entry>} */
+const item = (key) => inEveryTab(PREFIX + key);
+const all = () => namesInEveryTab(PREFIX).flatMap((key) => item(key).read() ?? []);
+
+/** The streams that may still be on the servers. */
+export const streams = {
+  /** @type {(key: string, chat: string, privacy: string) => void} */
+  add(key, chat, privacy) {
+    const newestFirst = all().sort((one, other) => other.began - one.began);
+    for (const old of newestFirst.slice(MOST_KEPT - 1)) streams.forget(old.key);
+    item(key).write({ key, chat, privacy, began: Date.now() });
+  },
+
+  /** @type {(chat: string) => Entry[]} */
+  of: (chat) => all().filter((entry) => entry.chat === chat),
+
+  /** @type {(key: string) => void} */
+  forget: (key) => item(key).write(null),
+
+  /** @type {(key: string, lease: Lease | undefined) => void} */
+  setLease(key, lease) {
+    const entry = item(key).read();
+    if (entry && entry.lease?.until !== lease?.until) item(key).write({ ...entry, lease });
+  },
+
+  /**
+   * Whether some tab may be waiting for its tokens. End chat ends every lease.
+   * @type {(key: string) => boolean}
+   */
+  isLeased(key) {
+    const lease = item(key).read()?.lease;
+    return Boolean(lease && lease.visit === visit.read() && Date.now() < lease.until);
+  },
+};
