@@ -180,7 +180,7 @@ async fn serve_http(
             guard.pace().await;
             // In both cases `/health` fails, and a balancer that passes TCP through can move only a
             // new connection. A stopping gateway might also close this one just as it is used.
-            if gateway.shutdown.has_begun() || gateway.service.anchors_serving() == 0 {
+            if gateway.shutdown.has_begun() || gateway.service.seems_cut_off() {
                 closing_notice.add_to(&mut response);
             }
             drop(held);

@@ -163,6 +163,11 @@ impl Service {
         self.anchors_serving()
     }
 
+    /// Whether no anchor serves this gateway, and its clients had better try another.
+    pub(crate) fn seems_cut_off(&self) -> bool {
+        self.clusters().iter().all(|cluster| cluster.seems_cut_off())
+    }
+
     /// What the anchors are waiting for, if they cannot serve.
     pub(crate) fn awaited(&self) -> Option<Awaited> {
         self.clusters().iter().filter_map(|cluster| cluster.awaited()).max()

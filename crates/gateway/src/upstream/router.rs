@@ -118,6 +118,10 @@ impl AnchorRouter {
         self.connections.iter().filter_map(AnchorConnection::serving).collect::<BTreeSet<_>>().len()
     }
 
+    pub(super) fn has_a_link(&self) -> bool {
+        self.connections.iter().any(AnchorConnection::is_ours)
+    }
+
     /// Whether that run of an anchor is linked, which shows that it has not crashed.
     pub(super) fn is_linked_to(&self, boot_id: Option<u64>) -> bool {
         boot_id.is_some() && self.connections.iter().any(|it| it.boot_id() == boot_id)

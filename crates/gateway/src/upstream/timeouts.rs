@@ -13,6 +13,8 @@ pub(crate) const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 const HOPS: u32 = 24;
 /// It is an outage if no anchor has served for this long.
 const OUTAGE_AFTER: Duration = Duration::from_secs(1);
+/// A stock SDK sends a request three times, and each waits for [`QUORUM_TIMEOUT`].
+const SDK_RETRIES_LAST: Duration = Duration::from_secs(15);
 /// A shorter pause leaves a status young enough for the 3 s that `/health` promises.
 const LONG_PAUSE: Duration = Duration::from_secs(1);
 /// By this long after a pause, every link has brought news or been closed as silent.
@@ -28,6 +30,15 @@ impl Upstream {
     pub(crate) fn is_down(&self) -> bool {
         let since = self.router().unserved_since;
         since.is_some_and(|since| !self.shared.delays.is_within(QUORUM_TIMEOUT, since))
+    }
+
+    /// Whether a client had better try another gateway. An anchor that is linked and does not serve may
+    /// be cut off with this gateway, or the whole cluster may be out. A client cannot connect again in
+    /// the second case, so it is first given the time that its retries could outlast.
+    pub(crate) fn seems_cut_off(&self) -> bool {
+        let router = self.router();
+        (router.unserved_since)
+            .is_some_and(|since| !router.has_a_link() || since.elapsed() >= SDK_RETRIES_LAST)
     }
 }
 

@@ -7,7 +7,7 @@ use protocol::serving::{FromGateway, Refusal};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{FINISHED, OWNER, Response, Rig, settle};
+use crate::rig::{FINISHED, Health, OWNER, Response, Rig, settle};
 
 const ACCEPT: (&str, &str) = ("accept", "application/vnd.draftmesh.keep-alive, */*");
 
@@ -101,7 +101,7 @@ async fn only_a_client_that_can_fail_over_is_told_that_its_gateway_is_cut_off() 
 
 /// A balancer that passes TCP through chooses another gateway only for a new connection.
 #[tokio::test(start_paused = true)]
-async fn a_gateway_that_no_anchor_serves_tells_each_client_to_drop_its_connection() {
+async fn a_gateway_that_no_anchor_has_served_for_long_tells_each_client_to_drop_its_connection() {
     let rig = Rig::start().await;
     let notices = |response: Response| {
         ["connection", "keep-alive"].map(|name| response.headers.get(name).cloned())
@@ -109,7 +109,7 @@ async fn a_gateway_that_no_anchor_serves_tells_each_client_to_drop_its_connectio
     let from_node = ("connection", "keep-alive");
     for serving in [0, 1, 3] {
         (0..3).for_each(|anchor| rig.set_serving(anchor, anchor < serving));
-        settle().await;
+        sleep(Duration::from_millis(if serving == 0 { 15_001 } else { 1 })).await;
         let notice = |text| (serving == 0).then(|| HeaderValue::from_static(text));
         for path in ["/health?by=client", "/"] {
             assert_eq!(notices(rig.get(path).await), [notice("close"), None], "{path}");
@@ -122,4 +122,26 @@ async fn a_gateway_that_no_anchor_serves_tells_each_client_to_drop_its_connectio
             assert_eq!(notices(kept_alive), [None, notice("timeout=0")]);
         }
     }
+}
+
+/// A balancer drops every gateway when the cluster is out, so a client could not connect again.
+#[tokio::test(start_paused = true)]
+async fn a_client_keeps_its_connection_while_its_retries_could_outlast_a_lost_quorum() {
+    let rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    settle().await;
+    for attempt in 0..3 {
+        let refused = rig.ask(&[], json!({})).await.unwrap();
+        assert_eq!((refused.status, refused.headers.get("connection")), (503, None), "{attempt}");
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_reaches_no_anchor_tells_its_clients_to_drop_their_connections_at_once() {
+    let rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+    let refused = rig.ask(&[], json!({})).await.unwrap();
+    assert_eq!(refused.status, 503);
+    assert_eq!(refused.headers["connection"], "close");
 }
