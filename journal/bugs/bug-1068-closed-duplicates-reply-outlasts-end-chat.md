@@ -11,3 +11,5 @@
 **Cost.** The list keeps up to 1,000 keys until End chat. A closed tab that had another chat, or another credential, is still erased only when it next runs, as the manual says.
 
 **Test.** "End chat erases the stream of a duplicate that has been closed", in `browser/duplicates.test.js`.
+
+The fix covered only End chat in the chat's own tab. That of [bug 1097](bug-1097-closed-duplicates-reply-outlasts-other-endings.md) has replaced it.

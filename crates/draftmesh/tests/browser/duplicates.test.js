@@ -103,6 +103,15 @@ test("End chat erases the stream of a duplicate that has been closed", async (t)
   for (const key of levels.keys()) assert(erased.has(key), "a stream is left");
 });
 
+test("Stop erases a closed duplicate's own stream of that reply", async (t) => {
+  const { tabs, levels, erased } = await twoTabs(t);
+  await tabs[0].getByRole("switch").click();
+  await until("both tabs have asked again", () => levels.size >= 3);
+  await tabs[1].close();
+  await tabs[0].getByRole("button", { name: "Stop" }).click();
+  await until("no stream is left", () => [...levels.keys()].every((key) => erased.has(key)));
+});
+
 test("a refusal in one tab does not stop the reply in its duplicate", async (t) => {
   const { tabs, levels } = await twoTabs(t);
   await tabs[1].route(COMPLETIONS, (route, request) =>

@@ -321,12 +321,12 @@ test("the notice goes by a running reply, if that is less private than the next 
     route.fulfill({ status: request.method() === "DELETE" ? 204 : 503 }),
   );
   const noticeAfterReload = async (changes) => {
-    Object.assign(json, changes);
+    Object.assign(json, { privacy: "open", has_peers: true }, changes);
     await patron.page.reload();
     await patron.page.getByRole("main").waitFor();
     return patron.page.locator("#readers").innerText();
   };
-  const open = await noticeAfterReload({ privacy: "open", has_peers: true });
+  const open = await noticeAfterReload({});
   await patron.ask("Hello");
   for (const changes of [{ privacy: "trusted" }, { privacy: "private" }, { has_peers: false }])
     assert.equal(await noticeAfterReload(changes), open);

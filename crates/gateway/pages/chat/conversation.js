@@ -134,6 +134,7 @@ export class Conversation {
   withdraw(turns) {
     for (const { id } of turns) withdrawnTurns.add(id);
     eraser.add(this.credential, turns);
+    this.eraseListedStreams(({ turn }) => turns.some(({ id }) => id === turn));
   }
 
   /** Erases a reply that has ended early. Other tabs give it up too only if the patron stopped it. */
@@ -168,7 +169,7 @@ export class Conversation {
     // A new stream is as private as the chat is now, whenever its question was asked.
     if (this.private && isShared(turn)) [this.wasShared, turn.privacy] = [true, "private"];
     turn.keys.push(prefix + secret());
-    streams.add(turn.keys.at(-1), this.id, turn.privacy);
+    streams.add(turn.keys.at(-1), { chat: this.id, turn: turn.id, privacy: turn.privacy });
     // Until the new stream has been compared with what is shown, a reload must not skip its start.
     turn.isRepeat = turn.seen > 0;
     this.save();
@@ -192,9 +193,9 @@ export class Conversation {
     eraser.add(this.credential, [...this.turns, ...this.replaced], options);
   }
 
-  /** Begins to erase the streams that `matter`, whichever copy of the chat opened them. */
-  eraseListedStreams(matter, options) {
-    const listed = streams.of(this.id).filter(matter);
+  /** Begins to erase the streams that `isDue` picks, whichever copy of the chat opened them. */
+  eraseListedStreams(isDue, options) {
+    const listed = streams.of(this.id).filter(isDue);
     const keys = listed.map(({ key }) => key).filter((key) => !eraser.has(this.credential, key));
     // The list does not say which keys were refused.
     if (keys.length) eraser.add(this.credential, [{ keys: [], refusedKeys: keys }], options);

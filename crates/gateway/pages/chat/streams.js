@@ -9,7 +9,8 @@ import { inEveryTab, namesInEveryTab } from "./storage.js";
  * What is known of one Idempotency-Key, which is of no use without its chat's credential. A tab that
  * waits for the stream's tokens holds a `lease`, since no tab can tell whether another is still open.
  * @typedef {{ visit: string, until: number }} Lease
- * @typedef {{ key: string, chat: string, privacy: string, began: number, lease?: Lease }} Entry
+ * @typedef {{ chat: string, turn: string, privacy: string }} Origin
+ * @typedef {Origin & { key: string, began: number, lease?: Lease }} Entry
  */
 
 /** Each stream has an item of its own, so that two tabs cannot overwrite each other's. */
@@ -23,11 +24,11 @@ const all = () => namesInEveryTab(PREFIX).flatMap((key) => item(key).read() ?? [
 
 /** The streams that may still be on the servers. */
 export const streams = {
-  /** @type {(key: string, chat: string, privacy: string) => void} */
-  add(key, chat, privacy) {
+  /** @type {(key: string, origin: Origin) => void} */
+  add(key, origin) {
     const newestFirst = all().sort((one, other) => other.began - one.began);
     for (const old of newestFirst.slice(MOST_KEPT - 1)) streams.forget(old.key);
-    item(key).write({ key, chat, privacy, began: Date.now() });
+    item(key).write({ ...origin, key, began: Date.now() });
   },
 
   /** @type {(chat: string) => Entry[]} */
