@@ -364,7 +364,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [624](bug-624-system-prompt-charged-to-an-address.md): an address was charged for the operator's system prompt.
 - [628](bug-628-same-name-is-one-row.md) (open): terminals with one join token and host name are listed as one.
 - [629](bug-629-forgotten-cells-totals-vanish.md): a forgotten cell's totals and terminals vanished.
-- [630](bug-630-counts-out-by-a-pass.md) (open): terminals' counts of tokens can be out by one pass.
+- [630](bug-630-counts-out-by-a-pass.md) (open): terminals' counts of tokens are lost in a crash, or out by one pass.
 - [631](bug-631-no-drafts-for-long-texts.md): a terminal sends no drafts for a text that is too long for its memory.
 - [632](bug-632-newcomers-wait-for-a-trial.md): newcomers waited for a trial after others had left.
 - [633](bug-633-honest-peers-quarantined.md): honest peers were quarantined for being late.
@@ -551,7 +551,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [944](bug-944-unread-file-stops-embeddings.md): a file that nothing reads stopped embeddings.
 - [945](bug-945-greeted-chat-opens-after-an-outage.md): a private chat that began with a greeting became open after an outage of the directory.
 - [946](bug-946-rollback-to-before-the-upgrade.md): a rollback to before the upgrade went unnoticed.
-- [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocked every restart while a site was down.
+- [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocks every restart while a site is down.
 - [948](bug-948-later-disks-are-overwritten.md) (open): later disks that were put back one at a time were overwritten.
 - [949](bug-949-removed-founder-joins-again.md): a removed and erased founder joined again.
 - [950](bug-950-doctor-misses-a-full-secrets-disk.md): `doctor` passed although the secrets folder's disk was full.
@@ -627,7 +627,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1043](bug-1043-cancellation-lost-in-a-long-outage.md): the transports lost a cancellation in a long outage.
 - [1044](bug-1044-auto-resume-middleware-gets-400.md): Anthropic's auto-resume middleware got 400.
 - [1048](bug-1048-restart-beside-a-hung-disk.md): a restart beside a hung disk stops the service.
-- [1049](bug-1049-corrupt-keys-file-stops-a-server.md) (open): a corrupt keys.json stops a server at every start.
+- [1049](bug-1049-corrupt-keys-file-stops-a-server.md) (open): a corrupt keys.json stopped a server at every start.
 - [1050](bug-1050-gateway-reports-a-loss-that-it-cannot-know.md) (open): a gateway that has missed 1,024 timelines reports lost writes.
 - [1051](bug-1051-recovered-cell-never-rejoins.md): a cell that was recovered from an old image never rejoined.
 - [1052](bug-1052-restored-usage-replaces-later-totals.md) (open): restored totals replaced those counted since a rollback.
@@ -637,8 +637,26 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1056](bug-1056-node-gets-the-role-twice.md): Node's SDK got a reply's role twice.
 - [1057](bug-1057-page-leaves-a-stopping-gateway.md): the chat page left a stopping gateway that no other could replace.
 - [1058](bug-1058-refused-forget-idles-peers.md): a `cells forget` that was refused made every chat private.
-- [1059](bug-1059-blank-page-during-an-upgrade.md) (open): the chat page can stay blank while gateways of two releases share an address.
-- [1060](bug-1060-demotion-is-late-on-slow-disks.md) (open): on slow disks, a dead leader keeps its vote for over 2 s.
+- [1059](bug-1059-blank-page-during-an-upgrade.md) (open): the chat page could stay blank while gateways of two releases shared an address.
+- [1060](bug-1060-demotion-is-late-on-slow-disks.md) (open): on slow disks, a dead leader keeps its vote for over 2 s (partly open).
 - [1061](bug-1061-cancellation-waits-behind-others.md): a cancellation waited behind those for a lost cell.
-- [1062](bug-1062-refusals-as-a-name-changes-its-model.md) (open): requests get 503 for a moment as a name passes to a new model.
-- [1063](bug-1063-surviving-gateway-refuses-a-restored-key.md) (open): a gateway that survives a restore refuses a key that `restore` listed as working.
+- [1062](bug-1062-refusals-as-a-name-changes-its-model.md) (open): requests got 503 for a moment as a name passed to a new model.
+- [1063](bug-1063-surviving-gateway-refuses-a-restored-key.md) (open): a gateway that survives a restore refused a key that `restore` listed as working.
+- [1064](bug-1064-dashboard-beside-the-previous-release.md): the dashboard failed on two answers from a gateway of 0.2.0.
+- [1065](bug-1065-chat-page-passes-for-a-balancer.md): a stopping gateway took the chat page for a load balancer.
+- [1066](bug-1066-kept-connection-stays-with-a-cut-off-gateway.md): behind a TCP balancer, a client never left a gateway that was cut off.
+- [1067](bug-1067-notice-says-private-during-an-open-reply.md): the chat page said "Private now" while peers drafted its reply.
+- [1068](bug-1068-closed-duplicates-reply-outlasts-end-chat.md): End chat left the reply of a closed duplicate on the servers.
+- [1069](bug-1069-one-tabs-refusal-stops-anothers-reply.md): a refusal in one tab stopped the reply in its duplicate.
+- [1070](bug-1070-gateway-loses-its-records-after-restore-or-join.md): after `restore` or `join`, a packaged gateway could not keep its records.
+- [1076](bug-1076-operator-is-not-told-that-new-keys-are-refused.md): `status` and `cells list` said nothing while new idempotency keys got 503.
+- [1077](bug-1077-refused-forget-keeps-its-acceptance.md): a `cells forget --accept-repeats` that was refused kept the acceptance.
+- [1078](bug-1078-gateway-keeps-a-lost-directorys-key-and-page.md): gateways kept a key and a page that were lost with the directory.
+- [1079](bug-1079-rolled-back-directory-and-lost-cell-wait-for-each-other.md): a rolled-back directory and a lost cell waited for each other.
+- [1080](bug-1080-privacy-loosened-in-mid-upgrade-stays-private.md): `privacy` that is loosened in the midst of an upgrade stays private (open).
+- [1082](bug-1082-first-cell-is-removed-with-its-replies.md): `cells remove` dropped the first cell with its replies, if that was still joining.
+- [1083](bug-1083-two-old-disks-among-locked-voters.md): two old disks lost a commit in a cluster with no witness.
+- [1088](bug-1088-three-anchors-share-one-machine.md): three anchors on one machine can give peers almost half of it.
+- [1094](bug-1094-the-test-of-version-runs-another-trees-program.md): the test of `--version` can run another tree's program.
+- [1095](bug-1095-javascript-transport-leaves-a-reply-running.md): the JavaScript transport left a reply running when it gave up.
+- [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md): a cell that had served on its own was not read again.

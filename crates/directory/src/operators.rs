@@ -77,6 +77,11 @@ async fn answer(cells: &CellLinks, origin: SecretsOrigin, request: CellsRequest)
 
 async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(), CellsError> {
     let view = cells.ledger.directory();
+    // The checks below cannot judge a cell that is added before the order is committed.
+    let is_known = view.layout.stage(cell).is_some() || view.layout.has_forgotten(cell);
+    if change == CellChange::Remove && !is_known {
+        return Err(CellsError::Unknown(cell));
+    }
     // The first cell takes requests while it joins, so its replies would be lost if it went at once.
     let is_first = view.layout.is_founding() && view.layout.cells.keys().next() == Some(&cell);
     if change == CellChange::Remove && is_first {

@@ -79,6 +79,24 @@ fn the_first_cell_is_not_removed_while_it_joins_and_can_be_forgotten() {
 }
 
 #[test]
+fn the_first_cell_is_not_removed_by_an_order_that_crosses_its_addition() {
+    let mut service = Service::apart();
+    service.run(async { open(0, opening(1, None)).await.unwrap() });
+    service.run(insist(DIRECTORY, CellsRequest::List));
+    nodes(DIRECTORY).for_each(|id| service.disks[id as usize].set_delay(Duration::from_millis(50)));
+    let remove_after = async |step: u32| {
+        tokio::time::sleep(step * Duration::from_millis(20)).await;
+        operate(CellsRequest::Change(CellId(0), CellChange::Remove)).await
+    };
+    let (added, removals) = service.run(futures::future::join(
+        operate(CellsRequest::Add(addresses(0))),
+        futures::future::join_all((0..30).map(remove_after)),
+    ));
+    assert!(removals.iter().all(Result::is_err), "the first cell was removed");
+    added.unwrap();
+}
+
+#[test]
 fn a_revocation_names_a_cell_that_is_down_and_reaches_it_when_it_returns() {
     let mut service = Service::joined();
     service.cut_power(nodes(1));
