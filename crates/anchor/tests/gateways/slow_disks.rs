@@ -126,6 +126,9 @@ fn an_anchor_says_that_it_takes_no_request_within_3_s_of_its_commits_becoming_to
 fn an_anchor_offers_to_take_requests_again_as_soon_as_one_stall_of_the_disks_is_over() {
     let mut cluster = Cluster::start();
     cluster.run_on_slow_disks(SECOND / 5, &[(); 3].map(|()| 1_600..1_601));
-    cluster.run_on_slow_disks(2 * SECOND, &[0..1, 0..1, 0..1]);
-    assert_eq!(cluster.are_full(), [false; 3]);
+    let (fast, end) = ([0..1, 0..1, 0..1], cluster.sim.elapsed() + 2 * SECOND);
+    cluster.run_on_slow_disks(Duration::from_millis(1_350), &fast);
+    assert_eq!(cluster.are_full(), [true; 3], "during the stall");
+    cluster.run_on_slow_disks(end - cluster.sim.elapsed(), &fast);
+    assert_eq!(cluster.are_full(), [false; 3], "after the stall");
 }
