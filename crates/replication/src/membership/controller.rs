@@ -154,11 +154,10 @@ async fn can_commit_without(
 ) -> bool {
     let metrics = raft.metrics();
     let follows = || node.is_followed_by(&metrics.borrow_watched(), demoted);
-    let held = |id| last_held(&metrics.borrow_watched(), id).next_index();
-    let committed = metrics.borrow_watched().cluster_committed.next_index();
-    // An entry that is still on its way to this leader's disk and to a quorum is new enough, which saves a sync.
-    let (followed, old_entries) = (follows(), held(node.settings.id).max(committed));
-    let has_stored = |id: &&AnchorId| held(**id) > old_entries;
+    // No earlier entry counts, even an uncommitted one: a follower may have stored it before its disk hung.
+    let (followed, last_index) = (follows(), metrics.borrow_watched().last_log_index);
+    let has_stored =
+        |id: &&AnchorId| last_held(&metrics.borrow_watched(), **id).index() > last_index;
     let have_most_stored = || 2 * remaining.iter().filter(has_stored).count() > remaining.len();
     let has_returned = || !followed && follows();
     let waiting = async {
