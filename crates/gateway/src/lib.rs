@@ -73,6 +73,7 @@ pub use openai::error::{ApiError, ErrorBody};
 pub use openai::oracle::{describe_reply, parse_chat};
 pub use openai::request::FieldNames;
 pub use pages::PageOptions;
+pub use upstream::REDIAL_AFTER;
 
 use crate::metrics::Metrics;
 use crate::service::Service;

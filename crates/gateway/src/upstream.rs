@@ -38,6 +38,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use answers::Expected;
+pub use connection::REDIAL_AFTER;
 pub(crate) use live_chats::{LiveChats, LiveTurn};
 pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason};

@@ -168,9 +168,8 @@ impl Heartbeater {
         let last_joined = self.local.state().anchors().generation;
         let is_recovered = self.replica.ledger().is_some_and(|it| it.generation != last_joined)
             && self.replica.replaced().contains(&last_joined);
-        let exported = self.settings.export.as_ref().and_then(|export| export.ledger);
         let follows_another = self.settings.is_restored
-            || exported.is_some_and(|it| Some(it) != self.replica.ledger());
+            || self.settings.export.ledger.is_some_and(|it| Some(it) != self.replica.ledger());
         let is_founded_again = follows_another && last_joined == 0;
         if is_recovered || is_founded_again || self.has_met_rival {
             let note = lost_chats::note(self.local.state().version());
@@ -183,7 +182,7 @@ impl Heartbeater {
     /// Whether the secrets folder shows that the ledger, with which this replica has caught up, is an old
     /// copy. It does if it has a change that the ledger lacks, and that no operator has given up.
     fn is_behind_its_folder(&self) -> bool {
-        let Some(export) = &self.settings.export else { return false };
+        let export = &self.settings.export;
         export.ledger.is_some_and(|its| !self.replica.replaced().contains(&its.generation))
             && !self.local.export(None).covers(export)
     }

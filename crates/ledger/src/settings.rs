@@ -9,7 +9,7 @@ use protocol::cluster::MembershipId;
 use protocol::export::{EmbeddingDigests, Export};
 use protocol::usage::Today;
 use protocol::{Address, AnchorId, ClusterId, PeerAccess, SavedAccess, Site};
-use replication::{FoundingCommand, OldFormats};
+use replication::OldFormats;
 
 use crate::command::founding_command;
 use crate::{Policy, TokenTable};
@@ -47,9 +47,8 @@ pub struct Settings {
     pub found: bool,
     /// What the secrets folder held at the start. An anchor that founds a ledger by itself imports it.
     /// One whose ledger lacks some of it has an old copy of that ledger, and waits for a recovery.
-    /// It is `None` if the folder's file is corrupt. The anchor then founds no ledger by itself.
-    pub export: Option<Export>,
-    /// Whether that export may come from a backup.
+    pub export: Export,
+    /// Whether that export comes from a backup.
     pub is_restored: bool,
     /// The keys that an earlier release left in the secrets folder, which this anchor commits before it joins.
     pub old_keys: Option<Export>,
@@ -130,7 +129,7 @@ impl Settings {
             cluster: None,
             last_membership: None,
             found: false,
-            export: Some(Export::default()),
+            export: Export::default(),
             is_restored: false,
             old_keys: None,
             old_formats: None,
@@ -173,10 +172,7 @@ impl Settings {
             cluster: self.cluster,
             last_membership: self.last_membership.clone(),
             found: self.found,
-            founding_command: match self.export.clone() {
-                Some(export) => FoundingCommand::Encoded(founding_command(export)),
-                None => FoundingCommand::Unknown,
-            },
+            founding_command: Some(founding_command(self.export.clone())),
             trust_disk: self.trust_disk,
             old_formats: self.old_formats.clone(),
             model: (self.role != Role::Witness).then_some(model),

@@ -75,12 +75,6 @@ pub enum Error {
          and the chat page's settings from --secrets"
     )]
     Corrupt(String),
-    /// A lone replica has no ledger, and cannot read what a new one should import.
-    #[error(
-        "--data has no ledger, and keys.json in --secrets is corrupt, so the keys are unknown; bring \
-         back either of them, or delete keys.json and restore a backup"
-    )]
-    UnknownKeys,
     /// This replica's state differs from the others'. Its files have been put in quarantine.
     #[error(
         "this anchor's copy of the ledger differed from the other anchors' at entry {index}, so it \

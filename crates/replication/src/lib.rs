@@ -58,7 +58,7 @@ pub use membership::spread::sites_defeat_witness;
 pub use preview::Preview;
 pub use replica::Replica;
 pub use rpc::messages::Removal;
-pub use settings::{FoundingCommand, Settings};
+pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
 pub use storage::inheritance::{EntryId, Inheritance, OldFormats};

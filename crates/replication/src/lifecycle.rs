@@ -263,12 +263,9 @@ async fn log_waits(node: &Node) -> Infallible {
 /// See [`Settings::found`].
 async fn found_if_asked(node: &Node) -> Infallible {
     let settings = &node.settings;
-    if settings.found
-        && !settings.is_lone()
-        && let Ok(command) = settings.founding_command.encoded()
-    {
+    if settings.found && !settings.is_lone() {
         let addresses = Vec::from_iter(settings.anchors.values().cloned());
-        let links = &node.connections.links;
+        let (links, command) = (&node.connections.links, settings.founding_command.clone());
         let command = |_| std::future::ready(Ok(command.clone()));
         _ = operator::found(links, &addresses, &[], command, Duration::MAX).await;
     }

@@ -33,8 +33,8 @@ pub struct Settings {
     /// Founds the cluster with no operator, by calling [`found`](crate::operator::found). It is
     /// meant for a test's first start.
     pub found: bool,
-    /// How a ledger begins that this replica founds from nothing with no operator.
-    pub founding_command: FoundingCommand,
+    /// The encoded first command of a ledger that this replica founds from nothing with no operator.
+    pub founding_command: Option<Vec<u8>>,
     /// Reads a disk that an earlier release wrote. Without it, such a disk is refused.
     pub old_formats: Option<Arc<dyn OldFormats>>,
     /// The disk is never an old copy, so after a restart any majority of the voters may resume.
@@ -54,27 +54,6 @@ pub struct Settings {
     pub seed: u64,
 }
 
-/// The first command of a ledger.
-#[derive(Clone, Debug)]
-pub enum FoundingCommand {
-    /// The ledger begins with none.
-    None,
-    /// It begins with this one.
-    Encoded(Vec<u8>),
-    /// What it should import cannot be read, so the replica may only use a ledger that exists.
-    Unknown,
-}
-
-impl FoundingCommand {
-    pub(crate) fn encoded(&self) -> Result<Option<Vec<u8>>, crate::Error> {
-        match self {
-            Self::None => Ok(None),
-            Self::Encoded(command) => Ok(Some(command.clone())),
-            Self::Unknown => Err(crate::Error::UnknownKeys),
-        }
-    }
-}
-
 impl Settings {
     /// The usual settings, with a seed of zero.
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, model: Fingerprint) -> Self {
@@ -87,7 +66,7 @@ impl Settings {
             cluster: None,
             last_membership: None,
             found: false,
-            founding_command: FoundingCommand::None,
+            founding_command: None,
             old_formats: None,
             trust_disk: false,
             model: Some(model),

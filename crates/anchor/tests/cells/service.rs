@@ -205,7 +205,7 @@ async fn node(
             today: || Today { day: Day(20_270_315), ..Today::default() },
             seed: SEEDS_PER_START * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
-            export: Some(Export::of(grants().into_iter().filter(|_| group == 0))),
+            export: Export::of(grants().into_iter().filter(|_| group == 0)),
             peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };

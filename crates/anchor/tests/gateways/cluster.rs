@@ -217,10 +217,7 @@ pub(crate) fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
             retention: RETENTION,
             seed,
             found: seed < 3,
-            export: Some(Export::of([
-                key("key", Kind::ApiKey),
-                key("operator", Kind::OperatorKey),
-            ])),
+            export: Export::of([key("key", Kind::ApiKey), key("operator", Kind::OperatorKey)]),
             ..usual
         },
         listen: address(id),

@@ -4,11 +4,16 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 
+use link::{Links, Tcp};
+use secrets::Role;
+use secrets::remote::read_gateways;
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::rig::{Server, cluster, pilot, until};
+use crate::setting_up::SettingUp;
 
 const PROMPT: &str = "You are the assistant of Tallwater Library. We close at six.";
 /// A PNG image's first bytes, in base64.
@@ -263,13 +268,34 @@ async fn a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does
     let lost = pilot().await;
     let saved = Saved::from(&lost).await;
     let _gateway = gateway_that_saw_a_revocation(&lost).await;
-    let (mut new, by_hand) = (replacement(lost).await, Server::bare());
-    let said = by_hand.run(&format!("restore {} --secrets DIR --yes", saved.file())).await;
+    let (mut new, mut by_hand) = (replacement(lost).await, Server::bare());
+    // A restore listens for a fixed time, and a busy machine may hold the gateway up for longer. So each restore
+    // is begun again on a bare machine until the gateway has got through.
+    let has_heard = |said: &str| said.contains("A gateway has seen this revoked");
+    let mut said = String::new();
+    until(async || {
+        by_hand.erase().await;
+        said = by_hand.run(&format!("restore {} --secrets DIR --yes", saved.file())).await;
+        has_heard(&said)
+    })
+    .await;
     let (revoked, working) = said.split_once("These will work").unwrap();
     assert!(revoked.contains("catalogue") && !working.contains("catalogue"), "{said}");
     assert!(by_hand.secrets().export().unwrap().keys.find(&saved.key).is_none());
 
-    new.invite(&(saved.as_pilot(&new) + " --yes"), &mut []).await;
+    until(async || {
+        new.erase().await;
+        let mut restoring = SettingUp::begin(&new, &(saved.as_pilot(&new) + " --yes"));
+        restoring.line_with("Waiting for").await.unwrap();
+        if !has_heard(restoring.said()) {
+            restoring.kill().await;
+            return false;
+        }
+        new.start();
+        restoring.outcome().await.unwrap();
+        true
+    })
+    .await;
     let keys = new.run("secrets list DIR").await;
     assert!(keys.contains("east") && !keys.contains("catalogue"), "{keys}");
 }
@@ -282,7 +308,18 @@ async fn a_restore_hears_a_gateway_that_dials_only_another_server() {
     let names = [&first, &second, &third].map(|server| &*server.name).join(" ");
     let mut first = replacement(first).await;
     let mut others = [replacement(second).await, replacement(third).await];
-    first.invite(&format!("restore {} {names} --stand-in --yes", saved.file()), &mut others).await;
+    let restore = format!("restore {} {names} --stand-in --yes", saved.file());
+    let mut restoring = SettingUp::begin(&first, &restore);
+    for other in &mut others {
+        other.join(&restoring.next_join().await.unwrap()).await.unwrap();
+    }
+    // The restore goes no further until its own anchor runs, so the gateway has as long as it needs.
+    let links = Links::new(Arc::new(Tcp), first.secrets().identity(Role::Anchor).unwrap());
+    let third = [others[1].address()];
+    until(async || read_gateways(&links, &third).await.iter().any(|it| it.name == "catalogue"))
+        .await;
+    first.start();
+    restoring.outcome().await.unwrap();
     let keys = first.run("secrets list DIR").await;
     assert!(keys.contains("east") && !keys.contains("catalogue"), "{keys}");
 }

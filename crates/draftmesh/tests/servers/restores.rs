@@ -27,7 +27,7 @@ impl Safe {
         )
     }
 
-    async fn restore_as_pilot(&self, server: &mut Server) -> String {
+    pub(crate) async fn restore_as_pilot(&self, server: &mut Server) -> String {
         let mut restoring = self.restore(server, "--no-standby");
         if restoring.line_with("Waiting for").await.is_some() {
             server.start();

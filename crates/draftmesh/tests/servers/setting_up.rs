@@ -39,6 +39,11 @@ impl SettingUp {
         }
     }
 
+    /// The lines that have been read so far.
+    pub(crate) fn said(&self) -> &str {
+        &self.said
+    }
+
     /// The arguments of the next `join` that it prints.
     pub(crate) async fn next_join(&mut self) -> Option<String> {
         Some(self.line_with("  draftmesh join").await?.replacen("draftmesh", "", 1))

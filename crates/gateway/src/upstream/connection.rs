@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{KnownPage, Upstream};
 
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// How long a gateway waits before it dials an anchor again.
+pub const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A silent anchor that is linked again this soon had only stalled, and was given up too early.
 const LONGEST_STALL: Duration = Duration::from_millis(500);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.

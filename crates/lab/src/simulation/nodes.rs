@@ -158,7 +158,7 @@ fn anchor_settings(
             seed,
             join,
             found,
-            export: Some(Export::of(keys)),
+            export: Export::of(keys),
             changeable_model,
             tried_models: if changeable_model { FINGERPRINTS.to_vec() } else { Vec::new() },
             placement,

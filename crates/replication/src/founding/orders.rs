@@ -129,7 +129,7 @@ pub(crate) async fn found(node: &Node, founding: Founding) -> Result<bool, Error
 /// Founds the ledger of a lone replica whose disk is empty.
 pub(crate) async fn found_alone(node: &Node) -> Result<(), Error> {
     let settings = &node.settings;
-    let command = settings.founding_command.encoded()?.map(Command::new);
+    let command = settings.founding_command.clone().map(Command::new);
     let (cluster, members) =
         (settings.cluster.unwrap_or(LONE_CLUSTER), founders(&settings.anchors));
     begin(node, founding(cluster, &[&node.report()], members, command)).await

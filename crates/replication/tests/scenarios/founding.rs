@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use draftmesh_replication::{Error, FoundingCommand, MemoryDisk};
+use draftmesh_replication::{Error, MemoryDisk};
 use model::Fingerprint;
 use protocol::cluster::Awaited;
 use protocol::{AnchorId, encode};
@@ -28,9 +28,7 @@ fn the_command_of_a_founding_is_applied_once_and_before_anything_is_served() {
         let mut cluster = Cluster::new(size, 1);
         let command = encode(&Command::Keep("imported".into()));
         for anchor in cluster.anchors() {
-            cluster.configure(anchor, |it| {
-                it.founding_command = FoundingCommand::Encoded(command.clone())
-            });
+            cluster.configure(anchor, |it| it.founding_command = Some(command.clone()));
         }
         for _ in 0..2 {
             cluster.always(ms(2_000), |it| {

@@ -48,9 +48,8 @@ impl Folder {
         Ok(Export { ledger, ..Export::combine([own, self.gateway_export().revocations()]) })
     }
 
-    /// What `read` takes from the export, or `None` if its file is corrupt. That is for a node which can ask
-    /// a ledger instead. The file stays as it is until an anchor replaces it with a ledger's export, so that
-    /// no backup, founding or recovery takes keys that are unknown for none.
+    /// What `read` takes from the export, or `None` if its file is corrupt. The file stays as it is, so
+    /// that no backup, founding or recovery takes keys that are unknown for none.
     pub fn unless_corrupt<T>(
         &self,
         read: impl FnOnce(&Self) -> Result<T, Error>,
@@ -58,11 +57,7 @@ impl Folder {
         let is_own = |path: &Path| matches!(durable::is_made_by_group(path), Ok(false));
         match read(self) {
             Err(Error::Damaged(path, reason)) if path == self.0.join(EXPORT) && is_own(&path) => {
-                tracing::warn!(
-                    reason,
-                    "{} is corrupt, so the keys must come from the ledger",
-                    path.display()
-                );
+                tracing::warn!(reason, "{} is corrupt, so its keys are unknown", path.display());
                 Ok(None)
             }
             outcome => outcome.map(Some),

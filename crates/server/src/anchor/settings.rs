@@ -14,6 +14,12 @@ use secrets::Role;
 
 use super::flags::Flags;
 
+/// The services must be stopped first, since a pilot that is restarted with no ledger and no file founds an empty ledger.
+const CORRUPT_KEYS: &str = "keys.json in --secrets is corrupt, so this anchor cannot tell whether its \
+    ledger is an old copy. First stop this server's services. If another anchor is serving, or if you \
+    know that --data holds the latest ledger, delete keys.json and start them. If every ledger is lost, \
+    move the data folder away, delete keys.json, and run `draftmesh restore`";
+
 impl Flags {
     /// Loads the model, and checks every setting. A start and a model's trial both do this.
     pub(super) fn load(&self) -> Result<(Settings, Box<dyn Model>, Cost)> {
@@ -123,10 +129,7 @@ impl Flags {
         // A lone anchor may be about to found its ledger from the folder.
         let old_keys = crate::upgrade::old_keys(&self.secrets).context("cannot use --secrets")?;
         let may_found = self.no_standby && old_keys.is_none();
-        let stored = secrets.unless_corrupt(|it| {
-            Ok((if may_found { it.close()? } else { it.export()? }, it.is_restored()?))
-        });
-        let (export, is_restored) = stored.context("cannot use --secrets")?.unzip();
+        let export = secrets.unless_corrupt(|it| if may_found { it.close() } else { it.export() });
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = self.peer_listen.map(|it| format!("{host}:{}", it.port()));
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
@@ -135,8 +138,8 @@ impl Flags {
             site: self.site.clone().unwrap_or_default(),
             join,
             cluster,
-            export,
-            is_restored: is_restored.unwrap_or(true),
+            export: export.context("cannot use --secrets")?.context(CORRUPT_KEYS)?,
+            is_restored: secrets.is_restored().context("cannot use --secrets")?,
             old_keys,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),

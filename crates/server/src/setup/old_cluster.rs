@@ -32,6 +32,7 @@ const LISTENING_TIME: Duration = Duration::from_millis(700);
 const ATTEMPTS: usize = 3;
 /// A running anchor or gateway dials each missing member several times within this.
 pub(super) const CALLING_TIME: Duration = Duration::from_secs(2);
+const _: () = assert!(CALLING_TIME.as_millis() >= 10 * gateway::REDIAL_AFTER.as_millis());
 const MAX_CALLERS: usize = 256;
 
 /// The address of every member of the cluster, or of its service, that `folder` knows.
