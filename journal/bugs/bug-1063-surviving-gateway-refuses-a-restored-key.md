@@ -24,3 +24,6 @@ A restore of several servers takes 2 s longer.
 ## Test
 `a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does_not_list_that_key`, `a_restore_hears_a_gateway_that_dials_only_another_server` and `a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key`.
 `a_key_that_a_restore_lists_works_at_a_gateway_that_it_could_not_hear` shows what is left, and is expected to fail.
+
+The first two once needed the gateway to report within the 2 s, which a busy machine cannot promise. The first now begins a restore again until the gateway has got through, and the second starts the last anchor only once the gateway has reported.
+The build checks that a gateway's pause between dials fits into the 2 s at least ten times.
