@@ -88,6 +88,7 @@ async fn a_pilot_with_corrupt_keys_founds_no_ledger_and_both_ways_out_that_it_na
 
     stop_and_corrupt(&mut pilot).await;
     fs::remove_dir_all(&data).unwrap();
+    fs::create_dir(&data).unwrap();
     // The second start would serve if the first had left a ledger or a usable file.
     for _ in 0..2 {
         let refusal = pilot.refusal("anchor").await;
