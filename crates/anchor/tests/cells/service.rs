@@ -302,7 +302,7 @@ pub(crate) fn limited_key(at_once: u32) -> Grant {
 /// Adds an operator key whose secret is "op".
 pub(crate) fn with_operator(_: u16, settings: &mut Settings) {
     let operator = Grant::new("op", Kind::OperatorKey, KeyLimits::default(), "op");
-    settings.ledger.export.as_mut().unwrap().keys.merge([operator]);
+    settings.ledger.export.keys.merge([operator]);
 }
 
 /// What the first cell is founded with.
