@@ -205,7 +205,7 @@ async fn node(
             today: || Today { day: Day(20_270_315), ..Today::default() },
             seed: SEEDS_PER_START * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
-            export: Some(Export::of(grants().into_iter().filter(|_| group == 0))),
+            export: Export::of(grants().into_iter().filter(|_| group == 0)),
             peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
@@ -302,7 +302,7 @@ pub(crate) fn limited_key(at_once: u32) -> Grant {
 /// Adds an operator key whose secret is "op".
 pub(crate) fn with_operator(_: u16, settings: &mut Settings) {
     let operator = Grant::new("op", Kind::OperatorKey, KeyLimits::default(), "op");
-    settings.ledger.export.as_mut().unwrap().keys.merge([operator]);
+    settings.ledger.export.keys.merge([operator]);
 }
 
 /// What the first cell is founded with.
