@@ -551,7 +551,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [944](bug-944-unread-file-stops-embeddings.md): a file that nothing reads stopped embeddings.
 - [945](bug-945-greeted-chat-opens-after-an-outage.md): a private chat that began with a greeting became open after an outage of the directory.
 - [946](bug-946-rollback-to-before-the-upgrade.md): a rollback to before the upgrade went unnoticed.
-- [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocks every restart while a site is down.
+- [947](bug-947-dead-voter-while-a-site-is-down.md) (open): a dead voter blocks every restart while a site is down.
 - [948](bug-948-later-disks-are-overwritten.md) (open): later disks that were put back one at a time were overwritten.
 - [949](bug-949-removed-founder-joins-again.md): a removed and erased founder joined again.
 - [950](bug-950-doctor-misses-a-full-secrets-disk.md): `doctor` passed although the secrets folder's disk was full.
@@ -590,7 +590,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [987](bug-987-page-forgets-a-refused-key.md): End chat left a stream whose key had been answered with an offer.
 - [988](bug-988-dashboard-gives-up-a-slow-save.md): the dashboard gave up a save whose upload took over 15 s.
 - [989](bug-989-erased-repeat-blames-its-parent.md): a repeat of an erased response got 400 if its parent was gone too.
-- [990](bug-990-recovery-on-a-witness-revives-a-key.md) (open): a recovery on a witness brought back a revoked key.
+- [990](bug-990-recovery-on-a-witness-revives-a-key.md): a recovery on a witness brought back a revoked key.
 - [991](bug-991-choose-opens-a-private-chat.md) (open): `anchors choose` and `recover` opened private chats to peers.
 - [992](bug-992-slow-snapshot-never-catches-up.md): an anchor behind a slow link was sent one snapshot after another.
 - [993](bug-993-rollback-overwrites-a-learner.md): a rollback of the voters overwrote a learner's later copy.
@@ -619,7 +619,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1035](bug-1035-restart-accepts-a-pilots-empty-disk.md): restarting a pilot's gateway accepted the loss of its disk.
 - [1036](bug-1036-service-keeps-lost-keys-and-page.md): after a whole service was rolled back, a running gateway kept the lost keys and page.
 - [1037](bug-1037-directory-chosen-first-opens-private-chats.md): a rolled-back service opened private chats if its directory was chosen first.
-- [1038](bug-1038-health-passes-beside-slow-disks.md) (open): `/health?for=new` passed while slow disks had requests refused.
+- [1038](bug-1038-health-passes-beside-slow-disks.md): `/health?for=new` passed while slow disks had requests refused.
 - [1039](bug-1039-duplicate-tab-restarts-an-erased-reply.md): a duplicated tab started an erased reply again, as an open stream.
 - [1040](bug-1040-orderly-stop-drops-the-next-request.md) (open): an orderly stop failed the next request of each streaming client.
 - [1041](bug-1041-python-transport-takes-the-wrong-httpx.md): the Python transport failed with openai 2 beside anthropic.
@@ -627,7 +627,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1043](bug-1043-cancellation-lost-in-a-long-outage.md): the transports lost a cancellation in a long outage.
 - [1044](bug-1044-auto-resume-middleware-gets-400.md): Anthropic's auto-resume middleware got 400.
 - [1048](bug-1048-restart-beside-a-hung-disk.md): a restart beside a hung disk stops the service.
-- [1049](bug-1049-corrupt-keys-file-stops-a-server.md) (open): a corrupt keys.json stopped a server at every start.
+- [1049](bug-1049-corrupt-keys-file-stops-a-server.md) (open): a corrupt keys.json stops an anchor at every start.
 - [1050](bug-1050-gateway-reports-a-loss-that-it-cannot-know.md) (open): a gateway that has missed 1,024 timelines reports lost writes.
 - [1051](bug-1051-recovered-cell-never-rejoins.md): a cell that was recovered from an old image never rejoined.
 - [1052](bug-1052-restored-usage-replaces-later-totals.md) (open): restored totals replaced those counted since a rollback.
@@ -636,11 +636,11 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1055](bug-1055-leaders-give-way-during-a-copy.md): leaders kept giving way while a voter copied the ledger.
 - [1056](bug-1056-node-gets-the-role-twice.md): Node's SDK got a reply's role twice.
 - [1057](bug-1057-page-leaves-a-stopping-gateway.md): the chat page left a stopping gateway that no other could replace.
-- [1058](bug-1058-refused-forget-idles-peers.md): a `cells forget` that was refused made every chat private.
+- [1058](bug-1058-refused-forget-idles-peers.md) (open): a `cells forget` that was refused made every chat private.
 - [1059](bug-1059-blank-page-during-an-upgrade.md) (open): the chat page could stay blank while gateways of two releases shared an address.
 - [1060](bug-1060-demotion-is-late-on-slow-disks.md) (open): on slow disks, a dead leader keeps its vote for over 2 s (partly open).
 - [1061](bug-1061-cancellation-waits-behind-others.md): a cancellation waited behind those for a lost cell.
-- [1062](bug-1062-refusals-as-a-name-changes-its-model.md) (open): requests got 503 for a moment as a name passed to a new model.
+- [1062](bug-1062-refusals-as-a-name-changes-its-model.md): requests got 503 for a moment as a name passed to a new model.
 - [1063](bug-1063-surviving-gateway-refuses-a-restored-key.md) (open): a gateway that survives a restore refused a key that `restore` listed as working.
 - [1064](bug-1064-dashboard-beside-the-previous-release.md): the dashboard failed on two answers from a gateway of 0.2.0.
 - [1065](bug-1065-chat-page-passes-for-a-balancer.md): a stopping gateway took the chat page for a load balancer.
@@ -649,14 +649,22 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1068](bug-1068-closed-duplicates-reply-outlasts-end-chat.md): End chat left the reply of a closed duplicate on the servers.
 - [1069](bug-1069-one-tabs-refusal-stops-anothers-reply.md): a refusal in one tab stopped the reply in its duplicate.
 - [1070](bug-1070-gateway-loses-its-records-after-restore-or-join.md): after `restore` or `join`, a packaged gateway could not keep its records.
+- [1071](bug-1071-corrupt-keys-serve-a-rolled-back-ledger.md): an anchor with a corrupt keys.json served a rolled-back ledger.
 - [1076](bug-1076-operator-is-not-told-that-new-keys-are-refused.md): `status` and `cells list` said nothing while new idempotency keys got 503.
 - [1077](bug-1077-refused-forget-keeps-its-acceptance.md): a `cells forget --accept-repeats` that was refused kept the acceptance.
 - [1078](bug-1078-gateway-keeps-a-lost-directorys-key-and-page.md): gateways kept a key and a page that were lost with the directory.
 - [1079](bug-1079-rolled-back-directory-and-lost-cell-wait-for-each-other.md): a rolled-back directory and a lost cell waited for each other.
-- [1080](bug-1080-privacy-loosened-in-mid-upgrade-stays-private.md): `privacy` that is loosened in the midst of an upgrade stays private (open).
+- [1080](bug-1080-privacy-loosened-in-mid-upgrade-stays-private.md) (open): `privacy` that is loosened in the midst of an upgrade stays private (open).
 - [1082](bug-1082-first-cell-is-removed-with-its-replies.md): `cells remove` dropped the first cell with its replies, if that was still joining.
 - [1083](bug-1083-two-old-disks-among-locked-voters.md): two old disks lost a commit in a cluster with no witness.
-- [1088](bug-1088-three-anchors-share-one-machine.md): three anchors on one machine can give peers almost half of it.
+- [1084](bug-1084-slow-leader-demotes-beside-a-hung-disk.md): a leader with slow syncs took a vote beside a hung disk.
+- [1088](bug-1088-three-anchors-share-one-machine.md) (open): three anchors on one machine can give peers almost half of it.
 - [1094](bug-1094-the-test-of-version-runs-another-trees-program.md): the test of `--version` can run another tree's program.
 - [1095](bug-1095-javascript-transport-leaves-a-reply-running.md): the JavaScript transport left a reply running when it gave up.
+- [1096](bug-1096-private-misses-a-closed-duplicates-stream.md): Private left the open stream of a closed duplicate running.
+- [1097](bug-1097-closed-duplicates-reply-outlasts-other-endings.md): a closed duplicate's reply outlasted the idle time, and End chat in a third tab.
+- [1098](bug-1098-short-outage-fails-sdks-behind-a-tcp-balancer.md): behind a TCP balancer, a short loss of the quorum failed stock SDKs.
 - [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md): a cell that had served on its own was not read again.
+- [1106](bug-1106-apt-does-not-upgrade-the-package.md): apt did not upgrade the package.
+- [1107](bug-1107-a-reinstalled-package-does-not-start-at-boot.md): a package that was removed and installed again did not start at boot.
+- [1108](bug-1108-the-test-of-costly-schemas-needs-spare-cores.md): the test of costly schemas needed spare cores.
