@@ -664,7 +664,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1096](bug-1096-private-misses-a-closed-duplicates-stream.md): Private left the open stream of a closed duplicate running.
 - [1097](bug-1097-closed-duplicates-reply-outlasts-other-endings.md): a closed duplicate's reply outlasted the idle time, and End chat in a third tab.
 - [1098](bug-1098-short-outage-fails-sdks-behind-a-tcp-balancer.md): behind a TCP balancer, a short loss of the quorum failed stock SDKs.
-- [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md): a cell that had served on its own was not read again.
+- [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md) (open): a cell that had served on its own was not read again.
 - [1106](bug-1106-apt-does-not-upgrade-the-package.md): apt did not upgrade the package.
 - [1107](bug-1107-a-reinstalled-package-does-not-start-at-boot.md): a package that was removed and installed again did not start at boot.
 - [1108](bug-1108-the-test-of-costly-schemas-needs-spare-cores.md): the test of costly schemas needed spare cores.
