@@ -13,7 +13,23 @@ Before the directory enrols a cluster that has no enrolment, it commits `MarkUnr
 The order matters: once the cluster is enrolled, nothing shows that it was on its own, so a leader that crashed before reading it would leave its successor no sign.
 The reading also takes in the keys that were added or revoked there.
 
-A directory whose ledger still has version 20 cannot commit that command. Its leader reads the cell straight after enrolling it, but does not try again if that is interrupted.
+## What is left
+A directory whose ledger still has version 20 cannot commit that command. Its leader reads the cell straight after enrolling it, and goes on routing meanwhile.
+If the leader crashes between the two, its successor does not read the cell. In the test, a chat for trusted peers then goes on as open.
+
+One fix was tried. An enrolled cell reports revision 0 of the keys until it is sent a copy, which normally follows the reading, so the successor read any cell that reported 0.
+That passed the test, but was not kept, because the code shows that the sign is unreliable:
+- Any change of the keys, and the promotion of another cell, sends every cell a copy. That erases the sign.
+- The successor may be the member that still runs 0.2.0. It sends the copy without reading.
+- The directory still counts as whole, so it grants claims and gives privacy levels before it has read the cell.
+
+Two other designs were rejected without being built:
+- Reading before enrolling misses what the cell confirms between the two. A cell also gives its inventory only to the directory that has enrolled it.
+- Version 20 has two commands that make a cell count as unread. `Add` does so only in a directory that is not whole. `Begin` needs another ledger's id, and voids every claim and lease.
+
+A leader of 0.2.0 reads only the cells that the ledger counts as unread, so a complete fix would have to change what version 20 does.
+
+The reading also misses [erasures](bug-1100-erasure-by-a-cell-on-its-own-is-lost.md) and [the page](bug-1101-page-saved-by-a-cell-on-its-own-is-lost.md), under either version.
 
 ## Cost
 One more command in ledger version 21. The directory counts as down while it reads the cell. If the cell is lost just then, that lasts until `cells forget`.
@@ -21,3 +37,4 @@ As after any reading of a cell that has served, chats that began earlier go on a
 
 ## Test
 `crates/anchor/tests/cells/lost_enrolment.rs`. One of its tests cuts the directory's power at 16 moments, one round trip to the cell apart.
+Under version 20, `a_directory_in_mid_upgrade_reads_a_cell_that_served_on_its_own` passes, and `a_directory_in_mid_upgrade_reads_a_cell_although_it_crashes_after_enrolling_it` is expected to fail.

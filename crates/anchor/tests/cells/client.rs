@@ -19,23 +19,23 @@ pub(crate) const RESPOND: &str = "POST /v1/responses";
 
 /// Starts a gateway for each group of nodes, which is told of no others. It keeps its layout over a restart.
 pub(crate) fn start_gateways(service: &mut Service) {
-    for group in 0..=DIRECTORY {
-        let layout = watch::Sender::default();
-        service.sim.host(gateway(group), move || {
-            let layout = layout.clone();
-            async move {
-                let seed = turmoil::sim_elapsed().unwrap().as_micros() as u64 + u64::from(group);
-                let listen = format!("{}:80", gateway(group));
-                let usual =
-                    gateway::Settings::new(listen, addresses(group), Keyring::default(), seed);
-                let (settings, never) =
-                    (gateway::Settings { layout, ..usual }, std::future::pending());
-                let (network, mut registry) = (Arc::new(Simulated), Registry::default());
-                Ok(gateway::run(settings, network, Identity::unchecked(), &mut registry, never)
-                    .await?)
-            }
-        });
-    }
+    (0..=DIRECTORY).for_each(|group| start_gateway(service, group, group));
+}
+
+/// Starts the gateway that has this `number`, and tells it only of the nodes of `group`.
+pub(crate) fn start_gateway(service: &mut Service, number: u16, group: u16) {
+    let layout = watch::Sender::default();
+    service.sim.host(gateway(number), move || {
+        let layout = layout.clone();
+        async move {
+            let seed = turmoil::sim_elapsed().unwrap().as_micros() as u64 + u64::from(number);
+            let listen = format!("{}:80", gateway(number));
+            let usual = gateway::Settings::new(listen, addresses(group), Keyring::default(), seed);
+            let (settings, never) = (gateway::Settings { layout, ..usual }, std::future::pending());
+            let (network, mut registry) = (Arc::new(Simulated), Registry::default());
+            Ok(gateway::run(settings, network, Identity::unchecked(), &mut registry, never).await?)
+        }
+    });
 }
 
 /// Adds both cells, and returns once every gateway is linked to them.

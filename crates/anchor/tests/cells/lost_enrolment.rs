@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use protocol::Privacy;
 use protocol::cells::Routing;
 use protocol::serving::{FromGateway, OpenStream, Refusal, ToGateway};
+use protocol::{CellId, Privacy};
 use tokio::time::sleep;
 
 use crate::service::*;
@@ -14,8 +14,7 @@ use crate::{cell_of, level_of_first_turn};
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
 /// A service whose directory is down, and whose first cell has begun a chat for trusted peers on its own.
-fn with_first_cell_on_its_own() -> Service {
-    let mut service = Service::apart();
+fn with_first_cell_on_its_own(mut service: Service) -> Service {
     service.run(open(0, first_turn(9, "Is anyone there?"))).unwrap();
     let old = service.disks[nodes(0).start as usize].copy();
     let mut service = service.adding_both();
@@ -25,18 +24,37 @@ fn with_first_cell_on_its_own() -> Service {
     service
 }
 
-async fn assert_that_the_chat_is_on_record() {
+fn slow_the_links_to_the_first_cell(service: &Service) {
+    for (node, anchor) in paths(DIRECTORY, 0) {
+        service.sim.set_link_latency(node, anchor, ROUND_TRIP / 2);
+    }
+}
+
+async fn until_enrolled() {
     // Only a cell takes a request that has been routed.
     let routed =
         OpenStream { routing: Some(Routing::default()), ..first_turn(2, "Are you a cell?") };
     eventually(async || open(0, routed.clone()).await.ok()).await;
+}
+
+/// The directory sends a cell the keys last, after any reading that it means to do.
+pub(crate) async fn until_the_keys_are_sent() {
+    until(|service| {
+        let copy = service.cells[&CellId(0)].as_ref().ok().and_then(|status| status.copy);
+        copy.is_some_and(|copy| copy.export > 0)
+    })
+    .await;
+}
+
+async fn assert_that_the_chat_is_on_record() {
+    until_enrolled().await;
     assert_eq!(level_of_first_turn().await, Some(Privacy::Trusted));
     assert_eq!(cell_of(route(1, 1, None).await), 0, "the stream was claimed for another cell");
 }
 
 #[test]
 fn what_a_cell_confirmed_on_its_own_is_on_record_once_it_is_a_cell_again() {
-    let mut service = with_first_cell_on_its_own();
+    let mut service = with_first_cell_on_its_own(Service::apart());
     service.restart(nodes(DIRECTORY));
     service.run(assert_that_the_chat_is_on_record());
 }
@@ -44,10 +62,8 @@ fn what_a_cell_confirmed_on_its_own_is_on_record_once_it_is_a_cell_again() {
 #[test]
 fn a_cell_that_served_on_its_own_is_read_at_whichever_step_the_directory_crashes() {
     for round_trips in 0..16 {
-        let mut service = with_first_cell_on_its_own();
-        for (node, anchor) in paths(DIRECTORY, 0) {
-            service.sim.set_link_latency(node, anchor, ROUND_TRIP / 2);
-        }
+        let mut service = with_first_cell_on_its_own(Service::apart());
+        slow_the_links_to_the_first_cell(&service);
         service.restart(nodes(DIRECTORY));
         service.run(async move {
             let is_caught_up = |it| matches!(it, ToGateway::CaughtUp { .. }).then_some(());
@@ -60,9 +76,40 @@ fn a_cell_that_served_on_its_own_is_read_at_whichever_step_the_directory_crashes
     }
 }
 
+/// A directory of version 20 that has just enrolled the first cell, and is some round trips from having read it.
+fn enrolled_in_mid_upgrade() -> Service {
+    let mut service = with_first_cell_on_its_own(Service::apart_in_mid_upgrade());
+    slow_the_links_to_the_first_cell(&service);
+    service.restart(nodes(DIRECTORY));
+    service.run(until_enrolled());
+    service
+}
+
+#[test]
+fn a_directory_in_mid_upgrade_reads_a_cell_that_served_on_its_own() {
+    let mut service = enrolled_in_mid_upgrade();
+    service.run(until_the_keys_are_sent());
+    service.run(assert_that_the_chat_is_on_record());
+    // From version 21, the reading would make this chat go on as private.
+    let level = service.run(route(1, 1, None)).chat_privacy;
+    assert_eq!(level, Some(Privacy::Trusted), "the ledger's version rose");
+}
+
+/// Bug 1105. Version 20 cannot record that the cell has yet to be read.
+#[test]
+#[should_panic(expected = "the cell was not read")]
+fn a_directory_in_mid_upgrade_reads_a_cell_although_it_crashes_after_enrolling_it() {
+    let mut service = enrolled_in_mid_upgrade();
+    service.cut_power(nodes(DIRECTORY));
+    service.restart(nodes(DIRECTORY));
+    service.run(until_the_keys_are_sent());
+    assert_eq!(service.run(level_of_first_turn()), Some(Privacy::Trusted), "the cell was not read");
+    service.run(assert_that_the_chat_is_on_record());
+}
+
 #[test]
 fn a_key_that_a_cell_revoked_on_its_own_is_revoked_in_the_others() {
-    let mut service = with_first_cell_on_its_own();
+    let mut service = with_first_cell_on_its_own(Service::apart());
     service.run(revoke(0)).unwrap();
     service.restart(nodes(DIRECTORY));
     service.run(eventually(async || {

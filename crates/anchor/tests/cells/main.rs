@@ -1,7 +1,10 @@
 //! What a gateway and an operator see of two cells and their directory.
 
+mod changes_on_its_own;
 mod client;
 mod cut_off;
+#[path = "../gateways/earlier_release.rs"]
+mod earlier_release;
 mod events;
 mod forgetting;
 mod leases;

@@ -12,7 +12,7 @@ use draftmesh_anchor::{
 };
 use ledger::Role;
 use link::{Identity, Links, Purpose, Simulated};
-use model::{Chat, Message, SimulatedClock};
+use model::{Chat, Fingerprint, Message, SimulatedClock};
 use prometheus_client::registry::Registry;
 use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
 use protocol::cells::{Claim, ClaimRequest, RouteRequest, Routing, Stage};
@@ -28,6 +28,8 @@ use secrets::remote::Reading;
 use stand_in::{Target, Weights};
 use tokio::time::sleep;
 
+use crate::earlier_release;
+
 /// The first two groups of three nodes are the cells of those numbers, and this one is the directory.
 pub(crate) const DIRECTORY: u16 = 2;
 /// This group is started only to replace that directory.
@@ -36,7 +38,11 @@ pub(crate) const SUCCESSOR: u16 = 3;
 pub(crate) const THIRD_CELL: u16 = 4;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
 pub(crate) const SEEDS_PER_START: u64 = 10_000;
+/// The simulated time that the earlier release is given to found its ledger.
+const FOUNDING: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
+/// What a node of a directory gives as its model's fingerprint.
+const NO_MODEL: Fingerprint = Fingerprint([0xff; 16]);
 
 /// Changes the settings of an anchor of the cell that has this number.
 type Adjust = fn(u16, &mut Settings);
@@ -49,6 +55,9 @@ pub(crate) struct Setup {
     pub has_sites: bool,
     /// An anchor that is restarted has that other model, under the name of its first.
     pub restarts_with_other_weights: bool,
+    /// The directory is founded at ledger version 20. A restart upgrades its first two nodes. The third
+    /// then stays down, and so holds the version back.
+    pub has_old_directory: bool,
     pub adjust: Option<Adjust>,
 }
 
@@ -57,6 +66,7 @@ impl Setup {
         has_two_models: true,
         has_sites: false,
         restarts_with_other_weights: false,
+        has_old_directory: false,
         adjust: None,
     };
 
@@ -102,6 +112,14 @@ impl Service {
             add_node(&mut sim, id, disk, setup);
         }
         Self { sim, setup, disks, clients: 0 }
+    }
+
+    /// As `apart`, but the directory is in mid-upgrade, and its ledger keeps version 20.
+    pub(crate) fn apart_in_mid_upgrade() -> Self {
+        let mut service = Self::with(Setup { has_old_directory: true, ..Setup::default() });
+        service.run(async { sleep(FOUNDING).await });
+        service.restart(nodes(DIRECTORY));
+        service
     }
 
     /// Returns once both cells serve.
@@ -192,6 +210,10 @@ async fn node(
     secrets: Option<Folder>,
 ) -> turmoil::Result {
     let (group, cost) = ((id / 3) as u16, Cost::reference());
+    let is_in_old_directory = setup.has_old_directory && group == DIRECTORY;
+    if is_in_old_directory && start > 0 && id + 1 == nodes(DIRECTORY).end {
+        return std::future::pending().await;
+    }
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
         let ledger = ledger::Settings {
@@ -205,11 +227,19 @@ async fn node(
             today: || Today { day: Day(20_270_315), ..Today::default() },
             seed: SEEDS_PER_START * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
+            // Two nodes that start together would otherwise wait for the third.
+            trust_disk: is_in_old_directory,
             export: Some(Export::of(grants().into_iter().filter(|_| group == 0))),
             peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
-        match run(ledger, cost, Arc::new(disk.clone()), setup, secrets.clone()).await {
+        let ended = match is_in_old_directory && start == 0 {
+            true => earlier_release::run::<20>(ledger, NO_MODEL, links(), disk.clone())
+                .await
+                .map_err(Error::Ledger),
+            false => run(ledger, cost, Arc::new(disk.clone()), setup, secrets.clone()).await,
+        };
+        match ended {
             Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
             ended => ended?,
         }

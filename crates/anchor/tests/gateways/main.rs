@@ -3,6 +3,7 @@
 mod caches;
 mod cluster;
 mod copies;
+mod earlier_release;
 mod evictions;
 mod founders;
 mod long_replies;

@@ -14,63 +14,29 @@ use protocol::Privacy;
 use protocol::history::History;
 use protocol::holdings::Withdrawals;
 use protocol::serving::{OpenStream, ToGateway};
+use replication::MemoryDisk;
 use replication::operator::{plan_recovery, recover};
-use replication::{Machine, MemoryDisk, Replica};
 use secrets::remote::{accept_loss, repeat};
 use stand_in::{Target, Weights};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Gateway, address, host, opening, settings};
+use crate::earlier_release;
 
 const POLL: Duration = Duration::from_millis(100);
-
-/// Stands in for a release whose newest version of the ledger is `NEWEST`. It only founds the ledger.
-struct Release<const NEWEST: u32>;
-
-impl<const NEWEST: u32> Machine for Release<NEWEST> {
-    const VERSION: u32 = NEWEST;
-
-    type Command = ();
-    type Outcome = ();
-    type Snapshot = ();
-
-    fn apply(&mut self, (): ()) {}
-
-    fn snapshot(&self) {}
-
-    fn restore(&mut self, (): ()) {}
-
-    fn twin(&self) -> impl Machine<Command = (), Snapshot = ()> {
-        Self
-    }
-}
 
 fn links() -> Links {
     Links::new(Arc::new(Simulated), Identity::unchecked())
 }
 
-async fn run_stand_in(
-    release: impl Machine,
+async fn run_stand_in<const NEWEST: u32>(
     id: u32,
     seed: u64,
     disk: MemoryDisk,
-) -> Result<(), replication::Error> {
+) -> Result<(), Error> {
     let ledger = settings(id, seed, SimulatedClock::default()).ledger;
     let model = model::fingerprint(&mut Target::new(Weights::built_in()));
-    let settings = replication::Settings {
-        found: ledger.found,
-        trust_disk: true,
-        seed,
-        ..replication::Settings::new(ledger.id, ledger.anchors, model)
-    };
-    let mut incoming = links().listen(&address(id)).await.unwrap();
-    let replica = Replica::start(settings, release, links(), Arc::new(disk)).await?;
-    loop {
-        tokio::select! {
-            error = replica.failed() => return Err(error),
-            (_, link) = incoming.next() => replica.accept(link),
-        }
-    }
+    earlier_release::run::<NEWEST>(ledger, model, links(), disk).await.map_err(Error::Ledger)
 }
 
 async fn run_anchor(id: u32, seed: u64, disk: MemoryDisk) -> Result<(), Error> {
@@ -105,9 +71,7 @@ fn partly_upgraded<const NEWEST: u32>() -> (turmoil::Sim<'static>, [MemoryDisk; 
                     let (seed, disk) = (seeds.replace(seeds.get() + 3), disk.clone());
                     let ended = match is_anchor {
                         true => run_anchor(id, seed, disk).await,
-                        false => run_stand_in(Release::<NEWEST>, id, seed, disk)
-                            .await
-                            .map_err(Error::Ledger),
+                        false => run_stand_in::<NEWEST>(id, seed, disk).await,
                     };
                     match ended {
                         Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
