@@ -33,6 +33,22 @@ The method is the same, and all six count. Times are in ms.
 
 The median speed-up at p99 was 1.390 before and 1.387 after, inside the release's range. Processor time rose by 2%, from 1,052 s (1,028 to 1,061) to 1,076 s (1,074 to 1,104).
 
+## `peak` at 48ccddd9
+
+The method is the same, and all six count.
+
+| commit | seed | no peers, TPOT p50 / p99 | mesh, TPOT p50 / p99 | speed-up p50 / p99 | no peers, TTFT p50 / p90 / p99 | mesh, TTFT p50 / p90 / p99 |
+|---|---|---|---|---|---|---|
+| 7f81f9e2 | 279309746 | 45.8 / 47.4 | 31.23 / 34.47 | 1.468 / 1.376 | 94 / 152 / 279 | 130 / 171 / 289 |
+| 48ccddd9 | 2416339726 | 45.5 / 47.1 | 30.87 / 34.18 | 1.475 / 1.379 | 94 / 152 / 208 | 128 / 173 / 264 |
+| 7f81f9e2 | 2909229480 | 45.8 / 48.0 | 31.16 / 34.36 | 1.469 / 1.398 | 94 / 157 / 248 | 129 / 168 / 260 |
+| 48ccddd9 | 1368474880 | 46.1 / 48.1 | 31.20 / 34.29 | 1.476 / 1.402 | 94 / 157 / 242 | 128 / 184 / 274 |
+| 7f81f9e2 | 1039421977 | 46.2 / 48.2 | 31.42 / 34.70 | 1.472 / 1.389 | 95 / 155 / 262 | 130 / 174 / 245 |
+| 48ccddd9 | 581982340 | 45.7 / 47.6 | 31.10 / 34.13 | 1.470 / 1.396 | 94 / 157 / 274 | 129 / 181 / 280 |
+
+The median speed-up at p99 was 1.389 before and 1.396 after, and processor time 1,065 s and 1,069 s. Both are inside the release's range.
+The mesh's TTFT at p90 rose from 171 to 181 ms, which is beyond it. So did each run's slowest first token, from 342 to 373 ms before, to 397 to 543 ms after.
+
 ## Long prompts at f560daf6
 
 In a rehearsal with `trace`'s lengths, [the fix of bug 615](bugs/bug-615-very-short-replies-and-selective-peers.md) raised TTFT at p99 from 1.1 to 1.8 s, which is beyond the benchmark's rule.

@@ -664,6 +664,8 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1096](bug-1096-private-misses-a-closed-duplicates-stream.md): Private left the open stream of a closed duplicate running.
 - [1097](bug-1097-closed-duplicates-reply-outlasts-other-endings.md): a closed duplicate's reply outlasted the idle time, and End chat in a third tab.
 - [1098](bug-1098-short-outage-fails-sdks-behind-a-tcp-balancer.md): behind a TCP balancer, a short loss of the quorum failed stock SDKs.
+- [1100](bug-1100-erasure-by-a-cell-on-its-own-is-lost.md) (open): an erasure that a cell confirmed on its own is lost.
+- [1101](bug-1101-page-saved-by-a-cell-on-its-own-is-lost.md) (open): a page that a cell saved on its own is lost.
 - [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md) (open): a cell that had served on its own was not read again.
 - [1106](bug-1106-apt-does-not-upgrade-the-package.md): apt did not upgrade the package.
 - [1107](bug-1107-a-reinstalled-package-does-not-start-at-boot.md): a package that was removed and installed again did not start at boot.
