@@ -260,7 +260,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [435](bug-435-three-crashes-without-shared-memory.md): without shared memory, three crashes in turn pause replies for over 5 s.
 - [436](bug-436-full-ledger-passes-the-memory-limit.md): a full ledger takes an anchor past 1.5 GiB.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
-- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (outside the promises): an old copy of one disk hides the loss of a second.
+- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
 - [449](bug-449-pipe-in-the-place-of-a-marker.md): a pipe or a link in the place of a gateway's file was opened by its anchor.
 - [456](bug-456-long-call-is-hashed-at-every-token.md): a gateway hashed all of an unfinished tool call at every token.
 - [463](bug-463-restoring-a-snapshot-stalls-the-replica.md): restoring a snapshot stalled the rest of the replica.

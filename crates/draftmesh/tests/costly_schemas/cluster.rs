@@ -21,13 +21,15 @@ async fn send(client: &Client, number: u64, schema: Option<Value>) -> Exchange {
     let mut request = Workload::new(Weights::built_in(), 1).request(number);
     request.chat.json_schema = schema.map(|schema| schema.to_string());
     request.chat.max_tokens = Some(600);
-    loop {
+    let retries = if request.chat.json_schema.is_some() { 5 } else { 0 };
+    for _ in 0..retries {
         let exchange = client.send(request.clone(), &CancellationToken::new()).await;
-        if exchange.outcome != Outcome::Refused(429) || request.chat.json_schema.is_none() {
+        if exchange.outcome != Outcome::Refused(429) {
             return exchange;
         }
         sleep(Duration::from_secs(1)).await;
     }
+    client.send(request, &CancellationToken::new()).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! `draftmesh backup` and `restore`, after the loss of a pilot or of all three servers.
 
+use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -270,8 +271,14 @@ async fn a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does
     let _gateway = gateway_that_saw_a_revocation(&lost).await;
     let (mut new, mut by_hand) = (replacement(lost).await, Server::bare());
     // A restore listens for a fixed time, and a busy machine may hold the gateway up for longer. So each restore
-    // is begun again on a bare machine until the gateway has got through.
-    let has_heard = |said: &str| said.contains("A gateway has seen this revoked");
+    // is begun again on a bare machine, a few times at most.
+    let misses = Cell::new(0);
+    let has_heard = |said: &str| {
+        let is_heard = said.contains("A gateway has seen this revoked");
+        misses.set(misses.get() + u32::from(!is_heard));
+        assert!(misses.get() < 4, "restores keep missing a running gateway");
+        is_heard
+    };
     let mut said = String::new();
     until(async || {
         by_hand.erase().await;
