@@ -139,6 +139,62 @@ async fn during_an_upgrade_a_carried_revocation_ends_only_if_a_serving_anchor_sa
     }
 }
 
+/// Revokes the key in the ledger `revoking`, and rolls the anchors back to `image`. Returns what the gateway
+/// has last reported to the first anchor. Each report replaces the one before, so `choose` reads only that.
+async fn reported_after_a_rollback(revoking: Ledger, image: Ledger) -> Vec<Grant> {
+    let mut rig = Rig::start().await;
+    assert_eq!(revoking.serve(&rig, 3, &key().revoked()).await, 401);
+    assert_ne!(image.serve(&rig, 3, &key()).await, 200);
+    let last_report = rig.all_heard().await.into_iter().rev().find_map(|heard| match heard {
+        (0, FromGateway::Revocations(revoked)) => Some(revoked),
+        _ => None,
+    });
+    last_report.unwrap_or_default()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_reports_a_revocation_that_a_rollback_lost() {
+    let image = Ledger::default().after_a_write(10);
+    let mut restarted = image.clone();
+    restarted.history.begin_timeline(12, false);
+    let reported = reported_after_a_rollback(image.after_a_write(11), restarted).await;
+    assert_eq!(reported, [key().revoked()]);
+}
+
+/// Bug 1102. Version 20 of the ledger counts no writes, so the image has the same id and history as the later copy.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "`choose` would not hear of the revocation")]
+async fn during_an_upgrade_a_gateway_reports_a_revocation_that_a_rollback_lost() {
+    let reported = reported_after_a_rollback(Ledger::default(), Ledger::default()).await;
+    assert_eq!(reported, [key().revoked()], "`choose` would not hear of the revocation");
+}
+
+/// Has an operator decline a revocation of `declined`. The key is then revoked, and a second rollback loses that.
+/// The operator accepts the loss without hearing from the gateway. Returns the status of a request with the key.
+async fn status_after_a_second_rollback(declined: &Grant) -> u16 {
+    let (rig, image) = (Rig::start().await, Ledger::default().after_a_write(10));
+    assert_eq!(image.clone().after_a_write(11).serve(&rig, 3, &declined.revoked()).await, 401);
+    let mut chosen = image.accepted(12);
+    chosen.history.decline_revocations([declined.caller()].into());
+    assert_eq!(chosen.serve(&rig, 3, &key()).await, 200);
+    assert_eq!(chosen.clone().after_a_write(13).serve(&rig, 3, &key().revoked()).await, 401);
+    chosen.accepted(14).serve(&rig, 3, &key()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_revocation_holds_although_an_earlier_one_of_another_key_was_declined() {
+    let other = Grant::new("desk", Kind::ApiKey, KeyLimits::default(), "other-key");
+    assert_eq!(status_after_a_second_rollback(&other).await, 401);
+}
+
+/// Bug 1103. The operator was asked only about the first revocation.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old answer ended the new revocation")]
+async fn a_lost_revocation_holds_although_an_earlier_one_of_the_same_key_was_declined() {
+    let status = status_after_a_second_rollback(&key()).await;
+    assert_eq!(status, 401, "the old answer ended the new revocation");
+}
+
 /// The gateway was out of reach during the restore, and starts with a revocation from the lost cluster.
 async fn surviving_a_restore() -> Rig {
     let operator = Grant::new("admin", Kind::OperatorKey, KeyLimits::default(), "operator-key");
