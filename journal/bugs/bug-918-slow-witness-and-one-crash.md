@@ -20,7 +20,8 @@ The leader then takes the vote of any voter that has not answered it for 2 s. It
 The tests are `commits_are_prompt_within_10_s_of_the_loss_of_an_anchor_beside_a_slow_witness`, which took 11.0 s in its mildest case before, and `a_dead_anchor_keeps_its_vote_through_one_stall_of_the_witnesss_disk`.
 
 ## Cost
-Until the anchor returns, a power cut needs the remaining three back.
+Until the anchor returns, a power cut needs the remaining three back. That breaks a promise, and is open as [1109](bug-1109-power-cut-after-a-slow-witness.md).
+
 ## What is left
 If the leader is the one lost, a slow election counts as the first slow commit. A voter with a slow disk also lets the others campaign first, since a witness that won added a second election and took 10.6 s.
 With syncs of 1.7 s, commits are prompt again after 5.5 s, or 8.9 s if the leader was lost. That is five syncs, so syncs of 2 s still take 11 s.

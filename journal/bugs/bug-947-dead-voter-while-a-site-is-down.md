@@ -17,3 +17,4 @@ The restarted voter waits until the dead one returns, or a recovery is forced. A
 
 ## Test
 `a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down` is expected to fail. With a witness, the search of every layout requires that no dead voter is awaited.
+`a_voter_that_restarted_while_a_site_and_a_voter_were_down_serves_once_they_return` shows that the wait ends, with nothing lost, when the dead return.

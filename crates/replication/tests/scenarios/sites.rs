@@ -10,6 +10,7 @@ use crate::random_faults::{for_seeds, pile_up_faults};
 
 /// The site of each replica. The five lowest ids, which would vote if there were no sites, are on two.
 const NINE: &str = "aaabbbccc";
+const FIVE: &str = "aabbc";
 /// The manual promises that an anchor can be restarted this long after other machines were lost.
 const BEFORE_A_RESTART: Duration = ms(15_000);
 
@@ -119,17 +120,22 @@ fn a_voter_can_restart_just_after_another_site_was_lost() {
     cluster.recovers_on(&others);
 }
 
-/// See `journal/bugs/bug-947-dead-voter-while-a-site-is-down.md`.
-#[test]
-#[should_panic(expected = "the restarted voter waits")]
-fn a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down() {
-    let layout = "aabbc";
-    let mut cluster = on_sites(layout, 0);
-    settle(&mut cluster, layout);
+/// Loses the third site and then a voter of the first, which leaves anchors 1 to 3.
+fn without_a_site_and_a_voter() -> Cluster {
+    let mut cluster = on_sites(FIVE, 0);
+    settle(&mut cluster, FIVE);
     for dead in [4, 0] {
         cluster.kill(dead);
         cluster.run(BEFORE_A_RESTART);
     }
+    cluster
+}
+
+/// See `journal/bugs/bug-947-dead-voter-while-a-site-is-down.md`.
+#[test]
+#[should_panic(expected = "the restarted voter waits")]
+fn a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down() {
+    let mut cluster = without_a_site_and_a_voter();
     for restarted in 1..4 {
         cluster.restart_after(restarted, |_| {});
         cluster.run(BEFORE_A_RESTART);
@@ -137,7 +143,19 @@ fn a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third
         cluster.recovers_on(&[1, 2, 3]);
     }
     [0, 4].into_iter().for_each(|dead| cluster.start(dead));
-    settle(&mut cluster, layout);
+    settle(&mut cluster, FIVE);
+}
+
+#[test]
+fn a_voter_that_restarted_while_a_site_and_a_voter_were_down_serves_once_they_return() {
+    for restarted in 1..4 {
+        let mut cluster = without_a_site_and_a_voter();
+        cluster.restart_after(restarted, |_| {});
+        cluster.run(BEFORE_A_RESTART);
+        [0, 4].into_iter().for_each(|dead| cluster.start(dead));
+        cluster.recovers_on(&[restarted]);
+        settle(&mut cluster, FIVE);
+    }
 }
 
 #[test]

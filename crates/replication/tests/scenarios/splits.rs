@@ -222,6 +222,51 @@ fn emptying_the_recovered_side_ends_a_split_although_its_record_of_the_membershi
     cluster.take_restarts();
 }
 
+/// Anchors 2 and 3 are recovered together, and emptied once anchors 0 and 1 have stopped for them.
+/// In the ledger that has stopped, 2 is a voter and 3 a learner.
+fn empty_a_recovered_voter_and_learner() -> Cluster {
+    let mut cluster = Cluster::serving(4, 20);
+    cluster.record_memberships();
+    cluster.allow_splits();
+    cluster.kill(3);
+    cluster.until(|it| it.members(0) == [vec![0, 1, 2], vec![3]]);
+    cluster.run(ms(1_000));
+    cluster.kill(2);
+    keep(&mut cluster, 0, "before the order");
+    (0..2).for_each(|anchor| cluster.kill(anchor));
+    (2..4).for_each(|anchor| cluster.start(anchor));
+    force_recovery(&mut cluster);
+    cluster.commits_through(&[2, 3]);
+    (0..2).for_each(|anchor| cluster.start(anchor));
+    cluster.until(|it| (0..2).all(|anchor| matches!(it.awaited(anchor), Some(Awaited::Choice(_)))));
+    cluster.take_restarts();
+    (2..4).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.run(ms(60_000));
+    cluster
+}
+
+fn all_serve_from_the_ledger_that_had_stopped(cluster: &mut Cluster) {
+    cluster.commits_through(&[0, 1, 2, 3]);
+    assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == ["before the order"]));
+    cluster.take_restarts();
+}
+
+/// See `journal/bugs/bug-941-emptied-rival.md`.
+#[test]
+#[should_panic(expected = "the ledger stays stopped")]
+fn emptying_the_recovered_side_ends_a_split_although_one_of_its_voters_is_a_learner_of_the_other() {
+    let mut cluster = empty_a_recovered_voter_and_learner();
+    assert!(cluster.status(0).serving, "the ledger stays stopped");
+    all_serve_from_the_ledger_that_had_stopped(&mut cluster);
+}
+
+#[test]
+fn a_recovery_resumes_a_ledger_that_stays_stopped_after_its_rival_was_emptied() {
+    let mut cluster = empty_a_recovered_voter_and_learner();
+    force_recovery(&mut cluster);
+    all_serve_from_the_ledger_that_had_stopped(&mut cluster);
+}
+
 #[test]
 fn the_operator_can_keep_a_ledger_from_which_two_others_were_founded() {
     let mut cluster = Cluster::serving(3, 14);

@@ -223,6 +223,43 @@ fn commits_are_prompt_within_10_s_although_the_witnesss_syncs_take_over_2_s() {
     lose_an_anchor_beside_a_slow_witness(2_500);
 }
 
+/// Anchor 2 is down for 20 s while the witness's syncs take `sync`, and then all lose power. All but
+/// anchor 1 return, with fast disks, and are given twice the time that the manual promises.
+fn return_from_a_power_cut_after_a_crash(sync: Duration) -> Cluster {
+    let mut cluster = serving(9);
+    cluster.disk(WITNESS).set_delay(sync);
+    cluster.kill(2);
+    cluster.run(ms(20_000));
+    cluster.commits_through(&[0, 1]);
+    cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+    cluster.disk(WITNESS).set_delay(ms(2));
+    cluster.others(1).for_each(|anchor| cluster.start(anchor));
+    cluster.run(ms(20_000));
+    cluster
+}
+
+/// See `journal/bugs/bug-1109-power-cut-after-a-slow-witness.md`.
+#[test]
+#[should_panic(expected = "three machines of four serve nothing")]
+fn three_of_four_return_from_a_power_cut_although_one_was_down_beside_a_slow_witness() {
+    let mut cluster = return_from_a_power_cut_after_a_crash(ms(1_000));
+    assert!(!none_serves(&cluster), "three machines of four serve nothing");
+    assert_serves_without(&mut cluster, 1);
+}
+
+#[test]
+fn three_of_four_return_from_a_power_cut_although_one_was_down_beside_a_fast_witness() {
+    assert_serves_without(&mut return_from_a_power_cut_after_a_crash(ms(2)), 1);
+}
+
+#[test]
+fn all_four_return_from_a_power_cut_and_lose_nothing_although_one_was_down_beside_a_slow_witness() {
+    let mut cluster = return_from_a_power_cut_after_a_crash(ms(1_000));
+    cluster.start(1);
+    cluster.recovers();
+    cluster.until(|it| it.members(0)[0].len() == 4);
+}
+
 #[test]
 fn a_dead_anchor_keeps_its_vote_through_one_stall_of_the_witnesss_disk() {
     let mut cluster = serving(8);
