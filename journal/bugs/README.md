@@ -545,7 +545,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md): a rolled-back directory that was chosen disagreed with its cells.
 - [939](bug-939-accepted-rollback-and-erasures.md): accepting a rollback did not say that erased replies had come back.
 - [940](bug-940-choice-is-forgotten.md) (open): a ledger that was given up displaced the chosen one.
-- [941](bug-941-emptied-rival.md): emptying the rival's disk did not end a split.
+- [941](bug-941-emptied-rival.md) (open): emptying the rival's disk did not end a split.
 - [942](bug-942-greeting-gets-400.md): a chat that opened with the assistant's greeting got 400.
 - [943](bug-943-cache-without-blobs-calls-the-hub.md): a cache without blobs called the hub at every start.
 - [944](bug-944-unread-file-stops-embeddings.md): a file that nothing reads stopped embeddings.
@@ -666,7 +666,10 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1098](bug-1098-short-outage-fails-sdks-behind-a-tcp-balancer.md): behind a TCP balancer, a short loss of the quorum failed stock SDKs.
 - [1100](bug-1100-erasure-by-a-cell-on-its-own-is-lost.md) (open): an erasure that a cell confirmed on its own is lost.
 - [1101](bug-1101-page-saved-by-a-cell-on-its-own-is-lost.md) (open): a page that a cell saved on its own is lost.
+- [1102](bug-1102-choose-in-mid-upgrade-misses-a-revocation.md) (open): in mid-upgrade, `choose` misses a revocation that a running gateway holds.
+- [1103](bug-1103-declined-key-stays-declined.md) (open): a declined key stays declined, so a later revocation of it is dropped.
 - [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md) (open): a cell that had served on its own was not read again.
 - [1106](bug-1106-apt-does-not-upgrade-the-package.md): apt did not upgrade the package.
 - [1107](bug-1107-a-reinstalled-package-does-not-start-at-boot.md): a package that was removed and installed again did not start at boot.
 - [1108](bug-1108-the-test-of-costly-schemas-needs-spare-cores.md): the test of costly schemas needed spare cores.
+- [1109](bug-1109-power-cut-after-a-slow-witness.md) (open): after a slow witness, three of four machines do not return from a power cut.
