@@ -1,4 +1,4 @@
-//! Reads the data folders that earlier releases wrote. `draftmesh/tests/servers/upgrades.rs` serves from them.
+//! Reads the data folders that earlier releases wrote. `draftmesh/tests/end_to_end/servers/upgrades.rs` serves from them.
 
 use std::collections::BTreeMap;
 use std::fs;
