@@ -20,7 +20,9 @@ pub(crate) fn check(folder: &Path) -> Result<()> {
     check_module(&optional(folder, MODULE_SETTINGS)?)?;
     let model = optional(folder, MODEL_SETTINGS)?;
     only_usual(MODEL_SETTINGS, &model, json!({"model_type": "SentenceTransformer"}))?;
-    check_network(&required(folder, "config.json")?)?;
+    let config = required(folder, "config.json")?;
+    check_purpose(&config, folder.join(MODULES).exists())?;
+    check_network(&config)?;
     check_tokenizer(&optional(folder, TOKENIZER_SETTINGS)?, &required(folder, "tokenizer.json")?)
 }
 
@@ -60,6 +62,22 @@ fn check_module(settings: &Map<String, Value>) -> Result<()> {
         ensure!(
             is_supported || value.is_null(),
             "{key}, in its {MODULE_SETTINGS}, is not supported"
+        );
+    }
+    Ok(())
+}
+
+/// A network that was trained with a head of its own gives vectors, but they mean little. If it
+/// `has_modules`, its publisher has said how to make vectors from it.
+fn check_purpose(config: &Value, has_modules: bool) -> Result<()> {
+    let heads = ["Classification", "ForQuestionAnswering", "ForMultipleChoice"];
+    let classes = config["architectures"].as_array().into_iter().flatten();
+    for class in classes.filter_map(Value::as_str) {
+        ensure!(
+            has_modules || !heads.iter().any(|head| class.ends_with(head)),
+            "it is a {class}, which scores texts as a reranker or a classifier does, and was not \
+             trained to give vectors; name an embedding model, such as \
+             sentence-transformers/all-MiniLM-L6-v2"
         );
     }
     Ok(())
@@ -164,6 +182,15 @@ mod tests {
             assert!(error.contains(key) && error.contains(file), "{error}");
             check_with(file, &json!({key: usual})).unwrap();
         }
+    }
+
+    #[test]
+    fn a_reranker_is_refused_unless_its_publisher_says_how_to_make_vectors_from_it() {
+        let config = |class| json!({"architectures": [class]});
+        let reranker = config("BertForSequenceClassification");
+        assert!(check_purpose(&reranker, false).unwrap_err().to_string().contains("reranker"));
+        check_purpose(&reranker, true).unwrap();
+        check_purpose(&config("BertModel"), false).unwrap();
     }
 
     #[test]
