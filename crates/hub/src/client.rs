@@ -22,6 +22,8 @@ const TRIES: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// A page lists 1,000 files.
 const MOST_PAGES: usize = 100;
+/// The hub's storage refuses a request for over 50 GB, so a large file is asked for in pieces.
+const PIECE_BYTES: u64 = 10_000_000_000;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
 pub(crate) struct Client<'a> {
@@ -60,9 +62,7 @@ impl<'a> Client<'a> {
             .http_status_as_error(false)
             // Large files are served by other hosts, which must not see the token.
             .redirect_auth_headers(RedirectAuthHeaders::SameHost)
-            .user_agent(concat!("draftmesh/", env!("CARGO_PKG_VERSION")))
-            .timeout_connect(Some(settings.timeout))
-            .timeout_per_read(Some(settings.timeout));
+            .user_agent(concat!("draftmesh/", env!("CARGO_PKG_VERSION")));
         Self { agent: config.build().into(), settings, repository }
     }
 
@@ -71,6 +71,7 @@ impl<'a> Client<'a> {
         struct Revision {
             sha: String,
         }
+        let revision = revision.replace('/', "%2F");
         Ok(self.json::<Revision>(&self.api(&format!("revision/{revision}")))?.0.sha)
     }
 
@@ -91,7 +92,7 @@ impl<'a> Client<'a> {
 
     /// A file's first `bytes`, or all of it if it is shorter.
     pub(crate) fn beginning(&self, commit: &str, path: &str, bytes: u64) -> Result<Vec<u8>, Error> {
-        retry(|| {
+        self.retry(|| {
             let response = self.get(&self.file(commit, path), Some(format!("0-{}", bytes - 1)))?;
             let mut beginning = Vec::new();
             let mut body = response.into_body().into_reader().take(bytes);
@@ -114,7 +115,7 @@ impl<'a> Client<'a> {
                 Err(Error::Unreachable(_)) if length()? > had => Ok(()),
                 other => other,
             };
-            retry(attempt).map_err(|error| match error {
+            self.retry(attempt).map_err(|error| match error {
                 Error::Unreachable(reason) => Error::Cut(entry.path.clone(), reason),
                 other => other,
             })?;
@@ -122,7 +123,7 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    /// Makes one request for a file's bytes from `done` on, and appends what arrives.
+    /// Makes one request for a piece of a file from `done` on, and appends what arrives.
     fn append(
         &self,
         commit: &str,
@@ -131,17 +132,19 @@ impl<'a> Client<'a> {
         part: &Path,
         progress: &mut Progress,
     ) -> Result<(), Error> {
-        let range = (done > 0).then(|| format!("{done}-"));
+        let piece = done..entry.size.min(done + PIECE_BYTES);
+        let range = (piece != (0..entry.size)).then(|| format!("{done}-{}", piece.end - 1));
         let response = self.get(&self.file(commit, &entry.path), range)?;
         // A server that ignores the range sends again what is here already.
-        let repeated = if response.status() == 206 { 0 } else { done };
+        let (repeated, end) =
+            if response.status() == 206 { (0, piece.end) } else { (done, entry.size) };
         let mut body = response.into_body().into_reader();
         std::io::copy(&mut body.by_ref().take(repeated), &mut std::io::sink())
             .map_err(unreachable)?;
-        let mut body = body.take(entry.size - done);
+        let mut body = body.take(end - done);
         let mut file = File::options().append(true).open(part).map_err(Error::at(part))?;
         let mut buffer = vec![0; 1 << 20];
-        while done < entry.size {
+        while done < end {
             let bytes = body.read(&mut buffer).map_err(unreachable)?;
             if bytes == 0 {
                 return Err(unreachable("the answer ended early"));
@@ -164,7 +167,7 @@ impl<'a> Client<'a> {
 
     /// Also returns the URL of the next page, if there is one.
     fn json<T: DeserializeOwned>(&self, url: &str) -> Result<(T, Option<String>), Error> {
-        retry(|| {
+        self.retry(|| {
             let mut response = self.get(url, None)?;
             let next = (header(&response, "link").split(','))
                 .find(|link| link.contains("rel=\"next\""))
@@ -185,26 +188,58 @@ impl<'a> Client<'a> {
         if let Some(range) = range {
             request = request.header("range", format!("bytes={range}"));
         }
+        let is_metadata = url.starts_with(&self.api(""));
+        let timeout =
+            Some(if is_metadata { self.settings.metadata_timeout } else { self.settings.timeout });
+        let request = request.config().timeout_connect(timeout).timeout_per_read(timeout).build();
         let response = request.call().map_err(unreachable)?;
-        Err(match (response.status().as_u16(), header(&response, "x-error-code")) {
-            (200 | 206, _) => return Ok(response),
-            (_, "GatedRepo") => Error::Gated,
-            (_, "RevisionNotFound") => Error::NoRevision,
-            (401 | 404, _) => Error::NoModel,
-            (status @ (408 | 429 | 500..), _) => unreachable(format!("status {status}")),
-            (status, _) => Error::Refused(status),
-        })
+        match response.status().as_u16() {
+            200 | 206 => Ok(response),
+            _ => Err(refusal(&response, is_metadata)),
+        }
+    }
+
+    fn retry<T>(&self, mut attempt: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+        for failures in 0..TRIES - 1 {
+            std::thread::sleep(match attempt() {
+                Err(Error::Unreachable(_)) => FIRST_PAUSE * 3u32.pow(failures),
+                Err(Error::RateLimited(wait)) if wait <= self.settings.longest_wait => {
+                    tracing::info!("the hub limits requests; waiting for {} s", wait.as_secs());
+                    wait
+                }
+                other => return other,
+            });
+        }
+        attempt()
     }
 }
 
-fn retry<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
-    for failures in 0..TRIES - 1 {
-        match attempt() {
-            Err(Error::Unreachable(_)) => std::thread::sleep(FIRST_PAUSE * 3u32.pow(failures)),
-            other => return other,
-        }
+fn refusal(response: &Response<Body>, is_metadata: bool) -> Error {
+    let (status, message) = (response.status().as_u16(), header(response, "x-error-message"));
+    let reason = match message {
+        "" => format!("status {status}"),
+        _ => format!("status {status}: {message}"),
+    };
+    match (status, header(response, "x-error-code")) {
+        (_, "GatedRepo") => Error::Gated,
+        (_, "RevisionNotFound") => Error::NoRevision,
+        (401, _) if message.starts_with("Invalid credentials") => Error::BadToken,
+        (_, "RepoNotFound") => Error::NoModel,
+        // A file is asked for only after the hub has listed it, so then the model exists.
+        (401 | 404, "") if is_metadata => Error::NoModel,
+        (429, _) if let Some(wait) = wait(response) => Error::RateLimited(wait),
+        (408 | 500.., _) | (429, "") => Error::Unreachable(reason),
+        _ => Error::Refused(reason),
     }
-    attempt()
+}
+
+/// How long a refusal asks its client to wait. The seconds are rounded down, so one is added.
+fn wait(response: &Response<Body>) -> Option<Duration> {
+    let parameters = header(response, "ratelimit").split([';', ',']);
+    let until_reset = parameters.filter_map(|it| it.trim().strip_prefix("t="));
+    let asked = until_reset.chain([header(response, "retry-after")]);
+    let seconds = asked.filter_map(|seconds| seconds.parse::<u32>().ok()).max()?;
+    Some(Duration::from_secs(u64::from(seconds) + 1))
 }
 
 fn header<'a>(response: &'a Response<Body>, name: &str) -> &'a str {

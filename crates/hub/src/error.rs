@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// Why a model cannot be had. The caller says which model.
 #[derive(Debug, thiserror::Error)]
@@ -24,9 +25,21 @@ pub enum Error {
          the account that has it"
     )]
     Gated,
-    /// The hub, or something on the way to it, answered with this HTTP status.
-    #[error("there is no such file or folder, and the hub refused the request with status {0}")]
-    Refused(u16),
+    /// The token has expired or was revoked. The hub then refuses even a public model.
+    #[error(
+        "the hub does not accept the token in HF_TOKEN, or the one that `hf auth login` saved; \
+         replace it, or set HF_HUB_DISABLE_IMPLICIT_TOKEN=1 if the model is public"
+    )]
+    BadToken,
+    /// The hub takes no more requests for this long.
+    #[error(
+        "the hub has had too many requests from this machine; try again in {} s, or set HF_TOKEN \
+         for a higher limit", .0.as_secs()
+    )]
+    RateLimited(Duration),
+    /// The hub, or something on the way to it, answered with this status and reason.
+    #[error("there is no such file or folder, and the hub refused the request with {0}")]
+    Refused(String),
     /// The hub gave no usable answer.
     #[error("there is no such file or folder, and the hub cannot be reached ({0})")]
     Unreachable(String),
@@ -45,12 +58,13 @@ pub enum Error {
          the hub in reach and without HF_HUB_OFFLINE", .0.display()
     )]
     DamagedInCache(PathBuf),
-    /// The cache does not show whether the model has this file, which would change how it runs.
+    /// The cache lacks a file which the model may have, and which would change how it runs.
     #[error(
-        "the cache may have only part of it, since it lacks {0}, and HF_HUB_OFFLINE forbids asking; if \
-         the model has no such file, give its folder in the cache instead"
+        "the cache may have only part of it, since it lacks {0}, and HF_HUB_OFFLINE forbids asking; run \
+         this once with the hub in reach, or, if the model has no such file, give its folder in the \
+         cache instead"
     )]
-    PartlyCached(&'static str),
+    PartlyCached(String),
     /// One set is likely to be left over from another model, and nothing shows which.
     #[error(
         "it has two sets of weights, in model.safetensors and in the files that \

@@ -37,9 +37,6 @@ pub use settings::Settings;
 /// How long the hub may be silent when asked whether a model is public. A start waits for that.
 const PUBLIC_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The file that lists the steps of a sentence-transformers model.
-const MODULES: &str = "modules.json";
-
 /// The file to load for `given`. Only the first call for a model converts it, or uses the network.
 ///
 /// A conversion that the previous release made is kept, since a cluster's running replies and its other
@@ -67,7 +64,13 @@ fn resolve_with(earlier: Earlier, given: &Path, settings: &Settings) -> Result<P
 /// without a token. The hub is asked only once for a model, and any failure counts as no.
 pub fn is_public(given: &Path, settings: &Settings) -> bool {
     let Ok(Some(name)) = Name::parse(given) else { return false };
-    let anonymous = Settings { token: None, timeout: PUBLIC_CHECK_TIMEOUT, ..settings.clone() };
+    let anonymous = Settings {
+        token: None,
+        timeout: PUBLIC_CHECK_TIMEOUT,
+        metadata_timeout: PUBLIC_CHECK_TIMEOUT,
+        longest_wait: Duration::ZERO,
+        ..settings.clone()
+    };
     let answer = pinned(&name, &anonymous, |repository, own_files| {
         let answer = own_files.join("is-public");
         files::make_once(&answer, |part| match repository.try_weights() {
@@ -96,12 +99,7 @@ pub fn folder(
         // The list shows, with no network, whether a download is whole.
         let list = own_files.join("files.txt");
         if settings.is_offline && !list.exists() {
-            // `transformers` downloads the weights, but not the files that say how to pool them.
-            let cached = repository.cached_paths(wanted)?;
-            if !repository.has(MODULES)? && !repository.is_known_to_lack(MODULES) {
-                return Err(Error::PartlyCached(MODULES));
-            }
-            return repository.files(cached.iter().map(String::as_str));
+            return repository.offline_folder(wanted);
         }
         files::make_once(&list, |part| {
             fs::write(part, repository.paths(wanted)?.join("\n")).map_err(Error::at(part))
@@ -138,7 +136,11 @@ fn pinned(
     let pin = folder.join("pins").join(name.pin());
     let fetch_commit = |commit: &str| {
         let (own_files, is_first_use) = (folder.join(commit), !pin.exists());
-        fetch(&Repository::new(name, commit, settings, &own_files, is_first_use)?, &own_files)
+        let repository = Repository::new(name, commit, settings, &own_files, is_first_use)?;
+        let fetched = fetch(&repository, &own_files)?;
+        // A read-only cache must not keep the model from being used.
+        repository.record_download().ok();
+        Ok(fetched)
     };
     files::make_once(&pin, |part| {
         let commit = repository::commit(name, settings)?;

@@ -27,21 +27,24 @@ impl Name {
 
     fn split(text: &str) -> Option<Self> {
         let (owner, rest) = text.split_once('/')?;
-        let (model, file) =
-            rest.split_once('/').map_or((rest, None), |(it, file)| (it, Some(file)));
-        let (model, revision) = model.split_once('@').unwrap_or((model, "main"));
+        let (model, rest) = rest.split_at(rest.find(['@', '/']).unwrap_or(rest.len()));
+        let (revision, file) = match rest.strip_prefix('@') {
+            Some(rest) => split_revision(rest),
+            None => ("main", rest.strip_prefix('/')),
+        };
+        let revision = revision.replace("%2F", "/").replace("%2f", "/");
         let is_word = |word: &str| {
             word.starts_with(|it: char| it.is_ascii_alphanumeric() || it == '_')
                 && word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it))
         };
-        let is_name = [owner, model, revision].into_iter().all(is_word)
+        let is_name = [owner, model].into_iter().chain(revision.split('/')).all(is_word)
             && match file {
                 Some(file) => file.ends_with(".gguf") && stays_inside(file),
                 None => !model.ends_with(".gguf") && !model.ends_with(".safetensors"),
             };
         is_name.then(|| Self {
             repository: format!("{owner}/{model}"),
-            revision: revision.into(),
+            revision,
             file: file.map(Into::into),
         })
     }
@@ -59,7 +62,17 @@ impl Name {
     /// The name of the file that records which commit this name means.
     pub(crate) fn pin(&self) -> String {
         let file = self.file.as_ref().map(|file| format!("@{}", file.replace('/', "@")));
-        self.revision.clone() + &file.unwrap_or_default()
+        self.revision.replace('/', "%2F") + &file.unwrap_or_default()
+    }
+}
+
+/// Splits `REVISION` or `REVISION/FILE.gguf`. Both parts may have slashes, so before a file the
+/// revision ends at the first, unless it is a pull request's. `%2F` spells any other, as in the hub's URLs.
+fn split_revision(text: &str) -> (&str, Option<&str>) {
+    let start = if text.starts_with("refs/pr/") { "refs/pr/".len() } else { 0 };
+    match text[start..].find('/').filter(|_| text.ends_with(".gguf")) {
+        Some(slash) => (&text[..start + slash], Some(&text[start + slash + 1..])),
+        None => (text, None),
     }
 }
 
@@ -82,6 +95,20 @@ mod tests {
         assert_eq!((&*name.repository, &*name.revision), ("owner/big-1.5", "v2"));
         assert_eq!(name.file.as_deref(), Some("q4/big.gguf"));
         assert_eq!(parse("owner/big").unwrap().revision, "main");
+    }
+
+    #[test]
+    fn a_revision_may_have_slashes() {
+        for (text, revision, file) in [
+            ("a/b@release/autumn", "release/autumn", None),
+            ("a/b@release%2Fautumn/q4/c.gguf", "release/autumn", Some("q4/c.gguf")),
+            ("a/b@refs/pr/7/c.gguf", "refs/pr/7", Some("c.gguf")),
+        ] {
+            let name = parse(text).unwrap();
+            assert_eq!((&*name.revision, name.file.as_deref()), (revision, file));
+            assert!(!name.pin().contains('/'));
+        }
+        assert_eq!(parse("a/b@..%2F..%2Fc"), None);
     }
 
     #[test]

@@ -18,7 +18,9 @@ impl Progress {
         let mut bar = ProgressBar::hidden();
         if bytes >= LEAST_BYTES {
             tracing::info!("{task} ({})", HumanBytes(bytes));
-            bar = ProgressBar::new(bytes);
+            if crate::settings::allows_progress_bars() {
+                bar = ProgressBar::new(bytes);
+            }
         }
         let style = ProgressStyle::with_template("{wide_bar} {bytes} of {total_bytes}, {eta} left");
         bar.set_style(style.expect("the template is valid"));

@@ -4,8 +4,11 @@
 //! ```text
 //! models--OWNER--NAME/blobs/DIGEST              a file's bytes
 //! models--OWNER--NAME/snapshots/COMMIT/PATH     a link to them
+//! models--OWNER--NAME/refs/REVISION             the commit that a branch or a tag meant
 //! .locks/models--OWNER--NAME/DIGEST.lock        held while they are downloaded
 //! ```
+
+mod offline;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -77,8 +80,7 @@ impl<'a> Repository<'a> {
     /// Fetches the small files that describe a model in safetensors, and returns their folder.
     pub(crate) fn description(&self) -> Result<PathBuf, Error> {
         if self.settings.is_offline {
-            let cached = self.cached_paths(|path| checkpoint::DESCRIPTION.contains(&path))?;
-            return self.files(cached.iter().map(String::as_str));
+            return self.offline_description();
         }
         let (_, entries) = self.listing()?;
         if !entries.iter().any(|entry| entry.path.ends_with(".safetensors")) {
@@ -107,22 +109,9 @@ impl<'a> Repository<'a> {
     /// Whether the repository has this file. Offline, only the cache can say.
     pub(crate) fn has(&self, path: &str) -> Result<bool, Error> {
         if self.settings.is_offline {
-            return Ok(self.snapshot.join(path).symlink_metadata().is_ok());
+            return Ok(self.is_cached(path) || self.known_paths().iter().any(|it| it == path));
         }
         Ok(self.listing()?.1.iter().any(|entry| entry.path == path))
-    }
-
-    /// Whether `huggingface_hub` has noted that the repository has no such file.
-    pub(crate) fn is_known_to_lack(&self, path: &str) -> bool {
-        self.folder.join(".no_exist").join(self.commit).join(path).exists()
-    }
-
-    /// The `wanted` ones among the files that any program has downloaded.
-    pub(crate) fn cached_paths(&self, wanted: fn(&str) -> bool) -> Result<Vec<String>, Error> {
-        let files = files::list(&self.snapshot).map_err(|_| Error::Offline)?;
-        let paths =
-            files.iter().filter_map(|file| file.strip_prefix(&self.snapshot).ok()?.to_str());
-        Ok(paths.map(|path| path.replace('\\', "/")).filter(|path| wanted(path)).collect())
     }
 
     /// Fetches whichever of these files are missing or damaged, and returns their folder.
@@ -196,6 +185,38 @@ impl<'a> Repository<'a> {
         self.listing()?.0.beginning(self.commit, file, 1).map(drop)
     }
 
+    /// Records beside a download what `huggingface_hub` would have recorded.
+    pub(crate) fn record_download(&self) -> Result<(), Error> {
+        if !self.snapshot.exists() {
+            return Ok(());
+        }
+        if let Some((_, entries)) = self.listing.get() {
+            self.note_absent(entries)?;
+        }
+        self.write_ref()
+    }
+
+    /// Has a ref name the snapshot. `hf cache prune` deletes one that no ref names, and offline
+    /// `transformers` finds a model only by its ref.
+    fn write_ref(&self) -> Result<(), Error> {
+        let refs = self.folder.join("refs");
+        let usual = refs.join(&self.name.revision);
+        // If another program has since followed the branch further, its ref stays.
+        let may_take_usual =
+            self.name.revision != self.commit && (self.is_first_use || !usual.exists());
+        let own = refs.join("draftmesh").join(self.commit);
+        let names_it = |path| fs::read(path).is_ok_and(|it| it == self.commit.as_bytes());
+        if names_it(&usual) || (!may_take_usual && names_it(&own)) {
+            return Ok(());
+        }
+        let path = if may_take_usual { usual } else { own };
+        // Whatever is in `refs` is taken for a ref, so the file is written beside that folder.
+        let part = self.folder.join(format!("ref.{}.incomplete", std::process::id()));
+        files::make_parent(&path)?;
+        fs::write(&part, self.commit).map_err(Error::at(&part))?;
+        files::publish(&part, &path)
+    }
+
     fn listing(&self) -> Result<&(Client<'a>, Vec<Entry>), Error> {
         if let Some(listing) = self.listing.get() {
             return Ok(listing);
@@ -260,13 +281,12 @@ impl<'a> Repository<'a> {
         fs::remove_file(&link).ok();
         // The link is relative so that the cache can be moved. Windows lets few users make one.
         #[cfg(unix)]
-        let linked = {
+        if self.settings.uses_symlinks {
             let up = "../".repeat(1 + entry.path.split('/').count());
-            std::os::unix::fs::symlink(format!("{up}blobs/{digest}"), &link)
-        };
-        #[cfg(not(unix))]
-        let linked = fs::hard_link(&blob, &link);
-        linked.map_err(Error::at(&link))
+            let linked = std::os::unix::fs::symlink(format!("{up}blobs/{digest}"), &link);
+            return linked.map_err(Error::at(&link));
+        }
+        fs::hard_link(&blob, &link).map_err(Error::at(&link))
     }
 }
 

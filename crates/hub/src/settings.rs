@@ -7,6 +7,10 @@ use std::time::Duration;
 
 use crate::Error;
 
+const USUAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Twice the window in which huggingface.co counts requests.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
+
 /// Where the hub and its cache are.
 #[derive(Clone)]
 pub struct Settings {
@@ -20,31 +24,54 @@ pub struct Settings {
     pub assets: Option<PathBuf>,
     /// Whether only the cache may be used.
     pub is_offline: bool,
-    /// How long the hub may be silent before a request is made again.
+    /// Whether a snapshot's files may be symbolic links to their blobs, rather than hard ones.
+    pub uses_symlinks: bool,
+    /// How long the hub may be silent before a request for a file is made again.
     pub timeout: Duration,
+    /// The same for a request for a commit, or for its list of files.
+    pub metadata_timeout: Duration,
+    /// The longest wait that is accepted from a hub which limits the rate of requests.
+    pub longest_wait: Duration,
 }
 
 impl Settings {
     /// The settings that this process's environment gives.
     pub fn from_env() -> Self {
-        let text = |name| env::var(name).ok().filter(|value| !value.is_empty());
-        let path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(expand_home);
+        Self::from_variables(|name| env::var_os(name))
+    }
+
+    fn from_variables(variable: impl Fn(&str) -> Option<OsString>) -> Self {
+        let value = |name: &str| variable(name).filter(|value| !value.is_empty());
+        let text = |name: &str| value(name)?.into_string().ok();
+        let path = |name| value(name).map(|value| expand(value, text));
+        let is_on = |name| text(name).is_some_and(|value| means_yes(&value));
+        let seconds =
+            |name| Some(Duration::from_secs(text(name)?.parse::<u32>().ok()?.max(1).into()));
+
         let caches = path("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")));
         let home = path("HF_HOME").or_else(|| Some(caches?.join("huggingface")));
         let in_home = |name, usual| path(name).or_else(|| Some(home.as_ref()?.join(usual)));
-        let saved_token = || text_file::read(in_home("HF_TOKEN_PATH", "token")?).ok();
-        let token = text("HF_TOKEN").or_else(|| text("HUGGING_FACE_HUB_TOKEN"));
-        let token = token.or_else(saved_token).map(|token| token.trim().to_owned());
+        let token_file = in_home("HF_TOKEN_PATH", "token");
+        let token = match text("HF_PROFILE") {
+            _ if is_on("HF_HUB_DISABLE_IMPLICIT_TOKEN") => None,
+            Some(profile) => token_file.and_then(|file| token_of_profile(&profile, &file)),
+            None => (text("HF_TOKEN").or_else(|| text("HUGGING_FACE_HUB_TOKEN")))
+                .or_else(|| text_file::read(token_file?).ok()),
+        };
         let endpoint = text("HF_ENDPOINT").unwrap_or("https://huggingface.co".into());
-        let is_on = |value: String| ["1", "on", "yes", "true"].contains(&&*value.to_lowercase());
-        let seconds = text("HF_HUB_DOWNLOAD_TIMEOUT").and_then(|value| value.parse::<u32>().ok());
+        let offline = text("HF_HUB_OFFLINE").or_else(|| text("TRANSFORMERS_OFFLINE"));
+        let timeout = seconds("HF_HUB_DOWNLOAD_TIMEOUT").unwrap_or(USUAL_TIMEOUT);
         Self {
             endpoint: endpoint.trim_end_matches('/').into(),
-            token: token.filter(|token| !token.is_empty()),
+            token: token.map(|token| token.trim().to_owned()).filter(|token| !token.is_empty()),
             downloads: path("HF_HUB_CACHE").or_else(|| in_home("HUGGINGFACE_HUB_CACHE", "hub")),
-            assets: in_home("HF_ASSETS_CACHE", "assets"),
-            is_offline: text("HF_HUB_OFFLINE").is_some_and(is_on),
-            timeout: Duration::from_secs(seconds.unwrap_or(30).max(1).into()),
+            assets: (path("HF_ASSETS_CACHE"))
+                .or_else(|| in_home("HUGGINGFACE_ASSETS_CACHE", "assets")),
+            is_offline: offline.is_some_and(|value| means_yes(&value)),
+            uses_symlinks: !is_on("HF_HUB_DISABLE_SYMLINKS"),
+            timeout,
+            metadata_timeout: seconds("HF_HUB_ETAG_TIMEOUT").unwrap_or(timeout),
+            longest_wait: LONGEST_WAIT,
         }
     }
 
@@ -57,9 +84,30 @@ impl Settings {
     }
 }
 
-/// Expands a leading `~`, as `huggingface_hub` does. No shell does so for a service's variables.
-fn expand_home(value: OsString) -> PathBuf {
-    let path = PathBuf::from(value);
+/// Whether a bar may be drawn. A conversion has no [`Settings`], and draws one too.
+pub(crate) fn allows_progress_bars() -> bool {
+    !env::var("HF_HUB_DISABLE_PROGRESS_BARS").is_ok_and(|value| means_yes(&value))
+}
+
+fn means_yes(value: &str) -> bool {
+    ["1", "on", "yes", "true"].contains(&&*value.to_lowercase())
+}
+
+/// `hf auth login` saves each profile as a section of an INI file, beside the file of the usual token.
+fn token_of_profile(profile: &str, token_file: &Path) -> Option<String> {
+    let saved = text_file::read(token_file.with_file_name("stored_tokens")).ok()?;
+    let (_, section) = saved.split_once(&format!("[oauth-{profile}]"))?;
+    let lines = section.lines().take_while(|line| !line.starts_with('['));
+    let mut fields = lines.filter_map(|line| line.split_once('='));
+    fields.find(|(name, _)| name.trim() == "hf_token").map(|(_, token)| token.into())
+}
+
+/// Expands variables and a leading `~`, as `huggingface_hub` does. No shell does so for a service.
+fn expand(value: OsString, variable: impl Fn(&str) -> Option<String>) -> PathBuf {
+    let path = match value.to_str() {
+        Some(text) => shellexpand::env_with_context_no_errors(text, variable).into_owned().into(),
+        None => PathBuf::from(value),
+    };
     let expanded = path.strip_prefix("~").ok().and_then(|rest| Some(env::home_dir()?.join(rest)));
     expanded.unwrap_or(path)
 }
@@ -68,9 +116,39 @@ fn expand_home(value: OsString) -> PathBuf {
 mod tests {
     use super::*;
 
+    fn settings(variables: &[(&str, &str)]) -> Settings {
+        Settings::from_variables(|name| Some(variables.iter().find(|it| it.0 == name)?.1.into()))
+    }
+
     #[test]
-    fn only_a_leading_tilde_means_the_home_folder() {
-        assert_eq!(expand_home("~/models".into()), env::home_dir().unwrap().join("models"));
-        assert_eq!(expand_home("a/~/models".into()), Path::new("a/~/models"));
+    fn a_path_may_have_variables_and_a_leading_tilde() {
+        let downloads = |path| settings(&[("HF_HUB_CACHE", path), ("DISK", "/big")]).downloads;
+        assert_eq!(downloads("~/models"), Some(env::home_dir().unwrap().join("models")));
+        assert_eq!(downloads("${DISK}/~/$UNSET"), Some("/big/~/$UNSET".into()));
+    }
+
+    #[test]
+    fn the_older_names_of_variables_count() {
+        let older = settings(&[("TRANSFORMERS_OFFLINE", "1"), ("HUGGINGFACE_ASSETS_CACHE", "/a")]);
+        assert!(older.is_offline);
+        assert_eq!(older.assets, Some("/a".into()));
+    }
+
+    #[test]
+    fn the_token_is_the_one_that_the_hubs_own_library_would_send() {
+        let home = tempfile::tempdir().unwrap();
+        let profiles = "[oauth-desk]\nhf_token = of-desk\n\n[oauth-van]\nhf_token = of-van\n";
+        std::fs::write(home.path().join("token"), "saved\n").unwrap();
+        std::fs::write(home.path().join("stored_tokens"), profiles).unwrap();
+        for (variable, expected) in [
+            (("HF_TOKEN", ""), Some("saved")),
+            (("HF_TOKEN", "given"), Some("given")),
+            (("HF_PROFILE", "van"), Some("of-van")),
+            (("HF_PROFILE", "annex"), None),
+            (("HF_HUB_DISABLE_IMPLICIT_TOKEN", "1"), None),
+        ] {
+            let settings = settings(&[("HF_HOME", home.path().to_str().unwrap()), variable]);
+            assert_eq!(settings.token.as_deref(), expected, "{variable:?}");
+        }
     }
 }

@@ -21,11 +21,13 @@ fn cached() -> (Mock, PathBuf) {
     let mut files = llama();
     files.insert("tiny.gguf".into(), convert(&llama()).unwrap());
     files.insert("modules.json".into(), "[]".into());
-    files.insert("1_Pooling/config.json".into(), "{ }".into());
+    for name in
+        ["1_Pooling/config.json", "sentence_bert_config.json", "config_sentence_transformers.json"]
+    {
+        files.insert(name.into(), format!(r#"{{"file": "{name}"}}"#).into());
+    }
     let mut hub = Mock::start(files);
     let snapshot = FOLDER(&hub).unwrap();
-    fs::create_dir_all(snapshot.join("../../refs")).unwrap();
-    fs::write(snapshot.join("../../refs/main"), "a".repeat(40)).unwrap();
     fs::remove_dir_all(hub.settings.assets.as_ref().unwrap()).unwrap();
     hub.settings.is_offline = true;
     (hub, snapshot)
@@ -115,6 +117,40 @@ fn an_optional_file_whose_blob_is_lost_is_not_taken_to_be_absent() {
     let (hub, snapshot) = cached();
     fs::remove_file(snapshot.join("generation_config.json").canonicalize().unwrap()).unwrap();
     assert!(CONVERTED(&hub).unwrap_err().contains("generation_config.json is damaged"));
+}
+
+#[test]
+fn a_download_that_lacks_an_optional_file_is_refused_offline_and_completed_online() {
+    for (using, name) in [
+        (CONVERTED, "generation_config.json"),
+        (CONVERTED, "tokenizer_config.json"),
+        (CONVERTED, "chat_template.jinja"),
+        (FOLDER, "sentence_bert_config.json"),
+        (FOLDER, "config_sentence_transformers.json"),
+    ] {
+        let (mut hub, snapshot) = cached();
+        fs::remove_file(snapshot.join(name)).unwrap();
+        assert!(using(&hub).unwrap_err().contains(&format!("lacks {name}")), "{name}");
+        hub.settings.is_offline = false;
+        using(&hub).unwrap();
+        assert!(snapshot.join(name).exists(), "{name}");
+    }
+}
+
+#[test]
+fn a_saved_list_of_the_commits_files_decides_what_a_download_lacks() {
+    let (hub, snapshot) = cached();
+    let trees = snapshot.join("../../trees");
+    fs::create_dir(&trees).unwrap();
+    let list = |name: &str| {
+        let tree = serde_json::json!({"files": {"config.json": {}, name: {}}});
+        fs::write(trees.join("a".repeat(40) + ".json"), tree.to_string()).unwrap();
+    };
+    fs::remove_file(snapshot.join("generation_config.json")).unwrap();
+    list("adapter_config.json");
+    assert!(CONVERTED(&hub).unwrap_err().contains("lacks adapter_config.json"));
+    list("README.md");
+    CONVERTED(&hub).unwrap();
 }
 
 #[test]

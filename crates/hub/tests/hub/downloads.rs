@@ -1,6 +1,7 @@
 //! Models by name, from a hub that misbehaves in each way that the real one can.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crate::checkpoints::{Files, in_one_file, llama, with};
 use crate::folders::{assert_refused, convert};
@@ -92,11 +93,78 @@ fn what_is_in_the_shared_cache_is_used_if_it_is_intact() {
 
     fs::remove_dir_all(&assets).unwrap();
     hub.settings.is_offline = true;
-    assert_fails(&hub, NAME, "HF_HUB_OFFLINE");
-    // `huggingface_hub` writes this when it downloads a model.
-    fs::create_dir(cached.join("refs")).unwrap();
-    fs::write(cached.join("refs/main"), "a".repeat(40)).unwrap();
     assert_fetches(&hub);
+    fs::remove_dir_all(&assets).unwrap();
+    fs::remove_dir_all(cached.join("refs")).unwrap();
+    assert_fails(&hub, NAME, "HF_HUB_OFFLINE");
+}
+
+#[test]
+fn a_ref_names_every_download_and_another_programs_later_ref_stays() {
+    let hub = Mock::start(llama());
+    let refs = hub.settings.downloads.clone().unwrap().join("models--owner--tiny/refs");
+    let commit_of = |name: &str| fs::read_to_string(refs.join(name)).unwrap();
+    let (first, later) = ("a".repeat(40), "b".repeat(40));
+    assert_fetches(&hub);
+    assert_eq!(commit_of("main"), first);
+
+    fs::write(refs.join("main"), &later).unwrap();
+    assert_fetches(&hub);
+    assert_eq!((commit_of("main"), commit_of(&format!("draftmesh/{first}"))), (later, first));
+}
+
+#[test]
+fn a_branch_with_a_slash_is_fetched_and_found_again_offline() {
+    let mut hub = Mock::start(llama());
+    let file = hub.resolve("owner/tiny@release/autumn").unwrap();
+    fs::remove_dir_all(hub.settings.assets.as_ref().unwrap()).unwrap();
+    hub.settings.is_offline = true;
+    assert_eq!(hub.resolve("owner/tiny@release%2Fautumn"), Ok(file));
+}
+
+#[test]
+fn the_wait_that_a_rate_limit_asks_for_is_kept_unless_it_is_too_long() {
+    for header in [r#"ratelimit: "api";r=0;t=4"#, "retry-after: 4"] {
+        let hub = Mock::start(llama());
+        hub.state().refusal = Some(429);
+        hub.state().refusal_header = header;
+        hub.state().refuses_until = Some(Instant::now() + Duration::from_secs(4));
+        assert_fetches(&hub);
+    }
+    let hub = Mock::start(llama());
+    hub.state().refusal = Some(429);
+    hub.state().refusal_header = "retry-after: 3599";
+    assert_fails(&hub, NAME, "too many requests from this machine; try again in 3600 s");
+    assert_eq!(hub.state().requests, 1);
+}
+
+#[test]
+fn a_refusal_is_reported_with_its_cause() {
+    let hub = Mock::start(llama());
+    for (status, header, expected) in [
+        (401, "x-error-message: Invalid credentials in Authorization header", "accept the token"),
+        (403, "x-error-message: Access to this resource is disabled.", "resource is disabled"),
+        (
+            429,
+            "x-error-code: EgressLimitReached\nx-error-message: No egress left",
+            "No egress left",
+        ),
+        (404, "", "no such model"),
+    ] {
+        hub.state().refusal = Some(status);
+        hub.state().refusal_header = header;
+        assert_fails(&hub, NAME, expected);
+    }
+}
+
+#[test]
+fn a_file_of_over_50_gb_is_asked_for_in_pieces() {
+    let hub = Mock::start(llama());
+    hub.state().listed_size = Some(60_000_000_000);
+    hub.state().stuck_at = Some(1_000);
+    assert_fails(&hub, NAME, "was cut short");
+    let first_two = ["0-9999999999", "1000-10000000999"].map(|range| Some(range.into()));
+    assert_eq!(hub.state().ranges[..2], first_two);
 }
 
 #[test]

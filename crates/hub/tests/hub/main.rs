@@ -27,7 +27,10 @@ fn offline(folder: &Path) -> Settings {
         downloads: Some(folder.join("hub")),
         assets: Some(folder.join("assets")),
         is_offline: true,
+        uses_symlinks: true,
         timeout: Duration::from_secs(120),
+        metadata_timeout: Duration::from_secs(120),
+        longest_wait: Duration::from_secs(120),
     }
 }
 

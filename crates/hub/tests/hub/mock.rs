@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use draftmesh_hub::Settings;
 use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, SHA256, digest};
@@ -28,6 +29,14 @@ pub(crate) struct State {
     pub(crate) is_gated: bool,
     /// The status that every request gets instead of its answer.
     pub(crate) refusal: Option<u16>,
+    /// The header that comes with that status.
+    pub(crate) refusal_header: &'static str,
+    /// When the refusals end.
+    pub(crate) refuses_until: Option<Instant>,
+    /// The size that is listed for each large file in place of its own.
+    pub(crate) listed_size: Option<u64>,
+    /// The range in each request for a large file.
+    pub(crate) ranges: Vec<Option<String>>,
     /// A large file's answer breaks off after this many bytes.
     pub(crate) cut_after: Option<usize>,
     /// No answer gets past this byte of a large file.
@@ -87,14 +96,20 @@ impl State {
         port: u16,
     ) -> Vec<u8> {
         self.requests += 1;
-        if let Some(status) = self.refusal {
-            return response(status, "", b"");
+        if let Some(status) = self.refusal
+            && self.refuses_until.is_none_or(|end| Instant::now() < end)
+        {
+            let header =
+                String::from_iter(self.refusal_header.lines().map(|it| format!("{it}\r\n")));
+            return response(status, &header, b"");
         }
         let error = |status, code| response(status, &format!("x-error-code: {code}\r\n"), b"");
         let api = path.strip_prefix("/api/models/owner/tiny/");
         if let Some(revision) = api.and_then(|api| api.strip_prefix("revision/")) {
             return match revision {
-                "main" => response(200, "", json!({"sha": self.commit}).to_string().as_bytes()),
+                "main" | "release%2Fautumn" => {
+                    response(200, "", json!({"sha": self.commit}).to_string().as_bytes())
+                }
                 _ => error(404, "RevisionNotFound"),
             };
         }
@@ -104,6 +119,7 @@ impl State {
         }
         if let Some(file) = path.strip_prefix("/storage/") {
             self.has_leaked_token |= token.is_some();
+            self.ranges.push(range.map(String::from));
             return self.large_file(file, range.filter(|_| !self.ignores_ranges));
         }
         match path.strip_prefix(&format!("/owner/tiny/resolve/{}/", self.commit)) {
@@ -122,7 +138,8 @@ impl State {
             let object = [format!("blob {}\0", bytes.len()).as_bytes(), bytes].concat();
             let oid = hex(digest(&SHA1_FOR_LEGACY_USE_ONLY, &object).as_ref());
             let lfs = is_large(path).then(|| json!({"oid": hex(digest(&SHA256, bytes).as_ref())}));
-            json!({"type": "file", "path": path, "size": bytes.len(), "oid": oid, "lfs": lfs})
+            let size = self.listed_size.filter(|_| is_large(path)).unwrap_or(bytes.len() as u64);
+            json!({"type": "file", "path": path, "size": size, "oid": oid, "lfs": lfs})
         };
         let page: Value = self.files.iter().skip(first).take(FILES_A_PAGE).map(entry).collect();
         let next = first + FILES_A_PAGE;
