@@ -59,7 +59,7 @@ pub use unreplicated::Unreplicated;
 
 /// The newest version of the commands, of the state, and of what each command does to the state. The
 /// ledger moves to it once every anchor can run it. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 21;
+pub const VERSION: u32 = 22;
 
 /// The oldest version that this release can still run, beside anchors that have not been upgraded.
 pub const OLDEST_VERSION: u32 = 20;
