@@ -266,8 +266,14 @@ pub(crate) async fn answer_to(mut curl: Command) -> (u16, Value) {
     )
 }
 
+/// A pause is waited for, since on a busy machine a process's threads can run on after `SIGSTOP` is sent.
 pub(crate) fn signal(node: &Child, signal: Signal) {
-    kill(Pid::from_raw(node.id().unwrap() as i32), signal).unwrap();
+    let process = Pid::from_raw(node.id().unwrap() as i32);
+    kill(process, signal).unwrap();
+    if signal == Signal::SIGSTOP {
+        let changes = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
+        waitid(Id::Pid(process), changes).unwrap();
+    }
 }
 
 /// A real model that is small enough for a test.
