@@ -17,8 +17,10 @@ The peers' speeds are [the 1.7B's on two threads](../smaller-copy.md), scaled by
 | 32 | 0.91 | 1.03 | 0.95 |
 | 128 | 0.99 | 1.00 | 0.99 |
 
-**Still open.** The charge is about right at 32 streams, but the gain at 1 and 8 is still overstated. Part of that may be the rebuilt inputs, since the real `predict` gave at most 1.23 without the charge.
+**What was left.** The charge is about right at 32 streams, but the gain at 1 and 8 is still overstated. Part of that may be the rebuilt inputs, since the real `predict` gave at most 1.23 without the charge.
 A larger charge cannot be the cure, since it would have to be several times as large, and would then be wrong at 32 streams. Fitting a second constant to four noisy runs would prove nothing, so none was added.
 
 **Test.** `the_predicted_gain_at_32_streams_is_near_what_real_peers_gave` passes, and `peers_messages_are_predicted_to_take_much_of_a_busy_anchors_gain` shows that the charge is made.
-`the_predicted_gain_at_8_streams_is_near_what_real_peers_gave` is expected to fail.
+
+**The cure.** `predict` prints no figure for peers below 32 streams, and points to `bench-real`. That costs an operator the estimate for quiet loads, until a rehearsal has real peers' delays in it.
+The test at 8 streams, which was expected to fail with a real 17.2 and 17.8 ms, became `no_gain_from_peers_is_predicted_at_8_streams`.

@@ -24,6 +24,8 @@ use crate::workload::{Dataset, Requests};
 
 /// Enough replies for a steady median.
 const MEASURED_STREAMS: usize = 90;
+/// With fewer streams, real peers have gained up to 30% less than a rehearsal gives them.
+pub(crate) const FEWEST_STREAMS_WITH_PEERS: usize = 32;
 
 /// All that a prediction needs to know of the models and the machine.
 #[derive(Serialize, Deserialize)]
@@ -55,8 +57,13 @@ impl Measurements {
             && Shape::REPLY_TOKENS.contains(&(self.shape.reply_tokens as i64))
     }
 
-    /// The median time per output token, in ms.
-    pub(crate) fn tpot_ms(&self, evening: Evening, arm: Arm) -> f64 {
+    /// The median time per output token, in ms, where a rehearsal is known to come close to a real run.
+    pub(crate) fn predicted_tpot_ms(&self, evening: Evening, arm: Arm) -> Option<f64> {
+        let is_reliable = !arm.has_peers() || evening.streams >= FEWEST_STREAMS_WITH_PEERS;
+        is_reliable.then(|| self.tpot_ms(evening, arm))
+    }
+
+    fn tpot_ms(&self, evening: Evening, arm: Arm) -> f64 {
         let (shape, streams, own) = (self.shape, evening.streams, &self.drafters[0].recording);
         let measured = Measured {
             agreement: own.agreement(None),
@@ -200,7 +207,8 @@ mod tests {
     fn assert_within_15_percent_of_a_real_run(streams: usize, peers: usize, real_ms: [f64; 2]) {
         let (measured, evening) =
             (smollm2_on_a_zen_3(streams), Evening { streams, peers, round_trip_ms: 2.0 });
-        let [alone, helped] = [Arm::NoPeers, Arm::Both].map(|arm| measured.tpot_ms(evening, arm));
+        let [alone, helped] =
+            [Arm::NoPeers, Arm::Both].map(|arm| measured.predicted_tpot_ms(evening, arm).unwrap());
         assert!((alone / real_ms[0] - 1.0).abs() < 0.05, "the rebuilt model takes {alone} ms");
         let (gain, real_gain) = (alone / helped, real_ms[0] / real_ms[1]);
         assert!(
@@ -215,9 +223,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the predicted gain is")]
-    fn the_predicted_gain_at_8_streams_is_near_what_real_peers_gave() {
-        assert_within_15_percent_of_a_real_run(8, 12, [17.2, 17.8]);
+    fn no_gain_from_peers_is_predicted_at_8_streams() {
+        let (measured, evening) =
+            (smollm2_on_a_zen_3(8), Evening { streams: 8, peers: 12, round_trip_ms: 2.0 });
+        let alone = measured.predicted_tpot_ms(evening, Arm::NoPeers).unwrap();
+        assert!((alone / 17.2 - 1.0).abs() < 0.05, "the rebuilt model takes {alone} ms");
+        for arm in [Arm::Mesh, Arm::Both] {
+            assert_eq!(measured.predicted_tpot_ms(evening, arm), None);
+        }
     }
 
     #[test]

@@ -27,11 +27,11 @@ fn read_json(file: &Path) -> Value {
 }
 
 #[test]
-fn small_model_always_agrees_with_itself_and_every_load_gets_four_predictions() {
+fn small_model_always_agrees_with_itself_and_only_a_busy_anchor_gets_predictions_with_peers() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("questions"), "How do I renew a book?\n").unwrap();
     let predict =
-        |flags| draftmesh(folder.path(), flags, &["--peer-tokens-per-s=60", "--streams=1,2"]);
+        |flags| draftmesh(folder.path(), flags, &["--peer-tokens-per-s=60", "--streams=1,32"]);
 
     let report = predict(
         "predict --model=SMALL --draft-model=SMALL --threads=1 --peer-threads=1 --prompt-tokens=32
@@ -42,8 +42,8 @@ fn small_model_always_agrees_with_itself_and_every_load_gets_four_predictions() 
         report.contains("right 100% of the time") && report.contains("draft 60 tokens"),
         "{report}"
     );
-    let rows = report.lines().filter(|line| line.matches(" ms (").count() == 4);
-    assert_eq!(rows.count(), 2, "{report}");
+    let figures = report.lines().map(|line| line.matches(" ms (").count());
+    assert_eq!(Vec::from_iter(figures.filter(|&count| count > 0)), [2, 4], "{report}");
 
     assert_eq!(predict("predict --from=saved"), Ok(report));
     let mut saved = read_json(&folder.path().join("saved"));

@@ -10,7 +10,7 @@ use model::{BatchDraftModel, Chat, Fingerprint, Message, Role};
 
 use crate::bench::Arm;
 use crate::fleet::RecordedDrafter;
-use crate::prediction::{self, Evening, Measurements, Shape};
+use crate::prediction::{self, Evening, FEWEST_STREAMS_WITH_PEERS, Measurements, Shape};
 use crate::questions::Questions;
 
 const ARMS: [(Arm, &str); 4] = [
@@ -40,7 +40,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "WHAT", default_value_t)]
     share_model: Share,
     /// The loads to predict, as streams that are running on each anchor
-    #[arg(long, value_delimiter = ',', default_value = "1,4,16", value_name = "N,..")]
+    #[arg(long, value_delimiter = ',', default_value = "1,4,16,32", value_name = "N,..")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
     streams: Vec<u16>,
     /// The mean length of a prompt
@@ -171,31 +171,44 @@ impl Flags {
         println!("\nExpected time per output token, as the median over replies:\n");
         let headings = ARMS.map(|(_, heading)| format!("{heading:>20}")).concat();
         println!("streams  peers{headings}");
-        let mut helped = Vec::new();
+        let (mut helped, mut unhelped, mut unpredicted) = (Vec::new(), Vec::new(), Vec::new());
         for &streams in &self.streams {
             let (streams, peers) = (streams.into(), self.peers.unwrap_or(streams).into());
             let evening = Evening { streams, peers, round_trip_ms: self.round_trip_ms.into() };
             let times = std::thread::scope(|scope| {
-                let running =
-                    ARMS.map(|(arm, _)| scope.spawn(move || measured.tpot_ms(evening, arm)));
+                let running = ARMS
+                    .map(|(arm, _)| scope.spawn(move || measured.predicted_tpot_ms(evening, arm)));
                 running.map(|arm| arm.join().expect("a rehearsal does not panic"))
             });
-            let cells =
-                times.map(|ms| format!("{:>20}", format!("{ms:.1} ms ({:.2}x)", times[0] / ms)));
+            let alone = times[0].expect("every load is predicted with no drafts");
+            let cells = times.map(|ms| {
+                let cell = ms.map_or("-".into(), |ms| format!("{ms:.1} ms ({:.2}x)", alone / ms));
+                format!("{cell:>20}")
+            });
             println!("{streams:>7}{peers:>7}{}", cells.concat());
-            let [_, own, _, both] = times;
-            helped.extend((own / both >= CLEAR_GAIN).then(|| streams.to_string()));
+            match times {
+                [_, Some(own), _, Some(both)] if own / both >= CLEAR_GAIN => helped.push(streams),
+                [.., Some(_)] => unhelped.push(streams),
+                [.., None] => unpredicted.push(streams),
+            }
         }
         println!(
             "\nStreams and peers are for each anchor. An anchor needs no peers for its own drafts."
         );
-        match helped.join(", ").as_str() {
-            "" => println!("Peers would make no clear difference at these loads."),
-            loads => println!(
-                "Peers would clearly help with this many streams: {loads}. Real peers have \
-                 gained less than predicted, so confirm that with `draftmesh bench-real`."
-            ),
+        let too_few = format!(
+            "What peers gain is predicted only from {FEWEST_STREAMS_WITH_PEERS} streams up, and so not"
+        );
+        for (loads, verdict) in [
+            (helped, "Peers would clearly help"),
+            (unhelped, "Peers would make no clear difference"),
+            (unpredicted, &too_few),
+        ] {
+            if !loads.is_empty() {
+                let loads = Vec::from_iter(loads.iter().map(usize::to_string)).join(", ");
+                println!("{verdict} with this many streams: {loads}.");
+            }
         }
+        println!("`draftmesh bench-real` measures what real peers gain.");
     }
 }
 
