@@ -11,7 +11,14 @@ use draftmesh_lab::simulation::{
     WITNESS_SEEDS, run_all,
 };
 
-fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
+/// `.config/nextest.toml` reserves this many cores for each test.
+const SEEDS_AT_ONCE: NonZero<usize> = NonZero::new(6).unwrap();
+
+fn outcomes(seeds: Range<u64>) -> Vec<Outcome> {
+    outcomes_with(seeds, SEEDS_AT_ONCE.min(std::thread::available_parallelism().unwrap()))
+}
+
+fn outcomes_with(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
     let mut by_seed = BTreeMap::new();
     run_all(seeds, at_once, |outcome| drop(by_seed.insert(outcome.seed, outcome)));
     by_seed.into_values().collect()
@@ -19,7 +26,7 @@ fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
 
 #[test]
 fn every_promise_holds_under_random_faults() {
-    let outcomes = outcomes(0..200, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(0..200);
     let failures = outcomes.iter().filter(|outcome| outcome.violation.is_some());
     let failures: String = failures.map(|outcome| format!("\n{outcome}")).collect();
     assert!(failures.is_empty(), "{failures}");
@@ -51,7 +58,7 @@ fn every_promise_holds_under_random_faults() {
 #[test]
 fn clients_get_their_whole_replies_though_their_gateways_are_away_for_seconds() {
     let first = ABSENT_GATEWAY_SEEDS.start;
-    let outcomes = outcomes(first..first + 24, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(first..first + 24);
     for outcome in &outcomes {
         assert!(outcome.violation.is_none(), "{outcome}");
     }
@@ -63,7 +70,7 @@ fn clients_get_their_whole_replies_though_their_gateways_are_away_for_seconds() 
 #[test]
 fn short_stalls_and_long_round_trips_cause_few_elections_and_delay_no_repair() {
     let first = DELAY_SEEDS.start;
-    let outcomes = outcomes(first..first + 60, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(first..first + 60);
     for outcome in &outcomes {
         assert!(outcome.violation.is_none(), "{outcome}");
     }
@@ -78,7 +85,7 @@ fn short_stalls_and_long_round_trips_cause_few_elections_and_delay_no_repair() {
 #[test]
 fn a_cluster_on_three_sites_keeps_its_promises_however_one_of_them_is_lost() {
     let first = SITE_SEEDS.start;
-    let outcomes = outcomes(first..first + 12, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(first..first + 12);
     for outcome in &outcomes {
         assert!(outcome.violation.is_none(), "{outcome}");
     }
@@ -92,7 +99,7 @@ fn a_cluster_on_three_sites_keeps_its_promises_however_one_of_them_is_lost() {
 #[test]
 fn an_unstored_response_is_read_only_by_its_repeats_however_late_its_first_request_arrives() {
     let first = LATE_READER_SEEDS.start;
-    let outcomes = outcomes(first..first + 12, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(first..first + 12);
     let failures = outcomes.iter().filter(|outcome| outcome.violation.is_some());
     let failures: String = failures.map(|outcome| format!("\n{outcome}")).collect();
     assert!(failures.is_empty(), "{failures}");
@@ -104,7 +111,7 @@ fn an_unstored_response_is_read_only_by_its_repeats_however_late_its_first_reque
 #[test]
 fn a_key_works_from_its_addition_to_its_revocation_whatever_fails_meanwhile() {
     let first = CHANGING_KEY_SEEDS.start;
-    let outcomes = outcomes(first..first + 24, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(first..first + 24);
     for outcome in &outcomes {
         assert!(outcome.violation.is_none(), "{outcome}");
         for evidence in ["new keys served", "revoked keys refused"] {
@@ -116,7 +123,7 @@ fn a_key_works_from_its_addition_to_its_revocation_whatever_fails_meanwhile() {
 #[test]
 fn with_a_witness_any_three_machines_keep_every_promise() {
     let first = WITNESS_SEEDS.start;
-    for outcome in outcomes(first..first + 24, std::thread::available_parallelism().unwrap()) {
+    for outcome in outcomes(first..first + 24) {
         assert!(outcome.violation.is_none(), "{outcome}");
         assert!(outcome.evidence["faults: ThreeOfFour"] > 0);
     }
@@ -125,7 +132,7 @@ fn with_a_witness_any_three_machines_keep_every_promise() {
 #[test]
 fn every_promise_holds_across_cells() {
     let first = CELL_SEEDS.start;
-    let outcomes = outcomes(first..first + 24, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(first..first + 24);
     for outcome in &outcomes {
         assert!(outcome.violation.is_none(), "{outcome}");
     }
@@ -146,7 +153,7 @@ fn every_promise_holds_across_cells() {
 #[test]
 fn every_promise_holds_when_the_directory_splits_and_the_recovered_side_is_kept() {
     let first = SPLIT_DIRECTORY_SEEDS.start;
-    let outcomes = outcomes(first..first + 8, std::thread::available_parallelism().unwrap());
+    let outcomes = outcomes(first..first + 8);
     for outcome in &outcomes {
         assert!(outcome.violation.is_none(), "{outcome}");
     }
@@ -156,7 +163,7 @@ fn every_promise_holds_when_the_directory_splits_and_the_recovered_side_is_kept(
 #[test]
 fn every_promise_holds_when_the_directory_splits_and_the_side_that_was_left_out_is_kept() {
     let first = UNDONE_RECOVERY_SEEDS.start;
-    for outcome in outcomes(first..first + 5, std::thread::available_parallelism().unwrap()) {
+    for outcome in outcomes(first..first + 5) {
         assert!(outcome.violation.is_none(), "the choice broke a promise: {outcome}");
     }
 }
@@ -164,7 +171,7 @@ fn every_promise_holds_when_the_directory_splits_and_the_side_that_was_left_out_
 #[test]
 fn service_goes_on_for_five_minutes_without_the_directory() {
     let seed = LONG_OUTAGE_SEEDS.start;
-    let outcome = outcomes(seed..seed + 1, NonZero::<usize>::MIN).remove(0);
+    let outcome = outcomes(seed..seed + 1).remove(0);
     assert!(outcome.violation.is_none(), "{outcome}");
     for served in ["resumes", "stock clients' requests", "keys that name a cell"] {
         assert!(outcome.evidence[&format!("{served} served without the directory")] > 100);
@@ -174,7 +181,7 @@ fn service_goes_on_for_five_minutes_without_the_directory() {
 #[test]
 fn a_seed_that_changes_keys_replays_exactly() {
     let first = CHANGING_KEY_SEEDS.start;
-    let run = || outcomes(first..first + 2, NonZero::new(2).unwrap());
+    let run = || outcomes_with(first..first + 2, NonZero::new(2).unwrap());
     for (one, other) in run().into_iter().zip(run()) {
         assert_eq!((one.digest(), one.evidence), (other.digest(), other.evidence));
     }
@@ -185,7 +192,7 @@ fn a_seed_that_changes_keys_replays_exactly() {
 fn a_seed_replays_exactly_in_another_process() {
     const IS_THE_OTHER: &str = "DRAFTMESH_PRINT_DIGESTS";
     let digests = |at_once| -> Vec<u64> {
-        outcomes(0..6, NonZero::new(at_once).unwrap()).iter().map(Outcome::digest).collect()
+        outcomes_with(0..6, NonZero::new(at_once).unwrap()).iter().map(Outcome::digest).collect()
     };
     if std::env::var_os(IS_THE_OTHER).is_some() {
         return println!("{:?}", digests(1));
