@@ -2,10 +2,11 @@
 
 mod scoring;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Slot};
-use protocol::{Epoch, JobId, StreamId};
+use protocol::{Epoch, JobId, JoinTokenId, StreamId};
 
 use self::scoring::Unscored;
 use super::constants::jobs::{PREFILL_MARGIN, SLOW_PREFILL_MARGIN};
@@ -35,6 +36,8 @@ pub(crate) struct Drafters {
     was_forced: bool,
     /// How many more peers may be shown its text, if the operator has set a limit.
     readers_left: Option<u16>,
+    /// The join tokens whose peers have been shown its text.
+    read_by: BTreeSet<JoinTokenId>,
     unscored: Option<Unscored>,
     /// When the stream's last two scored passes ended, the earlier first.
     pass_ends: [Option<Instant>; 2],
@@ -113,6 +116,7 @@ impl Drafters {
             open_to_trials,
             was_forced: false,
             readers_left,
+            read_by: BTreeSet::new(),
             unscored: None,
             pass_ends: [None; 2],
         }
@@ -165,6 +169,9 @@ impl Drafters {
         let Author { peer: id, slot, .. } = author;
         if !pool.peer(id).drafts_for(stream.id) {
             self.readers_left = self.readers_left.map(|left| left.saturating_sub(1));
+        }
+        if self.read_by.insert(pool.peer(id).credentials.join_token) {
+            pool.join_token(id).chats_read += 1;
         }
         let others = self.jobs.iter_mut().filter(|job| job.author.peer == id);
         others.filter_map(|job| job.prefill.as_mut()).for_each(|prefill| prefill.share(now));

@@ -233,7 +233,6 @@ impl Pool {
         }
         if !self.peer(id).drafts_for(stream) {
             self.peer_mut(id).chats_read += u32::from(stage != Stage::OnTrial);
-            self.join_token(id).chats_read += 1;
         }
         let peer = self.peer_mut(id);
         let replaced = peer.busy.extract_if(.., |busy| busy.slot.lane == slot.lane).next();
@@ -285,7 +284,7 @@ impl Pool {
         }
     }
 
-    fn join_token(&mut self, id: PeerId) -> &mut JoinTokenUse {
+    pub(super) fn join_token(&mut self, id: PeerId) -> &mut JoinTokenUse {
         self.join_tokens.entry(self.peers[&id].credentials.join_token).or_default()
     }
 }

@@ -147,7 +147,8 @@ fn idle_peers_rank_by_their_speed_and_by_how_soon_they_can_start() {
 #[test]
 fn the_operator_sees_what_a_join_tokens_peers_have_read_and_delivered() {
     let mut scene = Scene::new(2);
-    let (good, gone) = (scene.hire(0), scene.hire(1));
+    let (good, gone, second_reader) = (scene.hire(0), scene.hire(1), scene.hire(1));
+    scene.peers.leave(second_reader);
     scene.draft(good, &[("", "a"), ("a", "b"), ("ab", "x")]);
     scene.pass(0, "abc");
     scene.peers.count_accepted([good, good]);
