@@ -9,6 +9,7 @@ pub(crate) mod monitor;
 pub mod overview;
 pub(crate) mod page;
 mod survey;
+mod system_prompt;
 pub(crate) mod terminals;
 pub(crate) mod usage;
 mod use_by_key;
@@ -84,6 +85,7 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
     gateway.service.models().await.ok();
     sleep(Duration::from_secs(1)).await;
     ticks.reset_immediately();
+    let mut system_prompt = system_prompt::Watch::default();
     loop {
         ticks.tick().await;
         let own = GatewayReport {
@@ -99,6 +101,9 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
         let survey = Survey::take(&gateway.service, &Search::default()).await;
         if let Some(queue) = &gateway.embeddings {
             queue.model.compare(&own, survey.reports());
+        }
+        if survey.has_brought_keys() {
+            system_prompt.check_if_changed(&gateway).await;
         }
         let (mut monitor, now) = (gateway.monitor(), unix_seconds());
         let growth = monitor.take_reports(own, &survey, now);

@@ -11,6 +11,7 @@ use protocol::{CallerId, Privacy};
 use secrets::{Grant, Kind, looks_like_key};
 use tokio::time::Instant;
 
+pub(crate) use self::patrons::eraser_of;
 use crate::ApiError;
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;

@@ -8,13 +8,14 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
+use axum::response::IntoResponse;
 use serde::Serialize;
 use serde_with::skip_serializing_none;
 use utoipa::ToSchema;
 
 use crate::ApiError;
 use crate::anthropic::error::is_anthropics_client;
-use crate::auth::Caller;
+use crate::auth::{Caller, eraser_of};
 use crate::state::Gateway;
 
 /// The optional fields are sent if the request has the header `anthropic-version`.
@@ -48,20 +49,23 @@ pub(crate) async fn list(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     headers: HeaderMap,
-) -> Result<Json<ModelList>, ApiError> {
+) -> Result<impl IntoResponse, ApiError> {
     gateway.catch_up_for(caller.id).await?;
     let for_anthropic = is_anthropics_client(&headers);
     let mut names = Vec::from_iter(gateway.service.latest_models().await?);
     // It comes last, since many clients chat with the first model. Anthropic's API has no embeddings.
     let embeddings = gateway.embeddings.iter().filter(|_| !for_anthropic);
     names.extend(embeddings.map(|queue| queue.model.name.clone()));
-    Ok(Json(ModelList {
+    // The chat page asks for this list to check its credential.
+    let eraser = eraser_of(caller.id).map(|eraser| [("x-draftmesh-eraser", eraser)]);
+    let list = ModelList {
         object: "list",
         has_more: for_anthropic.then_some(false),
         first_id: names.first().filter(|_| for_anthropic).cloned(),
         last_id: names.last().filter(|_| for_anthropic).cloned(),
         data: names.into_iter().map(|name| describe(name, for_anthropic)).collect(),
-    }))
+    };
+    Ok((eraser, Json(list)))
 }
 
 /// Describe a model.

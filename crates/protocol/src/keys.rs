@@ -142,7 +142,9 @@ pub enum KeyRefusal {
     #[error("a key or token has that name already; choose another, or revoke it first")]
     NameTaken,
     /// No operator key would be left.
-    #[error("that is the last operator key; add another first")]
+    #[error(
+        "that is the last operator key; first make another, with `draftmesh secrets add DIR operator-key NAME` on a server"
+    )]
     LastOperatorKey,
     /// No key or token in force has the name that was to be revoked.
     #[error("no key or token has that name")]

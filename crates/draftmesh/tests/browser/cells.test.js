@@ -17,7 +17,7 @@ test("the dashboard shows the whole service, any one cell, and the loss of a cel
   await page.goto(`${cluster.url}/operator`);
   await page.getByLabel("Operator’s key").fill(cluster.operator_key);
   await page.keyboard.press("Enter");
-  await page.getByText("All 2 cells are serving.").waitFor();
+  await page.getByText("Both cells are serving.").waitFor();
   await page.locator("#sites tr", { hasText: "cell-1" }).waitFor();
 
   await page.getByRole("button", { name: "cell-1" }).click();

@@ -16,17 +16,20 @@ after(stopAll);
 
 const event = (id, choice) => `id: ${id}\ndata: ${JSON.stringify({ choices: [choice] })}\n\n`;
 
+const awaitPeers = (patron) =>
+  until("the page knows of peers", async () => {
+    await patron.page.reload();
+    await patron.page.getByRole("main").waitFor();
+    return patron.page.getByRole("switch").isVisible();
+  });
+
 /**
  * Two tabs that wait for the second token of one open reply, and the privacy level of each key that
  * they have sent. That token ends a reply, and comes only once its question is in `answered`.
  */
 async function twoTabs(t, options) {
   const patron = await Patron.arrive(t, { cluster, browser, ...options });
-  await until("the page knows of peers", async () => {
-    await patron.page.reload();
-    await patron.page.getByRole("main").waitFor();
-    return patron.page.getByRole("switch").isVisible();
-  });
+  await awaitPeers(patron);
   const [levels, erased, answered] = [new Map(), new Set(), new Set()];
   await patron.page.unroute(COMPLETIONS);
   await patron.page.context().route(COMPLETIONS, (route, request) => {
@@ -101,6 +104,51 @@ test("End chat erases the stream of a duplicate that has been closed", async (t)
   await tabs[0].getByRole("button", { name: "End chat" }).click();
   await tabs[0].getByText("Your chat has been erased.").waitFor();
   for (const key of levels.keys()) assert(erased.has(key), "a stream is left");
+});
+
+test("End chat erases the running reply of another chat whose tab has been closed", async (t) => {
+  const closed = await Patron.arrive(t, { cluster, browser, tokens: 4000 });
+  const tab = await closed.page.context().newPage();
+  await tab.goto(cluster.url);
+  await closed.ask("A secret");
+  await closed.hasBegun();
+  const listed = () => tab.evaluate(() => JSON.stringify(localStorage));
+  await until("its eraser is listed", async () => (await listed()).includes("eraser-"));
+  assert.doesNotMatch(await listed(), /patron-/);
+  await closed.page.close();
+  assert.equal(await closed.replay(closed.asked[0]), 200);
+  await tab.getByRole("button", { name: "End chat" }).click();
+  await saysErased(tab);
+  assert.equal(await closed.replay(closed.asked[0]), 410);
+});
+
+test("Private says what the reply waits for, and Escape in an edit does not stop it", async (t) => {
+  const { duplicate } = await duplicateAsks(t);
+  await duplicate.getByRole("button", { name: "Edit question" }).click();
+  await duplicate.keyboard.press("Escape");
+  await duplicate.getByRole("button", { name: "Edit question" }).waitFor();
+  assert(await duplicate.getByRole("button", { name: "Stop" }).isVisible());
+  await duplicate.evaluate(() => {
+    const status = document.getElementById("status");
+    const note = () => (globalThis.said += status.textContent);
+    new MutationObserver(note).observe(status, { childList: true, characterData: true });
+  });
+  await duplicate.getByRole("switch").click();
+  await duplicate.waitForFunction(() => globalThis.said?.includes("Moving this reply"));
+});
+
+test("Private starts a reply again if the system prompt has changed since it began", async (t) => {
+  const patron = await Patron.arrive(t, { cluster, browser, tokens: 400 });
+  await awaitPeers(patron);
+  await patron.ask("What is new?");
+  await patron.hasBegun();
+  const opening = { role: "system", content: "The library closes at eight." };
+  await cluster.setPage({ system_prompt: opening.content });
+  t.after(() => cluster.setPage({ system_prompt: "" }));
+  await patron.page.getByRole("switch").click();
+  await patron.sees("this reply has started again");
+  await patron.getsExactlyTheRightReply([opening]);
+  assert.equal(patron.asked.at(-1).body.privacy, "private");
 });
 
 test("Stop erases a closed duplicate's own stream of that reply", async (t) => {

@@ -190,11 +190,31 @@ test("an empty or a damaged logo is refused, and the old one stays", async (t) =
   assert.deepEqual(Buffer.from(await (await call("GET", "/assets/logo")).arrayBuffer()), image);
 });
 
+test("a system prompt that leaves no room to chat is refused with its length", async (t) => {
+  const { dialog, press, isTold } = await signIn(t);
+  await press("Edit the chat page");
+  await dialog.getByLabel("System prompt").fill("📚".repeat(7000));
+  await press("Save");
+  await isTold(/takes \d+ of the model's \d+ tokens/);
+  assert.equal((await (await call("GET", "/operator/page")).json()).system_prompt, "");
+});
+
+test("a paused dashboard stops listing a key that it has revoked", async (t) => {
+  await addKey("paused");
+  const { page, press } = await signIn(t);
+  const revoke = page.getByRole("button", { name: "Revoke paused" });
+  await revoke.waitFor();
+  await press("Pause");
+  await revoke.click();
+  await press("Revoke");
+  await revoke.waitFor({ state: "detached" });
+});
+
 test("a save is given as long as a gateway allows for its upload", async (t) => {
   const { page, dialog, press } = await signIn(t);
   t.after(() => cluster.setPage({ system_prompt: "" }));
   await press("Edit the chat page");
-  await dialog.getByLabel("System prompt").fill("Be brief. ".repeat(3000));
+  await dialog.getByLabel("System prompt").fill("library ".repeat(3750));
   // The upload takes 25 s, so a request with a shorter limit is lost.
   await page.evaluate(() => {
     const [send, timeout] = [fetch, AbortSignal.timeout.bind(AbortSignal)];

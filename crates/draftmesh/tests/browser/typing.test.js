@@ -156,11 +156,21 @@ test("a limit beyond the model's context still gives a reply", async (t) => {
   assert.equal(await patron.page.getByRole("status").textContent(), "");
 });
 
+/** No such prompt can be saved, but a change of model can leave one. The anchor is sent the same chat. */
+async function arriveUnderOverlongPrompt(t) {
+  const patron = await arrive(t, 10);
+  await patron.page.route(COMPLETIONS, (route, request) => {
+    if (request.method() !== "POST") return route.continue();
+    const body = request.postDataJSON();
+    body.messages.unshift({ role: "system", content: TOO_LONG });
+    return route.continue({ postData: JSON.stringify(body) });
+  });
+  return patron;
+}
+
 test("a patron is not blamed for the operator's settings, and the operator sees the failure", async (t) => {
   const failures = async () => (await cluster.overview()).keys.find(({ kind }) => !kind).errors;
-  await cluster.setPage({ system_prompt: TOO_LONG });
-  t.after(() => cluster.setPage({ system_prompt: "" }));
-  const [patron, before] = [await arrive(t, 10), await failures()];
+  const [patron, before] = [await arriveUnderOverlongPrompt(t), await failures()];
   await patron.ask("Hi");
   await patron.sees("The service could not answer this");
   assert.equal(await patron.box.inputValue(), "Hi");
@@ -172,9 +182,7 @@ test("a patron is not blamed for the operator's settings, and the operator sees 
 });
 
 test("a longer question is not blamed for an overlong system prompt", async (t) => {
-  await cluster.setPage({ system_prompt: TOO_LONG });
-  t.after(() => cluster.setPage({ system_prompt: "" }));
-  const patron = await arrive(t, 10);
+  const patron = await arriveUnderOverlongPrompt(t);
   await patron.ask("When do you open on Sundays? ".repeat(4));
   const note = patron.page.getByText(/question is too long|could not answer/).first();
   assert.doesNotMatch(await note.textContent(), /question is too long/);

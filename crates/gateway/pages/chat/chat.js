@@ -6,9 +6,10 @@ import { Conversation } from "./conversation.js";
 import { endVisit, privateChats, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
 import { watchForIdleness } from "./idle.js";
-import { accepts, follow } from "./service.js";
+import { check, follow } from "./service.js";
 import { loadSettings, say, settings } from "./settings.js";
 import { setStatus } from "./status.js";
+import { streams } from "./streams.js";
 import {
   drawLastReply,
   drawTurns,
@@ -108,9 +109,15 @@ async function write(turn, { isNew = false } = {}) {
       return key;
     },
     beforeAttempt: heedOtherTabs,
-    onTag: (tag) => (turn.tag = tag),
+    onTag(tag) {
+      turn.tag = tag;
+      if (!chat.eraser && !chat.hasKey) checkCredential();
+    },
     onRepeatedToken: putOffErasure,
-    onTrouble: (trouble) => setStatus({ trouble }),
+    onTrouble(trouble) {
+      const whileRepeating = turn.wasMadePrivate ? "making_private" : "offline";
+      setStatus({ trouble: trouble === "repeating" ? whileRepeating : trouble });
+    },
     signal,
   });
   let frame = null;
@@ -125,7 +132,7 @@ async function write(turn, { isNew = false } = {}) {
       chat.dropReplaced();
       turn.reasoning += token.reasoning;
       turn.reply += token.text;
-      [turn.seen, turn.isRepeat] = [token.id, false];
+      [turn.seen, turn.isRepeat, turn.wasMadePrivate] = [token.id, false, false];
       if (frame === null) frame = requestAnimationFrame(drawOnce);
       turn.end = token.finish ?? null;
       putOffErasure();
@@ -133,10 +140,20 @@ async function write(turn, { isNew = false } = {}) {
     if (!signal.aborted) finish(turn, turn.end);
   } catch (error) {
     if (signal.aborted) return;
+    if (error.code === "differs" && turn.wasMadePrivate) return startOver(turn);
     if (error.status === 401) askForKey();
     if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(turn, error));
     else giveUp(turn, "refused");
   }
+}
+
+/** The operator has changed the assistant, so the private stream is another reply. It is read whole. */
+function startOver(turn) {
+  Object.assign(turn, { reasoning: "", reply: "", seen: 0, isRepeat: false });
+  chat.save();
+  setStatus({ notice: "started_over" });
+  keepingUp(() => drawLastReply(turn));
+  write(turn);
 }
 
 const isTooLong = ({ status, code, param }) =>
@@ -234,12 +251,13 @@ const ACTIONS = {
 
 /** The patron is leaving, so this ends the chats of all tabs. */
 function endChat() {
+  const erasesAll = chat.eraseOtherChats();
   endVisit();
   rescheduleClipboard(0);
-  eraseChat();
+  eraseChat({ erasesAll });
 }
 
-async function eraseChat() {
+async function eraseChat({ erasesAll = true } = {}) {
   writing.abort();
   chat.end();
   const next = (chat = new Conversation());
@@ -253,7 +271,7 @@ async function eraseChat() {
   draw();
   checkCredential();
   setStatus({ notice: "erasing", trouble: null });
-  const allErased = await eraser.drain();
+  const allErased = (await eraser.drain()) && erasesAll;
   if (chat === next && !chat.turns.length)
     setStatus({ notice: allErased ? "erased" : "erased_here" });
 }
@@ -267,6 +285,7 @@ function makePrivate() {
   if (turn && turn.privacy !== "private") {
     writing.abort();
     eraser.add(chat.credential, [turn]);
+    turn.wasMadePrivate = true;
     chat.newKey(turn);
     write(turn, { isNew: true });
   }
@@ -285,7 +304,10 @@ function heedOtherTabs() {
 }
 
 async function checkCredential() {
-  if (!(await accepts(chat.credential))) askForKey();
+  const checked = chat;
+  const { isRefused, eraser } = await check(checked.credential);
+  if (isRefused) askForKey();
+  if (eraser) streams.setEraser(checked.id, (checked.eraser = eraser));
 }
 
 function askForKey() {
@@ -297,11 +319,11 @@ function askForKey() {
 async function signIn() {
   const key = byId("key").value.trim();
   setText(byId("refused"), "");
-  if (!(await accepts(key))) return setText(byId("refused"), say("key_refused"));
+  if ((await check(key)).isRefused) return setText(byId("refused"), say("key_refused"));
   await loadSettings(key);
   // Streams can be erased only with the credential that opened them.
   chat.eraseOwnStreams();
-  chat.credential = key;
+  [chat.credential, chat.eraser] = [key, undefined];
   putOffErasure();
   byId("key").value = "";
   byId("sign-in").hidden = true;
@@ -320,7 +342,7 @@ document.addEventListener("input", () => {
 onSubmit("composer", send);
 onSubmit("sign-in", signIn);
 document.addEventListener("keydown", (event) => {
-  if (event.key === "Escape" && !byId("idle").open) stop();
+  if (event.key === "Escape" && !byId("idle").open) (chat.edit ? ACTIONS.keep : stop)();
   if (event.target !== question || event.key !== "Enter" || event.shiftKey || event.isComposing)
     return;
   event.preventDefault();

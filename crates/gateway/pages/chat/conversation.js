@@ -18,6 +18,8 @@ export class Conversation {
   /** Its copies in duplicated tabs have the same id, as do the copies of each turn. */
   id = secret();
   credential = `patron-${secret()}`;
+  /** Lets another tab erase its streams. A chat under an API key has none. */
+  eraser = undefined;
   private = false;
   turns = [];
   /** The turns that the last one replaces. They are kept until its reply begins. */
@@ -61,11 +63,15 @@ export class Conversation {
 
   save() {
     if (this.isEmpty && !this.private) return saved.write(null);
-    if (!this.visit && !visit.read()) visit.write(secret());
-    this.visit ??= visit.read();
+    this.joinVisit();
     if (this.private && !privateChats.has(this.id)) privateChats.add(this.id);
     this.renewLease();
     saved.write(this);
+  }
+
+  joinVisit() {
+    if (!this.visit && !visit.read()) visit.write(secret());
+    this.visit ??= visit.read();
   }
 
   /** Keeps an idle copy from erasing the stream that this one reads, until this one is idle too. */
@@ -169,7 +175,9 @@ export class Conversation {
     // A new stream is as private as the chat is now, whenever its question was asked.
     if (this.private && isShared(turn)) [this.wasShared, turn.privacy] = [true, "private"];
     turn.keys.push(prefix + secret());
-    streams.add(turn.keys.at(-1), { chat: this.id, turn: turn.id, privacy: turn.privacy });
+    this.joinVisit();
+    const origin = { chat: this.id, visit: this.visit, eraser: this.eraser };
+    streams.add(turn.keys.at(-1), { ...origin, turn: turn.id, privacy: turn.privacy });
     // Until the new stream has been compared with what is shown, a reload must not skip its start.
     turn.isRepeat = turn.seen > 0;
     this.save();
@@ -199,6 +207,15 @@ export class Conversation {
     const keys = listed.map(({ key }) => key).filter((key) => !eraser.has(this.credential, key));
     // The list does not say which keys were refused.
     if (keys.length) eraser.add(this.credential, [{ keys: [], refusedKeys: keys }], options);
+  }
+
+  /** Begins to erase the streams of the visit's other chats, and returns whether it can erase them all. */
+  eraseOtherChats() {
+    const others = streams.ofThisVisit().filter(({ chat }) => chat !== this.id);
+    for (const { key, eraser: credential = this.credential } of others)
+      eraser.add(credential, [{ keys: [], refusedKeys: [key] }]);
+    // A chat with no eraser has an API key, which may not be this chat's.
+    return others.every(({ eraser }) => eraser);
   }
 
   /** A stream keeps its level to its end, so a private chat may have none that a peer could be given. */

@@ -24,10 +24,13 @@ const PING = Symbol("ping");
 
 const bearer = (credential) => ({ Authorization: `Bearer ${credential}` });
 
-/** False only if the gateway says that the credential is wrong. */
-export async function accepts(credential) {
+/**
+ * `isRefused` only if the gateway says that the credential is wrong. A patron's credential has an
+ * `eraser`, which can erase its streams and do nothing else.
+ */
+export async function check(credential) {
   const answer = await fetch("v1/models", { headers: bearer(credential) }).catch(() => null);
-  return answer?.status !== 401;
+  return { isRefused: answer?.status === 401, eraser: answer?.headers.get("X-Draftmesh-Eraser") };
 }
 
 /** Without its query, a stopping gateway would take this for a load balancer's check. */
@@ -65,7 +68,7 @@ export async function erase(credential, key) {
  *
  * `shown` and `shownReasoning` return the answer and the reasoning so far. `newKey` records and
  * returns a new Idempotency-Key. `isRepeat` says that `key` came from it, and has not yet yielded a
- * token, and `isUnused` that it has never been sent. `onTrouble` hears "busy", "offline" or null.
+ * token, and `isUnused` that it has never been sent. `onTrouble` hears "busy", "offline", "repeating" or null.
  * `tag` names the reply that `key` has given, and `onTag` records it. `onRepeatedToken` hears of each
  * token with which a new stream catches up. `beforeAttempt` runs before each request, and may abort.
  */
@@ -88,10 +91,10 @@ export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }
           // A long prefill is silent too, so before the first token the gateway is asked why.
           const isStalled = resumeAfter > 0 || !(await isServing());
           signal.throwIfAborted();
-          onTrouble(isStalled ? "offline" : null);
+          onTrouble(isStalled ? "offline" : resumeAfter < seen ? "repeating" : null);
           continue;
         }
-        onTrouble(token.id <= seen ? "offline" : null);
+        onTrouble(token.id <= seen ? "repeating" : null);
         resumeAfter = token.id;
         if (token.id <= seen) {
           // Collect the repeated text, to compare it with what is shown. It differs if the operator
@@ -100,7 +103,7 @@ export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }
           const agrees = (part, all = part) =>
             token.id < seen ? all.startsWith(part) : all === part;
           const isSame = agrees(text, shown()) && agrees(reasoning, shownReasoning?.());
-          if (!isSame || token.finish) throw new Refusal(409, {});
+          if (!isSame || token.finish) throw new Refusal(409, { code: "differs" });
           options.onRepeatedToken?.();
           continue;
         }

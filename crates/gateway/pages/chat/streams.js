@@ -6,10 +6,11 @@ import { visit } from "./decisions.js";
 import { inEveryTab, namesInEveryTab } from "./storage.js";
 
 /**
- * What is known of one Idempotency-Key, which is of no use without its chat's credential. A tab that
+ * What is known of one Idempotency-Key, which is of no use without its chat's credential, but that
+ * the chat's `eraser` can erase it. A tab that
  * waits for the stream's tokens holds a `lease`, since no tab can tell whether another is still open.
  * @typedef {{ visit: string, until: number }} Lease
- * @typedef {{ chat: string, turn: string, privacy: string }} Origin
+ * @typedef {{ chat: string, turn: string, privacy: string, visit: string, eraser?: string }} Origin
  * @typedef {Origin & { key: string, began: number, lease?: Lease }} Entry
  */
 
@@ -33,6 +34,14 @@ export const streams = {
 
   /** @type {(chat: string) => Entry[]} */
   of: (chat) => all().filter((entry) => entry.chat === chat),
+
+  /** Those of every chat since End chat was last pressed. */
+  ofThisVisit: () => all().filter((entry) => entry.visit === visit.read()),
+
+  /** @type {(chat: string, eraser: string) => void} */
+  setEraser(chat, eraser) {
+    for (const entry of streams.of(chat)) item(entry.key).write({ ...entry, eraser });
+  },
 
   /** @type {(key: string) => void} */
   forget: (key) => item(key).write(null),

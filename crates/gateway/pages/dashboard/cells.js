@@ -30,6 +30,7 @@ export function drawService(overview) {
 }
 
 function drawPart({ key, name, stage, health, model, is_default, anchors, ...figures }) {
+  const all = anchors.length || figures.addresses?.length;
   const states = [stage === "serving" ? null : stage, health === "healthy" ? null : health];
   const badges = states.filter(Boolean).flatMap((state) => [badge(state), " "]);
   const serving = anchors.filter(({ role }) => role === "leader" || role === "follower");
@@ -42,7 +43,7 @@ function drawPart({ key, name, stage, health, model, is_default, anchors, ...fig
       [...new Set(anchors.map(({ site }) => site))].filter(Boolean).sort().join(", "),
     ],
     [
-      anchors.length ? `${serving.length} of ${anchors.length}` : "–",
+      all ? `${serving.length} of ${all}` : "–",
       count(ledger?.running_streams),
       count(ledger && Object.values(peer_counts).reduce((sum, each) => sum + each)),
       percent(ledger?.kv_reserved),

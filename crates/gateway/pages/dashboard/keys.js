@@ -71,12 +71,20 @@ export function drawKeys({ keys, keys_counted_since: since }) {
   );
 }
 
+/** A change shows at once, even while the dashboard is paused. */
+async function redrawKeys() {
+  const { ok, body } = await call("GET", "status");
+  if (ok) drawKeys(body);
+}
+
 /** Sends a dialog's request, and shows the gateway's reason there if it fails. */
 async function submit(dialog, ...request) {
   const { ok, body } = await call(...request);
   setText(dialog.querySelector("[role=alert]"), ok ? "" : body.error.message);
-  if (ok) dialog.close();
-  return ok && body;
+  if (!ok) return false;
+  dialog.close();
+  redrawKeys();
+  return body;
 }
 
 function open(dialog, title, data) {

@@ -6,13 +6,21 @@ import { badge, count, duration, ms, percent, row, times, words } from "./format
 const fact = (name, value, className = "") =>
   element("div", className, element("dt", "", name), element("dd", "", value));
 
-export function drawAnchors({ anchors, witnesses, ledger }) {
+export function drawAnchors({ anchors, witnesses, ledger, addresses = [] }) {
   const leader = ledger?.leader == null ? "has no leader" : `is led by anchor-${ledger.leader}`;
   const kept =
     ledger &&
-    `The ledger ${leader} in term ${ledger.term}, and keeps ${count(ledger.kept_streams)} ended streams for a resume.`;
+    `The ledger ${leader} in term ${ledger.term}, and keeps ${count(ledger.kept_streams)} ended ${ledger.kept_streams === 1 ? "stream" : "streams"} for a resume.`;
   setText(byId("ledger"), kept ?? "");
-  patch(byId("anchors"), [...anchors.map(drawAnchor), ...witnesses.map(drawWitness)]);
+  const cards = anchors.length ? anchors.map(drawAnchor) : addresses.map(drawAddress);
+  patch(byId("anchors"), [...cards, ...witnesses.map(drawWitness)]);
+}
+
+/** An anchor of a cell in which none answers, so that only its address is known. */
+function drawAddress(address) {
+  const title = element("div", "title", element("h3", "", address), badge("unreachable"));
+  const silence = element("p", "quiet", "No anchor of its cell answers this gateway.");
+  return element("article", "card anchor unreachable", title, silence);
 }
 
 function drawCard({ id, address, site, voter, slowness }, role, contents) {

@@ -34,6 +34,8 @@ pub(crate) struct Monitor {
     /// When a request for the chat page last made this gateway ask the anchors whether they have
     /// peers.
     pub(super) asked_about_peers: Option<Instant>,
+    /// Why the system prompt does not fit the model, if it does not.
+    pub(super) prompt_misfit: Option<String>,
     /// The latest sample in which replies were being written.
     last_speed: Option<PastSpeed>,
     /// Each node's uptime and counters, by its name, as it last reported them.
@@ -69,6 +71,10 @@ impl Monitor {
             };
         let reports = Vec::from_iter(survey.reports());
         let began = if self.previous.is_some() { self.began } else { now };
+        let mut overview = survey.overview();
+        if let Some(misfit) = &self.prompt_misfit {
+            overview.cluster.warn(misfit);
+        }
         Overview {
             model: service.known_model(),
             last_speed: self.last_speed,
@@ -76,7 +82,7 @@ impl Monitor {
             gateways: self.gateways.iter().map(listed).collect(),
             keys: use_by_key::list(&keys.grants(), &self.history.last_day(), &reports),
             keys_counted_since: (now < began + DAY_S).then_some(began),
-            ..survey.overview()
+            ..overview
         }
     }
 

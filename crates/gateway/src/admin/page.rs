@@ -17,6 +17,7 @@ use protocol::cluster::names;
 use protocol::page::{Page, PageRefusal};
 use serde_json::{Value, json};
 
+use super::system_prompt;
 use crate::openai::headers::NO_STORE;
 use crate::openai::json;
 use crate::state::Gateway;
@@ -52,6 +53,10 @@ pub(crate) async fn replace(
             let message = format!("{tag:?} is not a language's tag, such as `es` or `pt-BR`");
             return Err(ApiError::invalid(field, message));
         }
+    }
+    // If no anchor can count it now, the dashboard says later that it does not fit.
+    if let Ok(Some(misfit)) = system_prompt::misfit(&gateway, &page.system_prompt).await {
+        return Err(ApiError::invalid("system_prompt", misfit));
     }
     let replaces = body.get("revision").and_then(Value::as_u64);
 

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use protocol::page::Page;
 use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
-use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::serving::{FromGateway, Refusal, ToGateway, Tokenized};
 use protocol::{AnchorId, Privacy};
 use regex::Regex;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, opened};
+use crate::rig::{Rig, opened, settle};
 
 const ALICE: &str = "Bearer patron-000102030405060708090a0b0c0d0e0f";
 const BOB: &str = "Bearer patron-f00102030405060708090a0b0c0d0e0f";
@@ -46,6 +46,25 @@ async fn patrons_cannot_name_each_others_streams_and_share_no_account_with_a_key
     assert!(alice.account == bob.account && alice.account.is_address());
     assert!(!holder.account.is_patrons());
     assert_eq!(alice.at_once, 128.try_into().ok(), "the ledger counts streams that are hung up on");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patrons_eraser_can_do_nothing_but_erase_and_a_key_has_none() {
+    let rig = Rig::with(|settings| settings.patrons = true).await;
+    let eraser_of = async |credential| {
+        let headers = [("authorization", credential)];
+        let answer = rig.send("GET /v1/models", &headers, Vec::new()).await.unwrap();
+        answer
+            .headers
+            .get("x-draftmesh-eraser")
+            .map(|it| format!("Bearer {}", it.to_str().unwrap()))
+    };
+    let eraser = eraser_of(ALICE).await.unwrap();
+    assert_ne!(eraser_of(BOB).await.unwrap(), eraser);
+    assert_eq!(eraser_of("Bearer key").await, None);
+    for request in ["GET /v1/models", "POST /v1/chat/completions", "DELETE /v1/responses"] {
+        assert_eq!(status_of(&rig, request, &eraser).await, 401, "{request}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,6 +141,34 @@ async fn overview(reply: impl Fn(Report) -> Option<Report>) -> Value {
         }
     }
     response.await.unwrap().json().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_says_that_a_saved_system_prompt_no_longer_fits_the_model() {
+    let mut rig = Rig::with(|settings| settings.name = Some("gateway".into())).await;
+    let page = Page { revision: 1, system_prompt: "We close at eight.".into(), ..Page::default() };
+    rig.say(0, ToGateway::Page(page));
+    let mut asking = None::<tokio::task::JoinHandle<_>>;
+    while !asking.as_ref().is_some_and(|it| it.is_finished()) {
+        match rig.hear().await {
+            (anchor, FromGateway::GetReport { request_id, .. }) => {
+                let report = Box::new(Report { serving: true, ..Report::default() });
+                rig.say(anchor, ToGateway::Report { request_id, report });
+            }
+            (anchor, FromGateway::Tokenize { request_id, .. }) => {
+                let (tokens, text) = (vec![model::Token(1); 500], String::new());
+                let outcome = Ok(Tokenized { tokens, text, context_tokens: 512 });
+                rig.say(anchor, ToGateway::Tokenized { request_id, outcome });
+                settle().await;
+                let operator = [("authorization", OPERATOR)];
+                asking = Some(rig.send("GET /operator/status", &operator, Vec::new()));
+            }
+            _ => {}
+        }
+    }
+    let overview = asking.unwrap().await.unwrap().json().await;
+    let summary = overview["summary"].as_str().unwrap();
+    assert!(summary.contains("takes 500 of the model's 512 tokens"), "{summary}");
 }
 
 #[tokio::test(start_paused = true)]

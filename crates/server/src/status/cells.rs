@@ -19,7 +19,7 @@ pub(super) fn tables(service: &Service) -> [String; 3] {
     ]
 }
 
-fn cell_row(Cell { id, stage, model, is_default, cluster }: &Cell) -> Row {
+fn cell_row(Cell { id, stage, model, is_default, cluster, .. }: &Cell) -> Row {
     let model = format!("{model}{}", if *is_default { " (default)" } else { "" });
     let mut row = part_row(id.to_string(), *stage, model, cluster);
     if let Some(ledger) = &cluster.ledger {

@@ -42,7 +42,7 @@ async fn a_running_cluster_becomes_the_first_cell_and_loses_nothing() {
     until(async || peers(&first).await + peers(&second).await == 1.0).await;
     for machine in [&first[2], &directory[1], &second[1]] {
         assert_eq!(machine.run("cells list").await.matches("serving").count(), 2);
-        machine.until_status_says("All 2 cells are serving.\n").await;
+        machine.until_status_says("Both cells are serving.\n").await;
         let findings = machine.run("doctor").await;
         assert!(
             findings.contains("the directory keeps a quorum if any one of its 3 sites"),

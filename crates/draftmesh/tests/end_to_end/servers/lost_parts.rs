@@ -75,7 +75,7 @@ async fn a_directory_is_repaired_recovered_and_replaced_and_keeps_every_key_and_
     let [inviter, replaced @ .., _] = &mut directory;
     lose(replaced).await;
     inviter.invite(&format!("invite {}", replaced[0].name), replaced).await;
-    first[0].until_status_says("All 2 cells are serving.\n").await;
+    first[0].until_status_says("Both cells are serving.\n").await;
 
     stop(&mut directory).await;
     directory[1].start();

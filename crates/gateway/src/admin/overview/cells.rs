@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use protocol::cells::{Layout, Part, Stage};
 use protocol::report::Report;
-use protocol::{CellId, vital_sites};
+use protocol::{Address, CellId, vital_sites};
 use serde::{Deserialize, Serialize};
 
 use super::anchors::speed;
@@ -36,6 +36,9 @@ pub struct Cell {
     pub model: String,
     /// It answers requests for the model `default`.
     pub is_default: bool,
+    /// Where the layout says that its anchors are. Nothing else is known of them while none answers.
+    #[serde(default)]
+    pub addresses: Vec<Address>,
     /// How its anchors are doing.
     #[serde(flatten)]
     pub cluster: Cluster,
@@ -68,7 +71,9 @@ impl Service {
             let (&id, listed) = layout.cells.get_key_value(id.as_ref()?)?;
             let (model, cluster) =
                 (listed.description.model.clone(), Cluster::new(reports, Some(Part::Cell(id))));
-            Some(Cell { id, stage: listed.stage, model, is_default: listed.is_default, cluster })
+            let (stage, is_default) = (listed.stage, listed.is_default);
+            let addresses = listed.description.anchors.clone();
+            Some(Cell { id, stage, model, is_default, addresses, cluster })
         };
         let mut service = Self {
             cells: clusters.iter().filter_map(cell).collect(),
@@ -81,10 +86,7 @@ impl Service {
             service.directory.summary = format!("It routes nothing until it has read {unread}.");
         }
         for warning in current.iter().flat_map(|report| report.lost_keys.warnings()) {
-            if service.directory.health == Health::Healthy {
-                service.directory.health = Health::Degraded;
-            }
-            service.directory.summary += &format!(" {warning}");
+            service.directory.warn(&warning);
         }
         Self { sites: service.count_sites(layout), ..service }
     }
@@ -148,6 +150,7 @@ impl Service {
         let mut sentences = vec![match serving {
             0 => "No cell is serving.".into(),
             1 if all == 1 => "The one cell is serving.".into(),
+            2 if all == 2 => "Both cells are serving.".into(),
             _ if serving == all => format!("All {all} cells are serving."),
             _ => format!("{serving} of {all} cells are serving."),
         }];
@@ -226,14 +229,16 @@ mod tests {
 
     #[test]
     fn a_silent_cell_still_counts_at_its_site() {
-        let site = service([3, 0, 3]).0.sites.remove(1);
+        let (mut service, _) = service([3, 0, 3]);
+        assert_eq!(service.cells[1].addresses.len(), 3);
+        let site = service.sites.remove(1);
         assert_eq!((site.serving, site.anchors, site.vital_to), (1, 4, vec!["cell-1".into()]));
     }
 
     #[test]
     fn a_service_is_down_only_when_every_cell_is() {
         for (answering, health, words) in [
-            ([3, 2, 3], Health::Degraded, "All 2 cells are serving. In cell-1: 2 of 3 anchors"),
+            ([3, 2, 3], Health::Degraded, "Both cells are serving. In cell-1: 2 of 3 anchors"),
             ([3, 3, 0], Health::Degraded, "In the directory: No node answers"),
             ([1, 3, 3], Health::Degraded, "None of them answers requests for the model `default`"),
             ([1, 0, 3], Health::Down, "No cell is serving."),

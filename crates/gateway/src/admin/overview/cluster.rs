@@ -74,6 +74,14 @@ impl Cluster {
         let (speed, peer_counts) = (speed(reports), peer_counts(reports));
         Self { health, summary, speed, ledger, anchors, witnesses, peer_counts }
     }
+
+    /// Adds a sentence about something that needs the operator's attention.
+    pub(in crate::admin) fn warn(&mut self, warning: &str) {
+        if self.health == Health::Healthy {
+            self.health = Health::Degraded;
+        }
+        self.summary += &format!(" {warning}");
+    }
 }
 
 impl Ledger {
@@ -134,6 +142,7 @@ fn diagnose(
         1 if all == 1 => {
             (Health::Healthy, format!("The one {anchor} is serving, with no standby."))
         }
+        2 if all == 2 => (Health::Healthy, format!("Both {anchor}s are serving.")),
         _ if serving == all => (Health::Healthy, format!("All {all} {anchor}s are serving.")),
         _ if serving + drained == all => (
             Health::Healthy,
