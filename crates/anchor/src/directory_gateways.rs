@@ -76,7 +76,7 @@ async fn answer(
             ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
         }
         FromGateway::RecordEmbeddingModel { request_id, name, digest } => {
-            let outcome = ledger.record_embedding_model(name, digest).await;
+            let outcome = ledger.record_embedding_model(name, digest).await.map(Some);
             ToGateway::EmbeddingModel { request_id, outcome }
         }
         FromGateway::GetReport { request_id, .. } => {

@@ -291,7 +291,7 @@ impl Connection {
             FromGateway::RecordEmbeddingModel { request_id, name, digest } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    let outcome = ledger.record_embedding_model(name, digest).await;
+                    let outcome = ledger.record_embedding_model(name, digest).await.map(Some);
                     ToGateway::EmbeddingModel { request_id, outcome }
                 });
             }

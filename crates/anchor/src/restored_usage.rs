@@ -39,7 +39,7 @@ pub(crate) async fn commit(folder: Folder, ledger: Ledger) {
         }
     }
     for (name, digest) in embedding_models {
-        while !matches!(ledger.record_embedding_model(name.clone(), digest).await, Ok(Some(_))) {
+        while ledger.record_embedding_model(name.clone(), digest).await.is_err() {
             sleep(BETWEEN_ATTEMPTS).await;
         }
     }

@@ -6,7 +6,6 @@
 mod bundle;
 mod document;
 mod files;
-mod previous_release;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -69,7 +68,6 @@ pub(crate) fn router() -> Router<Arc<Gateway>> {
         .route("/assets/icon.svg", get(async || icon()))
         .route("/assets/logo", get(logo))
         .route("/assets/settings.json", get(settings))
-        .route("/assets/{*file}", get(previous_release::ask_again))
 }
 
 fn page(document: &'static Document) -> Response {

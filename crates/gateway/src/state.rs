@@ -76,7 +76,10 @@ impl Gateway {
     /// of several cells, the others may still take the request.
     pub(crate) fn check_no_loss(&self) -> Result<(), ApiError> {
         let is_waiting = self.service.anchors_serving() == 0
-            && matches!(self.service.awaited(), Some(Awaited::Loss | Awaited::ForgottenHistory));
+            && matches!(
+                self.service.awaited(),
+                Some(Awaited::Loss | Awaited::ForgottenHistory | Awaited::OldLedger)
+            );
         if is_waiting { Err(self.unavailable()) } else { Ok(()) }
     }
 

@@ -106,12 +106,12 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    /// The command that submits `request` with all the checks that the ledger's `version` has.
-    pub(crate) fn submit(mut request: StreamRequest, is_for_default: bool, version: u32) -> Self {
+    /// The command that submits `request` with all the checks that it needs.
+    pub(crate) fn submit(mut request: StreamRequest, is_for_default: bool) -> Self {
         match request.twin.take() {
-            Some(twin) if version >= 21 => Self::SubmitKeyed { request, is_for_default, twin },
-            _ if version >= 21 && is_for_default => Self::SubmitForDefault(request),
-            _ => Self::Submit(request),
+            Some(twin) => Self::SubmitKeyed { request, is_for_default, twin },
+            None if is_for_default => Self::SubmitForDefault(request),
+            None => Self::Submit(request),
         }
     }
 }

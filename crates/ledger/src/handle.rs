@@ -93,10 +93,6 @@ impl Ledger {
                 async move { timelines::begin_with_each_term(&local, &replica, boot_id).await },
             );
         }
-        tasks.spawn({
-            let (local, replica) = (local.clone(), replica.clone());
-            async move { crate::deferred::run(&local, &replica).await }
-        });
         tasks.spawn(track_serving(
             local.clone(),
             replica.status(),

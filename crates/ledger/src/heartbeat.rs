@@ -142,7 +142,7 @@ impl Heartbeater {
         }
         // This process may have started from an image, so nothing that it serves may add to an old timeline.
         if self.local.session().is_none() && self.settings.role != Role::Witness {
-            timelines::begin(&self.local, &self.replica, self.settings.seed).await?;
+            timelines::begin(&self.replica, self.settings.seed).await?;
         }
         Ok(())
     }

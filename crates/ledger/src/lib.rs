@@ -15,7 +15,6 @@ mod command;
 mod committed_tokens;
 mod controller;
 mod decision;
-mod deferred;
 mod first_tokens;
 mod handle;
 mod heartbeat;
@@ -61,5 +60,8 @@ pub use unreplicated::Unreplicated;
 /// ledger moves to it once every anchor can run it. `scripts/record-ledger` raises it.
 pub const VERSION: u32 = 22;
 
-/// The oldest version that this release can still run, beside anchors that have not been upgraded.
+/// The oldest version under which this release serves, beside anchors that have not been upgraded.
+pub const OLDEST_SERVED_VERSION: u32 = 21;
+
+/// The oldest version whose stored ledgers this release can open. It raises such a ledger before it serves.
 pub const OLDEST_VERSION: u32 = 20;

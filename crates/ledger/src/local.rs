@@ -18,7 +18,6 @@ use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::command::{Command, LoadedModel, ModelRefusal, Outcome, Session};
-use crate::deferred::Deferred;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -61,9 +60,6 @@ pub(crate) struct Local {
     pub has_joined: watch::Sender<bool>,
     /// Notified when streams may be waiting for the leader to give them owners.
     pub decision_needed: Notify,
-    pub deferred: Deferred,
-    /// Notified when a command is added to `deferred`.
-    pub has_deferred: Notify,
     /// To avoid deadlock, lock this before `state`.
     planner: Mutex<Planner>,
     state: Mutex<State>,
@@ -107,8 +103,6 @@ impl Local {
             revision,
             has_joined: watch::Sender::default(),
             decision_needed,
-            deferred: Deferred::default(),
-            has_deferred: Notify::new(),
             planner,
             state,
             session,
@@ -211,6 +205,7 @@ pub(crate) struct Applier(pub Arc<Local>);
 impl replication::Machine for Applier {
     const VERSION: u32 = crate::VERSION;
     const OLDEST_VERSION: u32 = crate::OLDEST_VERSION;
+    const OLDEST_SERVED_VERSION: u32 = crate::OLDEST_SERVED_VERSION;
 
     type Command = Command;
     type Outcome = Outcome;

@@ -145,6 +145,17 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn the_last_release_is_linked_to_and_the_one_before_it_is_refused() {
+        for (other, expected) in [(14..=15, Ok(15)), (14..=14, Err(14))] {
+            let (near, far) = duplex(64);
+            assert_eq!(tokio::join!(dial(near, VERSIONS), answer(far, other.clone())).0, expected);
+            let (near, far) = duplex(64);
+            assert_eq!(tokio::join!(dial(near, other), answer(far, VERSIONS)).1, expected);
+        }
+        assert!(Error::Version(14).to_string().contains("upgrade every server to 0.3 first"));
+    }
+
+    #[tokio::test]
     async fn a_program_from_before_the_ranges_is_recognised_and_is_told_a_later_version() {
         for (version, padding) in [(13, &PADDING[..]), (9, &[])] {
             for is_dialling in [false, true] {

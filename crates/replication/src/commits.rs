@@ -62,7 +62,7 @@ pub(crate) struct Commits {
     pub(crate) entries: Outline,
     /// As of the last of those.
     pub(crate) history: History,
-    /// An index by which the history had begun. Writes are counted only once every member is upgraded.
+    /// An index by which the history had begun. Writes are counted only once the ledger has been raised.
     counted_by: Option<u64>,
     /// The last entry that release 0.2 logged, until a later one is applied. That release did not record
     /// whether it was committed.
@@ -112,7 +112,7 @@ impl Commits {
     }
 
     /// Notes that the log has lost its entries from `index` on, and returns whether that changes this record.
-    /// Until writes are counted, the leader may run release 0.2, whose log is taken unchecked.
+    /// Until writes are counted, a leader of release 0.2 may have been followed without a check of its log.
     pub(crate) fn note_truncation(&mut self, index: u64) -> bool {
         let is_affected = !self.is_counted() && self.entries.last().index() >= Some(index);
         if is_affected {
@@ -136,9 +136,8 @@ impl Commits {
         self.counted_by.is_some()
     }
 
-    /// Whether the log has entries from release 0.2 that have been neither applied nor replaced. Such a
-    /// replica holds the ledger's version back. If it meets a ledger that has been raised all the same, its disk
-    /// is a copy that was put back, and all those entries count as committed.
+    /// Whether the log has entries from release 0.2 that have been neither applied nor replaced. If such
+    /// a replica meets a ledger that has been raised, all those entries count as committed.
     pub(crate) fn has_unrecorded_end(&self) -> bool {
         self.unrecorded_end.is_some()
     }

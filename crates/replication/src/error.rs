@@ -68,6 +68,15 @@ pub enum Error {
         /// This release's.
         supported: RangeInclusive<u32>,
     },
+    /// The ledger is too old for this release to serve from, and these members keep it so.
+    #[error(
+        "this release cannot run beside a ledger that still has version 20, that of release 0.2. The \
+         version is held back by {}. Go back to the release that this server had, and upgrade each of \
+         those to 0.3 or remove it. Or stop every server, and then start them all with this release; \
+         see docs/upgrading.md",
+        .0.join(" and ")
+    )]
+    Holdouts(Vec<String>),
     /// A lone replica's disk is corrupt. It is left as it is, since no other has what it holds.
     #[error(
         "the ledger on the disk is corrupt ({0}), and no other anchor has a copy; to go on \

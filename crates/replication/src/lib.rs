@@ -68,6 +68,7 @@ pub use storage::inspect_simulated::Replayed;
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
 pub use storage::{has_no_ledger, take_back_if_unfinished};
 pub use uptime::within_uptime;
+pub use versions::holdouts::check_other_members;
 
 /// The format of the files that a replica writes.
 pub const DISK_FORMAT: u32 = storage::FORMAT;

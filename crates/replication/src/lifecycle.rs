@@ -66,7 +66,7 @@ pub(crate) async fn start(
     }
     let pledges = Pledges::read(disk.clone()).await?;
     let (orders, ordered) = mpsc::channel(QUEUED_ORDERS);
-    let machine_versions = machine.versions();
+    let (machine_versions, oldest_served) = (machine.versions(), machine.oldest_served());
     let first = data.as_ref().map(|it| it.meta.last_membership.clone());
     for members in first.into_iter().chain([log.summary().members]) {
         versions::check(&machine_versions, members.membership())?;
@@ -93,6 +93,7 @@ pub(crate) async fn start(
         stored: stored.subscribe(),
         connections,
         machine_versions,
+        oldest_served,
         transfers: Default::default(),
         callers: Default::default(),
         hearing: Default::default(),
@@ -145,6 +146,7 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
         error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, startup) => Some(error),
         Err(error) = end_quarantine(&node) => Some(error),
+        error = versions::holdouts::watch(&node) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
     };

@@ -28,8 +28,11 @@ pub trait Machine: Send + 'static {
     /// The newest version that this release can run. It is raised whenever a command or a snapshot
     /// changes. A new ledger begins at it, and an older one moves to it once every member can.
     const VERSION: u32 = 0;
-    /// The oldest version that this release can still run, exactly as earlier releases did.
+    /// The oldest version whose log this release can still apply, exactly as earlier releases did.
     const OLDEST_VERSION: u32 = Self::VERSION;
+    /// The oldest version under which this release serves. An older ledger is raised to it first, even
+    /// if members are away.
+    const OLDEST_SERVED_VERSION: u32 = Self::OLDEST_VERSION;
 
     /// A change to the state.
     type Command: Portable + Clone;
@@ -148,6 +151,7 @@ pub(crate) type Decoder = fn(Encoded, u32) -> Result<FrozenState, Malformed>;
 /// not be generic.
 pub(crate) trait ErasedMachine: Send {
     fn versions(&self) -> RangeInclusive<u32>;
+    fn oldest_served(&self) -> u32;
     fn set_version(&mut self, version: u32);
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
@@ -163,6 +167,10 @@ pub(crate) trait ErasedMachine: Send {
 impl<M: Machine> ErasedMachine for M {
     fn versions(&self) -> RangeInclusive<u32> {
         M::OLDEST_VERSION..=M::VERSION
+    }
+
+    fn oldest_served(&self) -> u32 {
+        M::OLDEST_SERVED_VERSION
     }
 
     fn set_version(&mut self, version: u32) {

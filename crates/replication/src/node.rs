@@ -30,11 +30,13 @@ use crate::rpc::connections::Connections;
 use crate::rpc::messages::{Order, Report};
 use crate::storage::Log;
 use crate::storage::pledges::Pledges;
-use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft};
+use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft, versions};
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
     pub(crate) machine_versions: RangeInclusive<u32>,
+    /// See [`Machine::OLDEST_SERVED_VERSION`](crate::Machine::OLDEST_SERVED_VERSION).
+    pub(crate) oldest_served: u32,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
     /// What the disk holds, from when that has been worked out. It is closed when the replica rejoins.
@@ -115,6 +117,7 @@ impl Node {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
         self.log.commits().add_to(&mut extensions);
+        versions::report_oldest_served(self, &mut extensions);
         Report {
             id: self.settings.id,
             site: self.settings.site.clone(),

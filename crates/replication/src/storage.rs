@@ -110,6 +110,14 @@ pub fn has_no_ledger(disk: &dyn Disk) -> Result<bool, Error> {
     }
 }
 
+/// The version of the machine in a disk's log, if that can be read. Nothing is written to the disk.
+pub(crate) fn peek_at_version(disk: &dyn Disk) -> io::Result<Option<u32>> {
+    if !disk.list()?.iter().any(|name| name == log_file::NAME) {
+        return Ok(None);
+    }
+    Ok(LogFile::peek(disk)?.and_then(|contents| contents.version()))
+}
+
 type Found = (LogFile, Contents, Option<Vec<u8>>);
 
 /// Takes back the files that were set aside, unless the log that was to replace them is whole. A

@@ -3,7 +3,11 @@
 //! A release can run a range of versions. Every replica applies commands and encodes snapshots under
 //! the one that is in force, so releases can be swapped one replica at a time, and swapped back until
 //! it is raised. It is recorded in the membership, which the log, each snapshot and each report hold.
+//!
+//! A release may read older versions than it serves from. It commits nothing to such a ledger until it has
+//! raised it.
 
+pub(crate) mod holdouts;
 pub(crate) mod raise;
 
 use std::collections::BTreeMap;
@@ -12,9 +16,15 @@ use std::ops::RangeInclusive;
 use openraft::Membership;
 use protocol::AnchorId;
 
-use crate::Error;
 use crate::membership::policy::Member;
+use crate::node::Node;
 use crate::raft::SnapshotMeta;
+use crate::rpc::messages::Report;
+use crate::{Error, Extensions};
+
+/// The number of [`Machine::OLDEST_SERVED_VERSION`](crate::Machine::OLDEST_SERVED_VERSION) among the
+/// extensions of a report.
+const EXTENSION: u32 = 30;
 
 pub(crate) fn in_force(members: &Membership<AnchorId, Member>) -> u32 {
     members.nodes().map(|(_, member)| member.version).max().unwrap_or_default()
@@ -22,6 +32,20 @@ pub(crate) fn in_force(members: &Membership<AnchorId, Member>) -> u32 {
 
 pub(crate) fn of_snapshot(meta: &SnapshotMeta) -> u32 {
     in_force(meta.last_membership.membership())
+}
+
+/// Whether `members` belong to a ledger that must be raised before this release serves from it.
+pub(crate) fn is_too_old(node: &Node, members: &Membership<AnchorId, Member>) -> bool {
+    members.nodes().next().is_some() && in_force(members) < node.oldest_served
+}
+
+pub(crate) fn report_oldest_served(node: &Node, extensions: &mut Extensions) {
+    extensions.0.insert(EXTENSION, protocol::encode(&node.oldest_served));
+}
+
+/// A release that does not say serves from any ledger that it can read.
+fn oldest_served_by(report: &Report) -> u32 {
+    report.extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or(0)
 }
 
 /// The same members, with `version` in force.

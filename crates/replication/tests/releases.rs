@@ -61,12 +61,15 @@ impl Machine for First {
     }
 }
 
-/// A release that knows version 2, and those before it back to `OLDEST`.
-struct Later<const OLDEST: u32>(Seen);
+/// A release that reads the versions from `OLDEST` to `NEWEST`, and serves from `SERVED` on.
+struct Later<const OLDEST: u32, const SERVED: u32, const NEWEST: u32>(Seen);
 
-impl<const OLDEST: u32> Machine for Later<OLDEST> {
-    const VERSION: u32 = 2;
+impl<const OLDEST: u32, const SERVED: u32, const NEWEST: u32> Machine
+    for Later<OLDEST, SERVED, NEWEST>
+{
+    const VERSION: u32 = NEWEST;
     const OLDEST_VERSION: u32 = OLDEST;
+    const OLDEST_SERVED_VERSION: u32 = SERVED;
 
     type Command = u64;
     type Outcome = ();
@@ -114,6 +117,8 @@ enum Release {
     Second,
     /// It has dropped version 1.
     Third,
+    /// It reads version 1 but does not serve from it, and also knows version 3.
+    Raising,
 }
 
 #[derive(Default)]
@@ -184,8 +189,9 @@ impl Cluster {
                     let release = host.borrow().release;
                     let ended = match release {
                         Release::First => run(settings, First(seen), &host).await,
-                        Release::Second => run(settings, Later::<1>(seen), &host).await,
-                        Release::Third => run(settings, Later::<2>(seen), &host).await,
+                        Release::Second => run(settings, Later::<1, 1, 2>(seen), &host).await,
+                        Release::Third => run(settings, Later::<2, 2, 2>(seen), &host).await,
+                        Release::Raising => run(settings, Later::<1, 2, 3>(seen), &host).await,
                     };
                     host.borrow_mut().failure = ended.err();
                     Ok(())
@@ -313,4 +319,57 @@ fn a_release_that_cannot_run_the_version_in_force_says_so_and_changes_nothing() 
         cluster.assert_refuses(0, Release::First, &too_old);
         cluster.swap(0, Release::Second);
     }
+}
+
+/// Three voters of the first release, whose learner has stopped.
+fn without_the_learner() -> Cluster {
+    let mut cluster = Cluster::serving(4);
+    cluster.stop(3);
+    cluster
+}
+
+#[test]
+fn a_ledger_that_is_too_old_is_raised_without_an_absent_member_but_only_as_far_as_it_must_be() {
+    let mut cluster = without_the_learner();
+    (0..3).for_each(|anchor| cluster.stop(anchor));
+    let acknowledged = |it: &Cluster| it.hosts.iter().map(|it| it.borrow().acknowledged).sum();
+    let before: u64 = acknowledged(&cluster);
+    (0..3).for_each(|anchor| cluster.start(anchor, Release::Raising));
+    cluster.run(20 * COMPACT_EVERY);
+    assert_eq!(cluster.versions()[..3], [2; 3]);
+    let (since, Sums { sum, terms }) = (acknowledged(&cluster) - before, cluster.seen(0).0);
+    assert!(since > 0 && sum - terms >= before);
+    assert!(sum - terms <= before + 3, "it committed under the old version");
+
+    cluster.start(3, Release::Second);
+    cluster.all_commit();
+    assert_eq!(cluster.versions(), [2; 4]);
+    cluster.swap(3, Release::Raising);
+    assert_eq!(cluster.versions(), [3; 4]);
+}
+
+#[test]
+fn a_release_stays_away_from_one_that_serves_from_too_old_a_ledger_and_names_the_absent_member() {
+    let mut cluster = without_the_learner();
+    for anchor in 0..3 {
+        cluster.stop(anchor);
+        cluster.start(anchor, Release::Second);
+    }
+    cluster.run(4 * COMPACT_EVERY);
+    cluster.stop(0);
+    let acknowledged = cluster.hosts[0].borrow().acknowledged;
+    cluster.start(0, Release::Raising);
+    cluster.run(4 * COMPACT_EVERY);
+    let holdouts = Error::Holdouts(vec!["anchor-3 at anchor-3:1".into()]);
+    assert_eq!(cluster.hosts[0].borrow().failure, Some(holdouts));
+    assert_eq!(cluster.hosts[0].borrow().acknowledged, acknowledged);
+    assert_eq!(cluster.versions()[1..3], [1; 2]);
+}
+
+#[test]
+fn the_last_member_of_the_oldest_release_may_skip_the_one_between() {
+    let mut cluster = Cluster::serving(3);
+    (0..2).for_each(|anchor| cluster.swap(anchor, Release::Second));
+    cluster.swap(2, Release::Raising);
+    assert_eq!(cluster.versions(), [2; 3]);
 }

@@ -13,12 +13,12 @@ use std::time::{Duration, SystemTime};
 use anchor::{Anchor, Voter, VoterSettings};
 use anyhow::{Context, Result, ensure};
 use cli::{scraping, stop};
-use link::Tcp;
+use link::{Links, Tcp};
 use prometheus_client::registry::Registry;
-use protocol::ClusterId;
+use protocol::{AnchorId, ClusterId};
 use replication::Folder;
 use secrets::Role;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 pub(crate) use self::flags::Flags;
 
@@ -30,6 +30,7 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         flags.find_models()?;
         return try_model(&flags);
     }
+    flags.check_other_members()?;
     if flags.has_model() {
         let given = flags.choice.model.clone();
         flags.resolve_models()?;
@@ -142,6 +143,25 @@ async fn run_voter(flags: Flags) -> Result<()> {
 }
 
 impl Flags {
+    /// Refuses to start beside a ledger that is too old for this release, before anything is written.
+    fn check_other_members(&self) -> Result<()> {
+        let secrets = secrets::Folder::at(&self.secrets);
+        // The start itself says what is wrong with the folder.
+        let Ok(identity) = secrets.identity(Role::Anchor) else { return Ok(()) };
+        let (id, links) = (AnchorId(self.id), Links::new(Arc::new(Tcp), identity));
+        let given = self.anchors.iter().map(|(_, address)| address).chain(&self.join).cloned();
+        let own = self.anchors.iter().filter(|it| it.0 == id).map(|it| &it.1).chain(&self.address);
+        let own = Vec::from_iter(own);
+        let others = given.chain(secrets.anchors()).filter(|address| !own.contains(&address));
+        let (oldest, disk) = (ledger::OLDEST_SERVED_VERSION, Arc::new(Folder::new(&self.data)));
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let checked =
+            runtime.block_on(replication::check_other_members(id, others, oldest, &links, disk));
+        // The lookup of a name may still be under way.
+        runtime.shutdown_background();
+        Ok(checked?)
+    }
+
     /// Only a revocation needs this key, so the anchor serves without it.
     fn load_server_key(&self, identity: &link::Identity) {
         if let Err(error) = secrets::load_server_key(&self.data, identity) {

@@ -76,30 +76,13 @@ fn a_cell_that_served_on_its_own_is_read_at_whichever_step_the_directory_crashes
     }
 }
 
-/// A directory of version 20 that has just enrolled the first cell, and is some round trips from having read it.
-fn enrolled_in_mid_upgrade() -> Service {
+/// Version 20 cannot record that a cell has yet to be read, so the directory is raised before it enrols one.
+#[test]
+fn a_directory_of_version_20_reads_a_cell_although_it_crashes_after_enrolling_it() {
     let mut service = with_first_cell_on_its_own(Service::apart_in_mid_upgrade());
     slow_the_links_to_the_first_cell(&service);
     service.restart(nodes(DIRECTORY));
     service.run(until_enrolled());
-    service
-}
-
-#[test]
-fn a_directory_in_mid_upgrade_reads_a_cell_that_served_on_its_own() {
-    let mut service = enrolled_in_mid_upgrade();
-    service.run(until_the_keys_are_sent());
-    service.run(assert_that_the_chat_is_on_record());
-    // From version 21, the reading would make this chat go on as private.
-    let level = service.run(route(1, 1, None)).chat_privacy;
-    assert_eq!(level, Some(Privacy::Trusted), "the ledger's version rose");
-}
-
-/// Bug 1105. Version 20 cannot record that the cell has yet to be read.
-#[test]
-#[should_panic(expected = "the cell was not read")]
-fn a_directory_in_mid_upgrade_reads_a_cell_although_it_crashes_after_enrolling_it() {
-    let mut service = enrolled_in_mid_upgrade();
     service.cut_power(nodes(DIRECTORY));
     service.restart(nodes(DIRECTORY));
     service.run(until_the_keys_are_sent());

@@ -10,7 +10,6 @@ mod forgetting;
 mod leases;
 mod lost_changes;
 mod lost_enrolment;
-mod mixed_releases;
 mod model_names;
 mod one_key;
 mod orders;

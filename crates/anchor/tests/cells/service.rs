@@ -56,7 +56,7 @@ pub(crate) struct Setup {
     /// An anchor that is restarted has that other model, under the name of its first.
     pub restarts_with_other_weights: bool,
     /// The directory is founded at ledger version 20. A restart upgrades its first two nodes. The third
-    /// then stays down, and so holds the version back.
+    /// then stays down, and so holds the version at 21.
     pub has_old_directory: bool,
     pub adjust: Option<Adjust>,
 }
@@ -114,7 +114,7 @@ impl Service {
         Self { sim, setup, disks, clients: 0 }
     }
 
-    /// As `apart`, but the directory is in mid-upgrade, and its ledger keeps version 20.
+    /// As `apart`, but the directory is in mid-upgrade, and was founded at ledger version 20.
     pub(crate) fn apart_in_mid_upgrade() -> Self {
         let mut service = Self::with(Setup { has_old_directory: true, ..Setup::default() });
         service.run(async { sleep(FOUNDING).await });

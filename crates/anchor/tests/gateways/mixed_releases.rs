@@ -1,4 +1,4 @@
-//! A recovery while a member that is away has yet to be upgraded, and so holds the ledger's version back.
+//! Recoveries while a member that is away has yet to be upgraded, and so holds the ledger at version 21.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -142,10 +142,10 @@ fn privacy_of(sim: &mut turmoil::Sim, turn: OpenStream) -> Privacy {
 }
 
 #[test]
-fn continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous_release() {
+fn continued_chats_stay_private_after_a_recovery_whichever_release_founded_the_ledger() {
     assert_eq!(privacy_after_a_recovery::<{ ledger::VERSION }>(), Privacy::Private);
-    let privacy = privacy_after_a_recovery::<20>();
-    assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
+    assert_eq!(privacy_after_a_recovery::<21>(), Privacy::Private);
+    assert_eq!(privacy_after_a_recovery::<20>(), Privacy::Private);
 }
 
 /// Returns once `anchor` has told a new gateway something that `is_awaited`.
@@ -156,75 +156,42 @@ async fn until_told(anchor: u32, is_awaited: impl Fn(ToGateway) -> bool) {
     timeout(Duration::from_secs(20), told).await.expect("gateways are told");
 }
 
-#[test]
-fn a_revocation_that_is_declined_under_the_previous_version_is_announced_at_once_and_recorded_later()
- {
-    let (mut sim, _disks) = partly_upgraded::<20>();
-    let key = opening(0).caller;
-    sim.client("operator", async move {
-        Gateway::served_by(0).await;
-        let answer = Withdrawals { declined: [key].into(), ..Withdrawals::default() };
-        repeat(&links(), &address(0), &answer).await.unwrap();
-        until_told(0, |it| it == ToGateway::Declined([key].into())).await;
-        Ok(())
-    });
-    sim.run().unwrap();
-    sim.bounce(host(2));
-    sim.client("gateway", async move {
-        until_told(1, |it| matches!(it, ToGateway::History(it) if it.has_declined(key))).await;
-        Ok(())
-    });
-    sim.run().unwrap();
-}
-
-fn after_a_loss_is_accepted_under_the_previous_version() -> turmoil::Sim<'static> {
-    let (mut sim, _disks) = partly_upgraded::<20>();
+/// Has an operator give an order through anchor 0, which then restarts. The third anchor never returns.
+fn assert_outlasts_a_restart<const NEWEST: u32>(
+    order: impl Future<Output = ()> + 'static,
+    is_recorded: fn(&History) -> bool,
+) {
+    let (mut sim, _disks) = partly_upgraded::<NEWEST>();
     sim.client("operator", async {
         Gateway::served_by(0).await;
-        accept_loss(&links(), &address(0)).await.unwrap();
+        order.await;
         Ok(())
     });
     sim.run().unwrap();
-    sim
-}
-
-#[test]
-fn a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises() {
-    let mut sim = after_a_loss_is_accepted_under_the_previous_version();
-    sim.bounce(host(2));
-    sim.client("gateway", async {
-        let is_accepted = |it| matches!(it, ToGateway::History(it) if it.acceptances().count() > 0);
-        until_told(1, is_accepted).await;
-        Ok(())
-    });
-    sim.run().unwrap();
-}
-
-/// Bug 1053. A gateway that has seen later writes refuses the ledger until it hears of an acceptance.
-#[test]
-#[should_panic(expected = "the restart made the anchor forget the acceptance")]
-fn a_loss_that_is_accepted_under_the_previous_version_is_announced_although_its_anchor_restarts() {
-    let mut sim = after_a_loss_is_accepted_under_the_previous_version();
-    [0, 2].into_iter().for_each(|id| sim.bounce(host(id)));
-    let is_announced = Rc::new(Cell::new(false));
-    let slot = is_announced.clone();
+    sim.bounce(host(0));
     sim.client("gateway", async move {
-        Gateway::served_by(0).await;
-        let (_requests, mut news) =
-            links().dial(&address(1), Purpose::Gateway).await?.split::<(), ToGateway>();
-        let mut history = History::default();
-        let announced = timeout(Duration::from_secs(20), async {
-            while history.acceptances().count() == 0 {
-                if let ToGateway::History(latest) = news.recv().await.unwrap() {
-                    history = latest;
-                }
-            }
-        })
-        .await;
-        assert_ne!(history, History::default(), "the version never rose");
-        slot.set(announced.is_ok());
+        until_told(1, |it| matches!(it, ToGateway::History(it) if is_recorded(&it))).await;
         Ok(())
     });
     sim.run().unwrap();
-    assert!(is_announced.get(), "the restart made the anchor forget the acceptance");
+}
+
+#[test]
+fn a_declined_revocation_is_recorded_although_a_member_of_an_earlier_release_is_away() {
+    let decline = async || {
+        let declined = [opening(0).caller].into();
+        let answer = Withdrawals { declined, ..Withdrawals::default() };
+        repeat(&links(), &address(0), &answer).await.unwrap();
+    };
+    let is_recorded = |history: &History| history.has_declined(opening(0).caller);
+    assert_outlasts_a_restart::<20>(decline(), is_recorded);
+    assert_outlasts_a_restart::<21>(decline(), is_recorded);
+}
+
+#[test]
+fn an_accepted_loss_is_recorded_although_a_member_of_an_earlier_release_is_away() {
+    let accept = async || accept_loss(&links(), &address(0)).await.unwrap();
+    let is_recorded = |history: &History| history.acceptances().count() > 0;
+    assert_outlasts_a_restart::<20>(accept(), is_recorded);
+    assert_outlasts_a_restart::<21>(accept(), is_recorded);
 }

@@ -55,29 +55,3 @@ test("the dashboard needs none of the other gateway's files", async (t) => {
   await page.getByRole("heading", { name: "anchor-0" }).waitFor();
   await page.locator(".uplot").first().waitFor({ state: "attached" });
 });
-
-test("the dashboard shows daily totals that come from release 0.2.0", async (t) => {
-  const page = await newPage(t, browser);
-  await changeAnswer(page, "/operator/usage", (report) => {
-    delete report.forgotten;
-    report.missing = ["cell-1"];
-  });
-  await signIn(page);
-  await page.getByText("no answer came from cell-1").waitFor();
-});
-
-test("the dashboard revokes a key that release 0.2.0 has listed", async (t) => {
-  const body = JSON.stringify({ name: "kiosk", kind: "api-key" });
-  const added = await call("/operator/keys", cluster.operator_key, { method: "POST", body });
-  const { secret } = await added.json();
-  const page = await newPage(t, browser);
-  await changeAnswer(page, "/operator/status", ({ keys }) => keys.forEach((key) => delete key.id));
-  await signIn(page);
-  await page.getByRole("button", { name: "Revoke kiosk" }).click();
-  const [answer] = await Promise.all([
-    page.waitForResponse((it) => it.request().method() === "DELETE"),
-    page.getByRole("button", { name: "Revoke", exact: true }).click(),
-  ]);
-  assert.equal(answer.status(), 204);
-  assert.equal((await call("/v1/models", secret)).status, 401);
-});

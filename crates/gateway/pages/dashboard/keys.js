@@ -126,9 +126,9 @@ onSubmit("add", async () => {
 });
 
 // The name goes in the query, because a browser would take "." or ".." out of a path.
-// The id spares a later key of the same name. A gateway of release 0.2.0 lists none.
+// The id spares a later key of the same name.
 onSubmit("revoke", () => {
   const { name, id } = revoking.dataset;
-  return submit(revoking, "DELETE", `keys?${new URLSearchParams(id ? { name, id } : { name })}`);
+  return submit(revoking, "DELETE", `keys?${new URLSearchParams({ name, id })}`);
 });
 added.addEventListener("close", () => (byId("secret").value = ""));

@@ -7,7 +7,7 @@ import { count, row, words } from "./format.js";
 import { shown } from "./keys.js";
 
 /** @typedef {{ period: string, name?: string } & Record<string, any>} Row */
-/** @typedef {{ by: string | null, rows: Row[], total: Row, missing: string[], forgotten?: string[], time_zones: string[] }} Report */
+/** @typedef {{ by: string | null, rows: Row[], total: Row, missing: string[], forgotten: string[], time_zones: string[] }} Report */
 
 const REFRESH_EVERY_MS = 60_000;
 const RETRY_AFTER_MS = 15_000;
@@ -39,7 +39,7 @@ const heading = (className, text) =>
   Object.assign(element("th", className, text), { scope: "col" });
 
 /** @param {Report} report */
-function draw({ by, rows, total, missing, forgotten = [], time_zones }) {
+function draw({ by, rows, total, missing, forgotten, time_zones }) {
   const columns = Object.entries({
     ...(by !== "branch" && OF_CALLERS),
     ...(by !== "key" && OF_TERMINALS),

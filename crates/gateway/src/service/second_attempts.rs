@@ -2,7 +2,6 @@
 //!
 //! That cell may return with the first attempt, and deleting a response must erase that too. So a response's
 //! number says which cell that was. Its low 32 bits are a digest of the rest, plus one more than that cell's number.
-//! A longer id could not be read by the gateways of release 0.2.
 
 use protocol::{CallerId, CellId, StreamId, digest};
 

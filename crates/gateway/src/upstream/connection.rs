@@ -57,8 +57,6 @@ pub(super) struct AnchorConnection {
     /// Its anchor says that it serves, but from a ledger that lacks, or may lack, writes which this gateway
     /// has seen. This is what to tell the operator.
     pub(super) loss: Option<Awaited>,
-    /// No write had been counted when its anchor told of that history, so it may only be slow to count them.
-    pub(super) predates_writes: bool,
     /// The revocations that its anchor was last told that it lacks.
     pub(super) reported_revocations: Vec<Grant>,
     /// The keys whose revocations an operator has declined through its anchor, besides those in `history`.

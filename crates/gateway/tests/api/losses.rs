@@ -89,28 +89,30 @@ async fn a_ledger_that_an_order_has_put_in_place_is_followed_although_it_lacks_w
     assert_eq!(health(&rig).await, 200);
 }
 
-/// Anchors of the previous release tell of no history, and beside one of those the others have an empty one.
+/// Anchors of release 0.3 serve under ledger version 20, and tell of an empty history.
 #[tokio::test(start_paused = true)]
-async fn a_rollback_to_before_the_upgrade_is_noticed() {
+async fn nothing_is_served_from_a_ledger_of_version_20_until_it_is_raised() {
     let rig = Rig::start().await;
+    assert_eq!(serve_from(&rig, &History::default()).await, 503);
+    for path in ["/health", "/v1/models", "/v1/responses/resp_1"] {
+        assert!(rig.get(path).await.json().await.to_string().contains("docs/upgrading.md"));
+    }
     rig.say(0, ToGateway::History(continued(&History::default(), 1, 5)));
     settle().await;
-    rig.set_serving(0, false);
-    assert_eq!(health(&rig).await, 503);
-    let mut image = History::default();
-    assert_eq!(serve_from(&rig, &image).await, 503);
-    image.begin_timeline(2, true);
-    assert_eq!(serve_from(&rig, &image).await, 200);
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 1);
 }
 
 #[tokio::test(start_paused = true)]
-async fn anchors_that_finish_an_upgrade_a_moment_after_the_first_are_not_taken_for_old_copies() {
+async fn a_rollback_to_before_the_upgrade_is_noticed() {
     let rig = Rig::start().await;
-    assert_eq!(serve_from(&rig, &History::default()).await, 200);
-    rig.say(0, ToGateway::History(continued(&History::default(), 1, 5)));
-    settle().await;
-    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 3);
-    assert_eq!(serve_from(&rig, &History::default()).await, 503);
+    assert_eq!(serve_from(&rig, &continued(&History::default(), 1, 5)).await, 200);
+    let mut image = History::default();
+    for _ in 0..2 {
+        assert_eq!(serve_from(&rig, &image).await, 503);
+        image.begin_timeline(2, false);
+    }
+    image.begin_timeline(2, true);
+    assert_eq!(serve_from(&rig, &image).await, 200);
 }
 
 /// Has anchor 0 serve a ledger that has replaced the first.

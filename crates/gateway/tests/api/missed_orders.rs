@@ -113,32 +113,6 @@ async fn an_anchor_that_awaits_a_second_recovery_hears_of_a_revocation_which_the
     assert!(rig.all_heard().await.contains(&(2, FromGateway::Revocations(vec![key().revoked()]))));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_revocation_that_a_recovery_lacks_holds_beside_a_member_of_the_previous_release() {
-    let rig = Rig::start().await;
-    assert_eq!(Ledger::default().serve(&rig, 3, &key().revoked()).await, 401);
-    let recovered = Ledger { generation: 1, replaced: vec![0], history: History::default() };
-    assert_eq!(recovered.serve(&rig, 3, &key()).await, 401, "the revoked key works again");
-}
-
-/// The gateway reports the revocation in every case. That does not show that the operator was asked about it.
-#[tokio::test(start_paused = true)]
-async fn during_an_upgrade_a_carried_revocation_ends_only_if_a_serving_anchor_says_that_it_is_declined()
- {
-    let other = Grant::new("desk", Kind::ApiKey, KeyLimits::default(), "other-key");
-    for (anchor, declined, expected) in [(0, key(), 200), (0, other, 401), (2, key(), 401)] {
-        let mut rig = Rig::start().await;
-        assert_eq!(Ledger::default().serve(&rig, 3, &key().revoked()).await, 401);
-        let recovered = Ledger { generation: 1, replaced: vec![0], history: History::default() };
-        assert_eq!(recovered.serve(&rig, 2, &key()).await, 401);
-        let report = FromGateway::Revocations(vec![key().revoked()]);
-        assert!(rig.all_heard().await.contains(&(0, report)));
-        rig.say(anchor, ToGateway::Declined([declined.caller()].into()));
-        settle().await;
-        assert_eq!(rig.get("/v1/models").await.status, expected, "{} at {anchor}", declined.name);
-    }
-}
-
 /// Revokes the key in the ledger `revoking`, and rolls the anchors back to `image`. Returns what the gateway
 /// has last reported to the first anchor. Each report replaces the one before, so `choose` reads only that.
 async fn reported_after_a_rollback(revoking: Ledger, image: Ledger) -> Vec<Grant> {
@@ -161,12 +135,10 @@ async fn a_gateway_reports_a_revocation_that_a_rollback_lost() {
     assert_eq!(reported, [key().revoked()]);
 }
 
-/// Bug 1102. Version 20 of the ledger counts no writes, so the image has the same id and history as the later copy.
+/// Version 20 of the ledger counts no writes, so a gateway that served from it could not notice a rollback.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "`choose` would not hear of the revocation")]
-async fn during_an_upgrade_a_gateway_reports_a_revocation_that_a_rollback_lost() {
-    let reported = reported_after_a_rollback(Ledger::default(), Ledger::default()).await;
-    assert_eq!(reported, [key().revoked()], "`choose` would not hear of the revocation");
+async fn no_key_works_on_a_ledger_that_counts_no_writes() {
+    assert_eq!(Ledger::default().serve(&Rig::start().await, 3, &key()).await, 503);
 }
 
 /// Has an operator decline a revocation of `declined`. The key is then revoked, and a second rollback loses that.

@@ -193,29 +193,7 @@ async fn a_page_links_to_no_script_or_style_sheet() {
     }
 }
 
-/// Asks for a module as a page of 0.2.0 does, and follows redirects. Returns how many, and the last status.
-async fn fetch_old_module(rig: &Rig) -> (usize, u16) {
-    let (mut query, mut redirects) = (String::new(), 0);
-    loop {
-        let response = rig.get(&format!("/assets/chat/chat.js{query}")).await;
-        assert_eq!(response.headers["cache-control"], "no-store");
-        if response.status != 307 || redirects > 20 {
-            return (redirects, response.status);
-        }
-        assert_eq!(response.headers["connection"], "close");
-        query = response.headers["location"].to_str().unwrap().into();
-        redirects += 1;
-    }
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_page_of_the_previous_release_is_sent_back_to_the_balancer_and_gets_no_newer_file() {
-    assert_eq!(fetch_old_module(&Rig::start().await).await, (19, 404));
-}
-
-/// What is left of bug 1059.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the page stays blank")]
-async fn a_page_of_the_previous_release_loads_although_only_upgraded_gateways_are_asked() {
-    assert_eq!(fetch_old_module(&Rig::start().await).await.1, 200, "the page stays blank");
+async fn a_module_that_a_page_of_release_0_2_asks_for_is_not_found() {
+    assert_eq!(Rig::start().await.get("/assets/chat/chat.js").await.status, 404);
 }

@@ -62,8 +62,7 @@ impl Ledger {
     /// The forgotten cells on whose account this replica refuses idempotency keys that have no claim.
     pub fn lost_keys(&self) -> LostKeys {
         let state = self.local.state();
-        let directory = state.directory().filter(|_| state.version() >= 21);
-        LostKeys(directory.iter().flat_map(|it| it.cells_with_lost_claims()).collect())
+        LostKeys(state.directory().iter().flat_map(|it| it.cells_with_lost_claims()).collect())
     }
 
     /// Whether this replica has all the records of the service, so that gateways can be answered.
@@ -83,7 +82,7 @@ impl Ledger {
         let nonce = u32::from_le_bytes(digest("draftmesh generation", &(self.boot_id(), date)));
         let replaced = self.replica.replaced();
         let command = Command::ChangeDirectory(DirectoryCommand::AcceptLoss { nonce, replaced });
-        self.commit_or_defer(command).await.or(Err(CellsError::Unavailable))
+        self.try_commit(command).await.map(drop).ok_or(CellsError::Unavailable)
     }
 
     /// The model that the directory lets a cell serve, if it has recorded one, and the cells to which it must

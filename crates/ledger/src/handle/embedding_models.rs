@@ -13,13 +13,12 @@ impl Ledger {
         self.settings.restored_embedding_models.clone().into_iter().chain(recorded).collect()
     }
 
-    /// Records `digest` unless `name` has one, and returns the one that it has. `None` while the
-    /// version that is in force keeps no such record.
+    /// Records `digest` unless `name` has one, and returns the one that it has.
     pub async fn record_embedding_model(
         &self,
         name: String,
         digest: [u8; 32],
-    ) -> Result<Option<[u8; 32]>, Refusal> {
+    ) -> Result<[u8; 32], Refusal> {
         if !self.has_joined() {
             return Err(Refusal::Unavailable);
         }
@@ -27,12 +26,9 @@ impl Ledger {
         let recorded = || self.local.state().embedding_models().digest(&name);
         if recorded().is_none() {
             self.catch_up().await?;
-            if self.local.state().version() < 21 {
-                return Ok(None);
-            }
             let digest = *self.settings.restored_embedding_models.get(&name).unwrap_or(&digest);
             self.try_commit(Command::RecordEmbeddingModel(name.clone(), digest)).await;
         }
-        recorded().map(Some).ok_or(Refusal::Unavailable)
+        recorded().ok_or(Refusal::Unavailable)
     }
 }

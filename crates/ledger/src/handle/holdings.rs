@@ -12,15 +12,13 @@ use protocol::serving::{Refusal, StreamAction};
 use protocol::{AccountId, CallerId, StreamId};
 use replication::Preview;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
-use super::{Ledger, REQUEST_TIMEOUT};
+use super::Ledger;
 use crate::command::{Command, Outcome};
 use crate::local::Applier;
-use crate::lost_chats::{self, NOTE_IN_VERSION_20};
+use crate::lost_chats::NOTE_IN_VERSION_20;
 use crate::placement::Tombstones;
 use crate::state::State;
-use crate::{Role, deferred};
 
 /// The most replies in one message, which then takes about 6 MB.
 const REPLIES_PER_MESSAGE: usize = 200_000;
@@ -36,13 +34,7 @@ impl Ledger {
     /// Records that an operator accepts this ledger as it is, so that gateways which have seen more serve from it.
     pub async fn accept_loss(&self) -> Result<(), Refusal> {
         let begin = Command::BeginTimeline { boot_id: self.boot_id(), accepts_loss: true };
-        self.commit_or_defer(begin).await
-    }
-
-    /// See [`deferred`].
-    pub(super) async fn commit_or_defer(&self, command: Command) -> Result<(), Refusal> {
-        let commit = deferred::commit(&self.local, &self.replica, command);
-        timeout(REQUEST_TIMEOUT, commit).await.ok().and_then(Result::ok).ok_or(Refusal::Unavailable)
+        self.try_commit(begin).await.map(drop).ok_or(Refusal::Unavailable)
     }
 
     /// Notes the revocations that a gateway knows of, until the caller drops them.
@@ -86,24 +78,14 @@ impl Ledger {
             commit(Command::Import(import)).await?;
             self.until_exported().await;
         }
-        if !private_chats.is_empty() && (self.version() >= 21 || self.role() == Role::Directory) {
-            self.commit_or_defer(Command::KeepPrivate(private_chats)).await?;
-        } else if !private_chats.is_empty() {
-            commit(lost_chats::note(self.version())).await?;
+        if !private_chats.is_empty() {
+            commit(Command::KeepPrivate(private_chats)).await?;
         }
         if !declined.is_empty() {
-            self.decline_revocations(declined).await?;
+            commit(Command::DeclineRevocations(declined)).await?;
         }
         let erasures = erased.into_iter().map(|(id, account)| self.erase_again(id, account));
         try_join_all(erasures).await.map(drop)
-    }
-
-    /// Version 20 cannot record this, so until the upgrade gateways have to hear it from this anchor.
-    async fn decline_revocations(&self, keys: BTreeSet<CallerId>) -> Result<(), Refusal> {
-        if self.version() < 21 {
-            self.local.declined_revocations.send_modify(|all| all.extend(&keys));
-        }
-        self.commit_or_defer(Command::DeclineRevocations(keys)).await
     }
 
     /// The keys whose revocations an operator has declined through this anchor, and that the history may lack.

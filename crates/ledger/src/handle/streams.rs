@@ -70,7 +70,7 @@ impl Ledger {
             self.catch_up().await?;
             standing = self.standing_of(&request, is_for_default);
         }
-        let command = |request| Command::submit(request, is_for_default, self.version());
+        let command = |request| Command::submit(request, is_for_default);
         match standing? {
             Standing::Repeat(choices) => Ok(choices),
             Standing::Pending => self.await_decision(lookup).await,

@@ -13,8 +13,6 @@ use super::Plan;
 use crate::decision::Decision;
 use crate::state::{Running, State};
 
-/// The ledger version that added [`Decision::Preempt`].
-const FIRST_VERSION: u32 = 21;
 /// An orphan waits this long for a stream to end by itself, since every turn costs a prefill.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
@@ -48,7 +46,7 @@ pub(super) fn overdue_wait(state: &State, orphan: &Running) -> Option<Duration> 
     let wait = orphan.waited(state.now());
     // After an outage, the other anchors may be about to return.
     let served = state.now() - state.anchors().last_outage();
-    (state.version() >= FIRST_VERSION && wait.min(served) >= LONGEST_WAIT).then_some(wait)
+    (wait.min(served) >= LONGEST_WAIT).then_some(wait)
 }
 
 impl<'a> Plan<'a> {

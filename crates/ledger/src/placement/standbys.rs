@@ -69,15 +69,14 @@ impl Plan<'_> {
     /// copies that an anchor gets from all owners count too. Otherwise every owner would pick the emptiest
     /// anchor, whose traffic would then grow with the size of the cluster.
     ///
-    /// An anchor that is alone on its site gets a standby on another, from ledger version 21. An earlier
-    /// release would send KV blocks there.
+    /// An anchor that is alone on its site gets a standby on another.
     fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
         let received = |standby| -> u64 {
             self.loads.anchors.values().filter_map(|it| it.copies.get(&standby)).sum()
         };
         let is_far = |id| are_apart(self.state, id, owner);
         // The streams of an anchor that is draining are about to be prefilled by their new owners.
-        let may_be_far = self.state.version() >= 21 && self.loads.anchors[&owner].available;
+        let may_be_far = self.loads.anchors[&owner].available;
         let is_allowed = |&id: &AnchorId| id != owner && (may_be_far || !is_far(id));
         let others = self.loads.available().map(|(id, _)| id).filter(is_allowed);
         others.min_by_key(|&id| (is_far(id), self.burden(owner, id) + received(id) / 2))

@@ -135,7 +135,7 @@ impl Cluster {
         let routed = OpenStream { routing: under_claim(3), ..opening(903) };
         self.apply(Command::SubmitForDefault(request(&routed)));
         let second = request(&OpenStream { routing: under_claim(4), ..opening(904) });
-        self.apply(Command::submit(second.with_twin(Some(StreamId(902))), false, crate::VERSION));
+        self.apply(Command::submit(second.with_twin(Some(StreamId(902))), false));
         let copies =
             CellUpdate::KeepClaims(vec![(StreamId(905), SECOND_CELL, AccountId(0))], SECOND);
         self.apply(Command::UpdateCell(GENERATION, copies));

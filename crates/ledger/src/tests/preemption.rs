@@ -55,15 +55,3 @@ fn however_far_the_caches_shrink_no_stream_waits_90_s_and_none_is_overfilled() {
         }
     }
 }
-
-#[test]
-fn no_stream_is_preempted_while_an_anchor_may_be_of_the_earlier_release() {
-    let mut cluster = shrunken(8_192, 20);
-    cluster.state.set_version(20);
-    for _ in 0..60 {
-        cluster.run(SECOND, &[0, 1, 2]);
-        cluster.advance(false);
-    }
-    let orphans = || cluster.state.streams().orphans();
-    assert!(orphans().count() > 100 && orphans().all(|stream| stream.reply.is_empty()));
-}

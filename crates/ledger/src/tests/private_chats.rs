@@ -191,15 +191,6 @@ fn a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_i
 }
 
 #[test]
-#[should_panic(expected = "the private chat went on as open")]
-fn a_later_turn_stays_private_although_an_anchor_of_the_previous_release_submits_it() {
-    let mut cluster = recovered_under_version_20();
-    cluster.open(&next_turn(0, 1)).unwrap();
-    let privacy = cluster.act(1, StreamAction::Find).unwrap().privacy.applied();
-    assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
-}
-
-#[test]
 fn a_stream_keeps_the_services_level_for_any_owner_and_leaves_no_record_of_it() {
     let set_level = |cluster: &mut Cluster, level| {
         let choice = protocol::AccessChoice { privacy: Some(level), weights: None };

@@ -136,22 +136,16 @@ fn an_anchor_owes_fewer_peers_to_another_site_than_to_its_own() {
 }
 
 #[test]
-fn a_standby_is_on_another_site_only_while_its_owner_has_no_neighbour_and_every_anchor_is_upgraded()
-{
-    for version in [20, 21] {
-        let mut cluster = Cluster::on_sites("aabbcc");
-        cluster.state.set_version(version);
-        cluster.open_many(0, 0..60);
-        let standbys = |cluster: &Cluster| {
-            BTreeSet::from_iter(
-                cluster.state.streams_of(AnchorId(0)).map(|it| it.1.placement.standby),
-            )
-        };
-        cluster.crash(1);
-        cluster.run(TICK, &[0, 2, 3, 4, 5]);
-        assert!(standbys(&cluster).iter().all(|it| it.is_some() == (version == 21)), "{version}");
-        cluster.apply(Command::Join(Join { site: "a".parse().unwrap(), ..join(1) }));
-        cluster.run(TICK, &ALL[..6]);
-        assert_eq!(standbys(&cluster), [Some(AnchorId(1))].into());
-    }
+fn a_standby_is_on_another_site_only_while_its_owner_has_no_neighbour() {
+    let mut cluster = Cluster::on_sites("aabbcc");
+    cluster.open_many(0, 0..60);
+    let standbys = |cluster: &Cluster| {
+        BTreeSet::from_iter(cluster.state.streams_of(AnchorId(0)).map(|it| it.1.placement.standby))
+    };
+    cluster.crash(1);
+    cluster.run(TICK, &[0, 2, 3, 4, 5]);
+    assert!(standbys(&cluster).iter().all(Option::is_some));
+    cluster.apply(Command::Join(Join { site: "a".parse().unwrap(), ..join(1) }));
+    cluster.run(TICK, &ALL[..6]);
+    assert_eq!(standbys(&cluster), [Some(AnchorId(1))].into());
 }

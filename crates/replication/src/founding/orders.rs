@@ -139,7 +139,7 @@ async fn begin(node: &Node, founding: Founding) -> Result<(), Error> {
     let Founding { ancestry, members, command, .. } = founding;
     let (own, ballot) = (node.log.summary(), ancestry.start.leader_id);
     let version = match own.last {
-        Some(_) => versions::in_force(own.members.membership()),
+        Some(_) => versions::in_force(own.members.membership()).max(node.oldest_served),
         None => *node.machine_versions.end(),
     };
     let members = versions::stamped(&members, version);

@@ -56,16 +56,6 @@ impl Rivalry {
         extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or_default()
     }
 
-    /// A replica of release 0.2 does not start beside a rival that serves, but once it serves it stops for none.
-    /// So its ledger counts as having served from when it is first seen to.
-    fn reported_by(&self, other: &Report) -> Self {
-        let was_seen = self.obstacles.iter().any(|it| it.holder == other.id);
-        match other.extensions.0.contains_key(&EXTENSION) {
-            true => Self::read(&other.extensions),
-            false => Self { has_served: other.serving || was_seen, ..Self::default() },
-        }
-    }
-
     pub(crate) fn added_to(&self, mut extensions: Extensions) -> Extensions {
         extensions.0.insert(EXTENSION, protocol::encode(self));
         extensions
@@ -83,7 +73,7 @@ impl Rivalry {
     /// Takes in another replica's report. `log` is the newest that is known of this replica's ledger.
     pub(crate) fn hear(&mut self, log: &LogSummary, is_served: bool, other: &Report) {
         let Some(own) = log.ledger().filter(|_| log.is_whole()) else { return };
-        let (its, known) = (&other.summary, self.reported_by(other));
+        let (its, known) = (&other.summary, Self::read(&other.extensions));
         let (id, address) = (other.id, other.address().clone());
         self.obstacles.retain(|it| it.stopped == own && (it.id, &it.address) != (id, &address));
         let Some(ledger) = its.ledger() else { return };

@@ -80,7 +80,7 @@ async fn watch_callers(node: &Node) {
 /// While this replica leads, looks at the members that do not follow it. They may hold a ledger that no
 /// longer lists this replica and so never calls it, or have stopped for one that it cannot reach.
 ///
-/// Every replica looks at all the others during an upgrade, and once after it. Under the previous release
+/// Every replica looks at all the others during an upgrade, and once after it. Under release 0.2
 /// only those that lost a choice recorded it, and they tell of it only once they have been upgraded.
 async fn watch_absent_members(node: &Node) {
     let mut was_upgrading = false;

@@ -12,37 +12,51 @@ use protocol::history::Comparison;
 use crate::commits::Commits;
 use crate::rpc::messages::Report;
 
-/// They are empty if the replica runs release 0.2.
 fn commits(report: &Report) -> Commits {
     Commits::read(&report.extensions).unwrap_or_default()
 }
 
 /// Whether two replicas hold one ledger, and yet have committed different entries.
 pub(super) fn have_parted(other: &Report, own: &Report) -> bool {
-    match Commits::read(&other.extensions) {
-        _ if other.summary.ledger() != own.summary.ledger() => false,
-        Some(its) => its.has_parted_from(&commits(own)),
-        None => other.serving && commits(own).is_counted(),
-    }
+    other.summary.ledger() == own.summary.ledger() && commits(other).has_parted_from(&commits(own))
 }
 
 /// Whether `other` has the writes of `own`, which holds the same ledger.
 pub(crate) fn compare(other: &Report, own: &Report) -> Comparison {
+    compare_beside(other, own, other.serving)
+}
+
+/// `has_quorum` says that the replicas which count writes can go on without `own`. If release 0.2 wrote its disk,
+/// they have then raised the ledger without it, and nothing shows that they have every write that it has.
+fn compare_beside(other: &Report, own: &Report, has_quorum: bool) -> Comparison {
     let (have_parted, its, own) = (have_parted(other, own), commits(other), commits(own));
+    let has_missed_the_raise = has_quorum && its.is_counted() && own.has_unrecorded_end();
     match its.history.compare_with(&own.history) {
         // Any entry may have been a write.
-        _ if have_parted && !own.is_counted() => match its.history.acceptances().next() {
-            Some(_) => Comparison::Accepted,
-            None => Comparison::Lost,
-        },
+        _ if (have_parted || has_missed_the_raise) && !own.is_counted() => {
+            match its.history.acceptances().next() {
+                Some(_) => Comparison::Accepted,
+                None => Comparison::Lost,
+            }
+        }
         // A history that has forgotten those timelines cannot tell, and a very old disk must still rejoin.
         _ if !its.history.lacks(own.history.last_write()) => Comparison::Complete,
         _ if own.history.has_forgotten(&its.history) => Comparison::Behind,
         Comparison::Behind if have_parted => Comparison::Lost,
-        // Writes are counted only once every member has been upgraded, so this is a copy from before that.
+        // Writes are counted only once the ledger has been raised, so this is a copy from before that.
         Comparison::Behind if other.serving && !its.is_counted() => Comparison::Lost,
         comparison => comparison,
     }
+}
+
+/// Whether those of `reports` that count writes serve, or are enough to elect a leader.
+fn counts_writes_with_a_quorum(reports: &[&Report]) -> bool {
+    let counting = Vec::from_iter(reports.iter().filter(|it| commits(it).is_counted()));
+    counting.iter().any(|report| {
+        let voters = || report.summary.members.voter_ids();
+        let present = voters().filter(|id| counting.iter().any(|it| it.id == *id));
+        report.serving || 2 * present.count() > voters().count()
+    })
 }
 
 /// Whether `one` has gone on without writes that `other` has of the same ledger.
@@ -70,8 +84,10 @@ impl Writes {
     pub(super) fn of(own: &Report, answers: &[&Report]) -> Self {
         let is_fellow =
             |it: &&&Report| it.id != own.id && it.summary.ledger() == own.summary.ledger();
+        let fellows = Vec::from_iter(answers.iter().filter(is_fellow).copied());
+        let has_quorum = counts_writes_with_a_quorum(&fellows);
         let fellows =
-            Vec::from_iter(answers.iter().filter(is_fellow).map(|it| (*it, compare(it, own))));
+            Vec::from_iter(fellows.into_iter().map(|it| (it, compare_beside(it, own, has_quorum))));
         let those = |wanted| fellows.iter().filter(move |it| it.1 == wanted).map(|it| it.0);
         let losers = BTreeSet::from_iter(those(Comparison::Lost).map(|it| it.id));
         let chosen = BTreeSet::from_iter(those(Comparison::Accepted).map(|it| it.id));

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::gate::{self, Claim, Credentials};
+use super::gate::{Claim, Credentials};
 use super::messages::{Answer, Call, MAX_CALLS, Reply, Report, Request};
 use crate::raft::LEASE;
 use crate::storage::Log;
@@ -140,20 +140,19 @@ impl Route {
         first: Queued,
         queued: &mut mpsc::Receiver<Queued>,
     ) -> Result<(), link::Error> {
-        let (version, round_trips) = (link.version(), link.round_trips());
+        let round_trips = link.round_trips();
         let (mut calls, mut answers) = link.split();
         let (unanswered, supported) = (Unanswered::default(), Supported::default());
         tokio::select! {
             biased;
             Err(error) = self.receive(&mut answers, &round_trips, &unanswered, &supported) => Err(error),
-            ended = self.send(&mut calls, version, first, queued, &unanswered, &supported) => ended,
+            ended = self.send(&mut calls, first, queued, &unanswered, &supported) => ended,
         }
     }
 
     async fn send(
         &self,
         calls: &mut Sender<Call>,
-        version: u8,
         first: Queued,
         queued: &mut mpsc::Receiver<Queued>,
         unanswered: &Unanswered,
@@ -165,13 +164,11 @@ impl Route {
             if lock(unanswered).len() >= MAX_CALLS {
                 return Err(link::Error::Silent);
             }
-            if let Some(request) = request.for_version(version).filter(|_| !caller.is_closed()) {
+            if !caller.is_closed() {
                 number += 1;
                 lock(unanswered).insert(number, caller);
-                let unsupported = Claim::of(&request).filter(|claim| {
-                    version >= gate::FIRST_VERSION
-                        && lock(supported).replace(*claim) != Some(*claim)
-                });
+                let unsupported = Claim::of(&request)
+                    .filter(|claim| lock(supported).replace(*claim) != Some(*claim));
                 let (to, model, ledger) = (self.to, self.settings.model, self.log.ledger());
                 let credentials = unsupported.map(|claim| self.credentials(claim));
                 for request in credentials.into_iter().chain([request]) {

@@ -14,7 +14,7 @@ use crate::membership::{deputy, handover, requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::reads;
-use crate::versions::raise;
+use crate::versions::{is_too_old, raise};
 use crate::{Status, Unavailable, elections};
 
 /// A request made during an election waits this long for its result.
@@ -33,6 +33,10 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
     let Some(Status { leader: Some(leader), term, .. }) = led else {
         return Err(Unavailable);
     };
+    if is_too_old(node, &node.members.borrow()) {
+        sleep(PAUSE_AFTER_REFUSAL).await;
+        return Err(Unavailable);
+    }
     let deposed = status.wait_for(|now| (now.leader, now.term) != (Some(leader), term));
     let done = async {
         let Some(Reply::Committed { index, outcome }) = ask_member(node, leader, request).await

@@ -13,9 +13,6 @@ use crate::node::Node;
 use crate::raft::Ballot;
 use crate::rpc::messages::Request;
 
-/// The first version of a link on which credentials are sent.
-pub(super) const FIRST_VERSION: u8 = 15;
-
 /// What a caller wants, under which ballot.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Claim {
@@ -52,21 +49,16 @@ pub(crate) struct Credentials {
 /// The check on one link that another replica has dialled.
 pub(super) struct Gate<'a> {
     node: &'a Node,
-    version: u8,
     admitted: Option<Claim>,
 }
 
 impl<'a> Gate<'a> {
-    pub(super) fn new(node: &'a Node, version: u8) -> Self {
-        Self { node, version, admitted: None }
+    pub(super) fn new(node: &'a Node) -> Self {
+        Self { node, admitted: None }
     }
 
     pub(super) fn admits(&self, request: &Request) -> bool {
-        Claim::of(request).is_none_or(|claim| match self.version {
-            // Release 0.2 cannot hold a ledger whose writes are counted.
-            ..FIRST_VERSION => !self.node.log.commits().is_counted(),
-            _ => self.admitted == Some(claim),
-        })
+        Claim::of(request).is_none_or(|claim| self.admitted == Some(claim))
     }
 
     pub(super) fn examine(&mut self, caller: &Credentials) {

@@ -102,22 +102,6 @@ pub(crate) enum Request {
     QuorumWithout(AnchorId),
 }
 
-impl Request {
-    /// What is sent in its place on a link of this version, if anything.
-    pub(super) fn for_version(self, version: u8) -> Option<Self> {
-        match self {
-            // A replica of an earlier release can only show that it takes part.
-            Self::CouldLead if version < 15 => Some(Self::Probe),
-            Self::Deputize(..) | Self::LogEnd | Self::Fetch(_) | Self::QuorumWithout(_)
-                if version < 15 =>
-            {
-                None
-            }
-            request => Some(request),
-        }
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Report(Box<Report>),

@@ -18,7 +18,7 @@ use crate::rpc::transfer::Transfer;
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {
-    let gate = Gate::new(node, link.version());
+    let gate = Gate::new(node);
     let (mut answers, mut calls) = link.split();
     let (begun, mut in_hand) = mpsc::channel(MAX_CALLS);
     let mut ready = stream::poll_fn(move |context| in_hand.poll_recv(context))

@@ -187,7 +187,7 @@ impl Disk for Folder {
     }
 }
 
-fn copy(from: &dyn StorageBackend, to: &dyn StorageBackend) -> io::Result<()> {
+pub(super) fn copy(from: &dyn StorageBackend, to: &dyn StorageBackend) -> io::Result<()> {
     let (length, mut buffer) = (from.len()?, vec![0; CHUNK_BYTES]);
     to.set_len(length)?;
     for start in (0..length).step_by(CHUNK_BYTES) {

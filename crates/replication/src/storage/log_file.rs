@@ -13,7 +13,7 @@ use redb::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::disk::Disk;
+use super::disk::{Disk, copy};
 use super::secure::secure;
 use super::snapshot_file::SnapshotFile;
 use super::unread::Unread;
@@ -128,6 +128,14 @@ impl LogFile {
         let file = Self { database: database(disk.open(NAME)?)?, named: true };
         let contents = file.read()?;
         Ok((file, contents))
+    }
+
+    /// Reads a copy in memory, since redb writes to any file that it opens. `None` if it is unreadable.
+    pub(super) fn peek(disk: &dyn Disk) -> io::Result<Option<Contents>> {
+        let in_memory = InMemoryBackend::new();
+        copy(&*disk.open(NAME)?, &in_memory)?;
+        let file = database(Box::new(in_memory)).map(|database| Self { database, named: true });
+        Ok(file.ok().and_then(|file| file.read().ok()))
     }
 
     fn read(&self) -> Result<Contents, Unread> {

@@ -5,7 +5,7 @@ use draftmesh_replication::{DiskCopy, Error, MemoryDisk};
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
-use crate::cluster::{Action, Cluster, ms};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
 use crate::recovery::{id, plan};
 
@@ -229,34 +229,44 @@ fn a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit() 
     put_back_and_check(&mut cluster, |disk| disk.roll_back(&later[0]));
 }
 
-/// The later disk of a learner meets voters that have yet to count a write, since it holds their version back.
-fn upgrade_a_later_learner(work: fn(&mut Cluster)) -> Cluster {
-    let mut cluster = Cluster::serving(4, 8);
-    roll_back_after(&mut cluster, work);
+/// Starts a learner on its disk of release 0.2, once the voters have raised the ledger without it.
+fn meet_a_raised_ledger(cluster: &mut Cluster) {
     cluster.commits_through(&[0, 1, 2]);
+    begin_timeline(cluster, 1, false);
     cluster.restart_after(3, MemoryDisk::remove_extensions);
-    assert_eq!(cluster.stored(3).kept, [LATER]);
-    cluster.run(ms(3_000));
-    assert_eq!(cluster.stored(3).kept, [LATER], "the later disk was overwritten");
-    cluster
+    keeps_its_disk(cluster, 3);
 }
 
 #[test]
-fn a_later_disk_is_kept_during_the_upgrade_until_an_operator_accepts_the_loss() {
-    let mut cluster = upgrade_a_later_learner(|cluster| {
-        keep(cluster, 1, LATER);
-        cluster.run(ms(2_000));
-    });
-    begin_timeline(&mut cluster, 1, false);
+fn a_later_disk_of_release_0_2_is_kept_although_that_release_had_not_recorded_the_commit() {
+    let mut cluster = Cluster::serving(4, 8);
+    roll_back_after(&mut cluster, write_and_go_on);
+    meet_a_raised_ledger(&mut cluster);
+}
+
+/// The voters have compacted the entries whose terms would show that they have parted from it.
+#[test]
+fn a_later_disk_of_release_0_2_is_kept_although_the_voters_went_on_under_that_release() {
+    let mut cluster = Cluster::serving(4, 8);
+    roll_back_after(&mut cluster, write_and_go_on);
+    cluster.run(4 * COMPACT_EVERY);
+    (0..3).for_each(|voter| cluster.kill(voter));
+    (0..3).for_each(|voter| cluster.restart_after(voter, MemoryDisk::remove_extensions));
+    meet_a_raised_ledger(&mut cluster);
+}
+
+#[test]
+fn a_disk_of_release_0_2_that_has_missed_the_raise_waits_for_a_choice_even_while_the_voters_restart()
+ {
+    let mut cluster = Cluster::serving(4, 8);
+    write_and_go_on(&mut cluster);
+    cluster.kill(3);
+    meet_a_raised_ledger(&mut cluster);
+    (0..3).for_each(|voter| cluster.restart_after(voter, |_| {}));
     keeps_its_disk(&mut cluster, 3);
+    let plan = cluster.operate(async |links, all| plan_choice(links, all, id(1)).await);
+    assert_eq!(plan.unwrap().given_up[0].anchors, [id(3)]);
     begin_timeline(&mut cluster, 2, true);
     cluster.commits_through(&[3]);
     assert_eq!(cluster.take_restarts(), [(3, Error::GivenUp)]);
-}
-
-/// Release 0.2 recorded only one commit in 256.
-#[test]
-#[should_panic(expected = "the later disk was overwritten")]
-fn a_later_disk_is_kept_during_the_upgrade_although_its_release_had_not_recorded_the_commit() {
-    upgrade_a_later_learner(write_and_go_on);
 }

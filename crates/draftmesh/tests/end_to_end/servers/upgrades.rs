@@ -17,9 +17,9 @@ use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::rig::{Server, answer_to, until};
+use super::rig::{Server, TIMEOUT, answer_to, until};
 
 const DATA: &str = "/var/lib/draftmesh";
 
@@ -76,14 +76,7 @@ impl Site {
         let (server, serving) = (&self.servers[index], self.running().count());
         until(async || health(server).await["anchors_serving"] == serving).await;
         for told in self.record["told"].as_array().unwrap() {
-            let mut answer = (0, Value::Null);
-            until(async || {
-                answer = ask(server, &told["request"]).await;
-                answer.0 != 503 && answer.1["status"] != "in_progress"
-            })
-            .await;
-            let is_same = told["status"] == answer.0 && includes(&answer.1, &told["answer"]);
-            assert!(is_same, "{told}\nwas answered with {} {}", answer.0, answer.1);
+            assert_is_repeated(server, told).await;
         }
         for turn in self.record["private_chats"].as_array().unwrap() {
             assert_eq!(
@@ -135,6 +128,18 @@ async fn ask(server: &Server, request: &Value) -> (u16, Value) {
         curl.args(["-H", &format!("{name}: {}", value.as_str().unwrap())]);
     }
     answer_to(curl).await
+}
+
+/// Checks that a request gets the answer that the earlier release gave it.
+async fn assert_is_repeated(server: &Server, told: &Value) {
+    let mut answer = (0, Value::Null);
+    until(async || {
+        answer = ask(server, &told["request"]).await;
+        answer.0 != 503 && answer.1["status"] != "in_progress"
+    })
+    .await;
+    let is_same = told["status"] == answer.0 && includes(&answer.1, &told["answer"]);
+    assert!(is_same, "{told}\nwas answered with {} {}", answer.0, answer.1);
 }
 
 async fn health(server: &Server) -> Value {
@@ -189,15 +194,17 @@ pub(crate) async fn privacy_of(server: &Server, turn: &Value) -> Privacy {
     privacy.unwrap()
 }
 
-/// Stands in for an anchor that still runs the release of format 9, as far as the new one can see it.
-async fn greet_as_the_old_release(server: &Server) -> impl Future<Output = ()> + use<> {
+/// Stands in for an anchor whose release has this link version, as far as the new one can see it.
+async fn greet_as_an_old_release(server: &Server, version: u8) -> impl Future<Output = ()> + use<> {
+    // Later versions go on with the oldest that they speak, and with padding.
+    let greeting = [&b"draftmesh"[..], &[version; 2], &[0; 2_048]].concat();
     let tls = server.secrets().identity(Role::Anchor).unwrap().acceptor();
     let mut listener = Tcp.listen(&server.address()).await.unwrap();
     async move {
         let mut answered = Vec::new();
         while let Ok(io) = listener.accept().await {
             if let Ok(mut io) = tls.accept(io).await {
-                _ = (io.write_all(b"draftmesh\x0d").await, io.flush().await);
+                _ = (io.write_all(&greeting).await, io.flush().await);
                 answered.push(io);
             }
         }
@@ -209,7 +216,9 @@ async fn assert_opens_whole(fixture: &str) {
     let old = site.data();
     site.servers.iter_mut().for_each(Server::start);
     site.assert_nothing_is_lost(site.servers.len() - 1).await;
-    site.assert_old_files_go(&old).await;
+    if fixture.starts_with("format") {
+        site.assert_old_files_go(&old).await;
+    }
     site.stop().await;
     site.servers.iter_mut().for_each(Server::start);
     site.assert_nothing_is_lost(0).await;
@@ -236,6 +245,81 @@ async fn clusters_of_format_9_open_whole_after_a_stop_and_after_a_crash() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pilots_of_ledger_version_20_open_whole_after_a_stop_and_after_a_crash() {
+    join_all(["ledger-20-pilot-stopped", "ledger-20-pilot-crashed"].map(assert_opens_whole)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pilots_of_ledger_version_21_open_whole_after_a_stop_and_after_a_crash() {
+    join_all(["ledger-21-pilot-stopped", "ledger-21-pilot-crashed"].map(assert_opens_whole)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clusters_of_ledger_version_20_open_whole_after_a_stop_and_after_a_crash() {
+    join_all(["ledger-20-three-stopped", "ledger-20-three-crashed"].map(assert_opens_whole)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clusters_of_ledger_version_21_open_whole_after_a_stop_and_after_a_crash() {
+    join_all(["ledger-21-three-stopped", "ledger-21-three-crashed"].map(assert_opens_whole)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_of_earlier_releases_restore_the_keys_the_revocations_and_the_page() {
+    let check = async |fixture| {
+        let site = Site::of(fixture).await;
+        let backup = site.servers.last().unwrap().path("/var/backups/draftmesh");
+        let mut new = Server::bare();
+        new.name = site.servers[0].name.clone();
+        let restore = format!("restore {} {} --no-standby --stand-in", backup.display(), new.name);
+        new.invite(&format!("{restore} --yes"), &mut []).await;
+        until(async || health(&new).await["anchors_serving"] == 1).await;
+        let is_saved = |told: &&Value| {
+            let line = told["request"]["line"].as_str().unwrap();
+            ["GET /v1/models", "GET /operator/page"].contains(&line)
+        };
+        let saved = Vec::from_iter(site.record["told"].as_array().unwrap().iter().filter(is_saved));
+        assert!(saved.len() >= 5);
+        for told in saved {
+            assert_is_repeated(&new, told).await;
+        }
+    };
+    join_all(["ledger-20-three-stopped", "ledger-21-three-stopped"].map(check)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_anchor_refuses_to_start_beside_release_0_2_and_leaves_its_files_as_they_were() {
+    let mut site = Site::of("ledger-20-three-crashed").await;
+    let folders = |it: &Server| [DATA, "/etc/draftmesh/secrets"].map(|folder| files(it, folder));
+    let before = folders(&site.servers[1]);
+    let old_anchor = tokio::spawn(greet_as_an_old_release(&site.servers[2], 14).await);
+    site.servers[1].start();
+    let anchor = site.servers[1].anchor.as_mut().unwrap();
+    assert!(!timeout(TIMEOUT, anchor.wait()).await.unwrap().unwrap().success());
+    site.servers[1].stop().await;
+    let refusal = site.servers[1].refusal("anchor").await;
+    assert!(refusal.contains(&site.servers[2].address()), "{refusal}");
+    assert!(refusal.contains("docs/upgrading.md"), "{refusal}");
+    assert!(folders(&site.servers[1]) == before);
+
+    old_anchor.abort();
+    _ = old_anchor.await;
+    site.servers.iter_mut().for_each(Server::start);
+    site.assert_nothing_is_lost(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_of_release_0_2_does_not_keep_an_upgraded_one_from_restarting() {
+    let mut site = Site::of("ledger-20-three-stopped").await;
+    site.servers.iter_mut().for_each(Server::start);
+    site.assert_nothing_is_lost(0).await;
+    site.stop().await;
+    let _old_anchor = tokio::spawn(greet_as_an_old_release(&site.servers[2], 14).await);
+    site.servers[0].start();
+    until(async || health(&site.servers[0]).await.to_string().contains("waiting to hear")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nothing_changes_until_the_last_voter_is_upgraded_and_the_operator_is_told_why() {
     let mut site = Site::of("format-9-three-crashed").await;
     let folders = |it: &Server| [DATA, "/etc/draftmesh/secrets"].map(|folder| files(it, folder));
@@ -244,7 +328,7 @@ async fn nothing_changes_until_the_last_voter_is_upgraded_and_the_operator_is_to
     for server in site.running() {
         until(async || health(server).await.to_string().contains("cannot be rolled")).await;
     }
-    let old_anchor = tokio::spawn(greet_as_the_old_release(&site.servers[2]).await);
+    let old_anchor = tokio::spawn(greet_as_an_old_release(&site.servers[2], 13).await);
     let refusal = site.servers[0].refusal("anchors recover --yes").await;
     assert!(refusal.contains("runs another release"), "{refusal}");
     old_anchor.abort();

@@ -1,7 +1,5 @@
 //! Keeps the gateway from answering out of a ledger that has lost writes which it has seen.
 
-use std::sync::LazyLock;
-
 use protocol::ClusterId;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::history::{Comparison, History};
@@ -9,9 +7,6 @@ use protocol::serving::Status;
 
 use super::{AnchorConnection, AnchorRouter, ConnectionId};
 use crate::Histories;
-
-/// The history of a ledger that still runs the version of release 0.2. An anchor of that release tells of none.
-static BEFORE_THE_UPGRADE: LazyLock<History> = LazyLock::new(History::default);
 
 /// The latest history that a serving anchor has told of.
 #[derive(Default)]
@@ -41,21 +36,15 @@ impl Seen {
         is_news
     }
 
-    /// `None` unless the anchor says that it serves.
+    /// `None` unless the anchor says that it serves, from a ledger that counts its writes.
     fn judge<'a>(&self, it: &'a AnchorConnection) -> Option<(Comparison, &'a Status, &'a History)> {
         let status = it.status.as_ref().filter(|status| status.serving && !it.is_removed)?;
-        let history = it.history.as_ref().unwrap_or(&BEFORE_THE_UPGRADE);
+        let history = it.history.as_ref().filter(|_| !serves_old_ledger(it))?;
         let left = self.ledger.filter(|_| self.ledger != status.ledger);
         let is_ordered =
             left.zip(status.membership.as_ref()).is_some_and(|(left, it)| it.id.replaces(left));
-        let comparison = match history.compare_with(&self.history) {
-            _ if is_ordered => Comparison::Accepted,
-            // Writes are counted only once every anchor has been upgraded, and that cannot be undone.
-            Comparison::Behind if *history == *BEFORE_THE_UPGRADE && !it.predates_writes => {
-                Comparison::Lost
-            }
-            comparison => comparison,
-        };
+        let comparison =
+            if is_ordered { Comparison::Accepted } else { history.compare_with(&self.history) };
         Some((comparison, status, history))
     }
 }
@@ -85,8 +74,9 @@ impl AnchorRouter {
                 true => Awaited::ForgottenHistory,
                 false => Awaited::Loss,
             });
+            let loss = loss.or(serves_old_ledger(connection).then_some(Awaited::OldLedger));
             if connection.loss != loss {
-                if let Some(((_, status, _), loss)) = lost.zip(loss.as_ref()) {
+                if let Some((status, loss)) = connection.status.as_ref().zip(loss.as_ref()) {
                     tracing::warn!(anchor = %status.anchor, "{loss}");
                 }
                 (connection.loss, has_changed) = (loss, true);
@@ -109,16 +99,6 @@ impl AnchorRouter {
         let is_accepted =
             connection.history.as_ref().is_some_and(|it| history.is_accepted_since(it));
         connection.history = Some(history);
-        let recalled = self.shared.histories.borrow();
-        let has_none = |(_, seen): &(_, History)| seen.writes == 0;
-        connection.predates_writes = match self.seen.ledger {
-            Some(_) => self.seen.history.writes == 0,
-            None => recalled
-                .iter()
-                .filter(|it| self.cluster.is_none_or(|own| it.0.cluster == own))
-                .all(has_none),
-        };
-        drop(recalled);
         // The servers may be back in a ledger that this gateway has left for good. An old acceptance says
         // nothing about that, so only one that is made while this link is up counts.
         let is_chosen = |it: &mut Status| is_unserved && is_accepted && serves(it, self.cluster);
@@ -138,6 +118,12 @@ impl AnchorRouter {
         };
         self.connections.iter().any(lacks_writes).then_some(Awaited::Loss)
     }
+}
+
+/// An anchor of release 0.3 serves under ledger version 20, whose history stays empty.
+fn serves_old_ledger(it: &AnchorConnection) -> bool {
+    it.status.as_ref().is_some_and(|status| status.serving)
+        && it.history.as_ref().is_some_and(|history| *history == History::default())
 }
 
 fn serves(status: &Status, cluster: Option<ClusterId>) -> bool {

@@ -144,17 +144,10 @@ mod tests {
         cells
     }
 
-    /// Bug 1080.
     #[test]
-    #[should_panic(expected = "the edit was lost")]
-    fn a_level_is_loosened_although_its_cell_was_edited_in_the_midst_of_an_upgrade() {
-        let levels = after_an_edit_in_mid_upgrade().map(|it| it.choice().privacy);
-        assert_eq!(levels, [None; 2], "the edit was lost");
-    }
-
-    #[test]
-    fn a_level_that_outlasted_an_edit_in_mid_upgrade_gives_way_to_the_next_edit() {
+    fn a_level_that_was_edited_under_version_20_stays_private_until_the_next_edit() {
         let mut cells = after_an_edit_in_mid_upgrade();
+        assert!(cells.iter().all(|it| it.choice().privacy == Some(Privacy::Private)));
         restart(&mut cells[0], AccessChoice::default());
         tell(&mut cells, 0, 1);
         assert_eq!(cells.map(|it| it.choice().privacy), [None; 2]);

@@ -222,32 +222,3 @@ fn an_order_from_before_the_upgrade_holds_only_against_a_ledger_that_has_not_ser
         assert_eq!(goes_on, [expected[0], expected[1], expected[1]], "{world:?}");
     }
 }
-
-/// Whether the original ledger, which has served since the upgrade, goes on beside a recovered one that is held by
-/// a replica of release 0.2. That replica says at each meeting whether it is `serving`.
-fn goes_on_beside_the_old_release(is_choice_recorded: bool, serving: &[bool]) -> bool {
-    let [original, recovered, ..] = logs();
-    let given_up = recovered.ledger().filter(|_| is_choice_recorded).map(|it| it.generation);
-    let mut rivalry = Rivalry { has_served: true, ..Rivalry::default() };
-    rivalry.given_up.extend(given_up);
-    for &serving in serving {
-        rivalry.hear(&original, true, &Report { serving, ..report_of(0, recovered.clone()) });
-    }
-    !rivalry.stops(original.ledger())
-}
-
-#[test]
-fn the_old_release_stops_an_upgraded_ledger_only_once_it_has_served_and_if_no_choice_is_on_record()
-{
-    for serving in [[false, false], [false, true], [true, false], [true, true]] {
-        assert!(goes_on_beside_the_old_release(true, &serving));
-        assert_eq!(goes_on_beside_the_old_release(false, &serving), !serving.contains(&true));
-    }
-}
-
-/// `journal/bugs/bug-940-choice-is-forgotten.md` shows why this cannot be done safely.
-#[test]
-#[should_panic(expected = "the chosen ledger has stopped")]
-fn a_chosen_ledger_goes_on_although_the_old_release_serves_its_rival_and_no_choice_is_on_record() {
-    assert!(goes_on_beside_the_old_release(false, &[true]), "the chosen ledger has stopped");
-}

@@ -33,13 +33,23 @@ impl Contents {
     /// The first entry that changes the ledger's version. Release 0.2 stops once it applies an upgrade, but
     /// may have logged later entries by then.
     fn raised_at(&self) -> Option<LogId> {
-        let mut logged = self.entries.iter().filter_map(|entry| match &entry.payload {
-            EntryPayload::Membership(members) => Some((entry.log_id, versions::in_force(members))),
+        let mut versions = self.versions();
+        let (_, first) = versions.next()?;
+        versions.find(|(_, version)| *version != first)?.0
+    }
+
+    /// The version that is in force at the end of the log.
+    pub(in crate::storage) fn version(&self) -> Option<u32> {
+        Some(self.versions().last()?.1)
+    }
+
+    /// The version of the snapshot, and then that of each entry which holds a membership.
+    fn versions(&self) -> impl Iterator<Item = (Option<LogId>, u32)> {
+        let stored = self.header.snapshot.iter().map(|it| (None, versions::of_snapshot(&it.meta)));
+        stored.chain(self.entries.iter().filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(it) => Some((Some(entry.log_id), versions::in_force(it))),
             _ => None,
-        });
-        let stored = self.header.snapshot.as_ref().map(|it| versions::of_snapshot(&it.meta));
-        let first = stored.or_else(|| Some(logged.next()?.1))?;
-        logged.find(|(_, version)| *version != first).map(|(id, _)| id)
+        }))
     }
 }
 
