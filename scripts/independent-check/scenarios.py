@@ -425,10 +425,11 @@ def replace(run):
 
 
 def upgrade(run):
-    """The cluster starts on an older build, is upgraded, and is then rolled back. Each time, the
-    leader is killed while the builds are mixed, and the gateways change last."""
-    for start in (20, 110):
-        anchors = run.roles_at(start)
+    """The cluster starts on an older build. Two anchors are upgraded, one of them is rolled back,
+    and then all are upgraded, after which none can go back. The leader is killed while the builds
+    are mixed. The gateways are upgraded after the first part, and rolled back after the second."""
+    first, second, third = run.roles_at(20)
+    for start, anchors in ((20, (first, second, first)), (110, (third, first))):
         for turn, anchor in enumerate(anchors):
             run.at(start + 25 * turn)
             run.fault("an anchor changes its release", limit=1)
