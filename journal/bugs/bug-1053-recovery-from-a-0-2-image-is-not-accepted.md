@@ -8,18 +8,15 @@ The run had also forgotten a cell, which turned out to play no part. With an ima
 The recovered ledger ran version 20 until its other members returned. That version cannot record that an operator accepts a loss, and the step was skipped on the assumption that no gateway had seen a history.
 These gateways had, so they waited for `anchors choose`, as `status` said.
 
+## The first fix
+The node that took the order kept the steps that version 20 lacks in memory, and committed them once version 21 was in force. A restart of that node lost them, and an absent member held them back for as long as it stayed away.
+Giving the steps to every member would not have helped a recovery on one node, and a marker under version 20 had no room for a directory's steps.
+
 ## Fix
-The node that takes the order keeps the steps that version 20 lacks, and commits them in order once version 21 is in force. A directory then notes that private chats may be lost and reads its cells again, before gateways are told to use it.
-After a `recover` or `choose` in the middle of an ordinary upgrade, that costs one more reading of the cells when the upgrade ends.
+[Release 0.2 is now refused](../shutting-out-0.2.md), so nothing has to wait for it. A recovery founds its ledger at version 21 or later, and any other ledger of version 20 is raised without its absent members. The steps are committed at once, and the queue is deleted.
 
-## What is still open
-The steps wait in memory, since a disk that was rolled back would accept a loss that no operator has seen. If that node restarts first, gateways still refuse the ledger, and `status` asks for `choose`.
-They also refuse it for as long as an absent member holds the version back.
-
-Two cures were considered, and neither was built. Giving the steps to every member's memory does not help a recovery on one node, and each copy would be one more acceptance that might be committed late.
-The other is to commit a marker under version 20, as [bug 991](bug-991-choose-opens-a-private-chat.md) does, and to make the acceptance the first timeline of version 21, with an id that depends only on the marker. A rolled-back disk would then repeat the same acceptance, which gateways do not take for a new one.
-That looks sound, but a directory's steps and the records of private chats must be committed before the acceptance, and do not fit in such a marker. Until then the fault is safe: gateways give 503, and `status` names the command.
+## Cost
+A member that returns with release 0.2 must be upgraded before it can rejoin.
 
 ## Test
-`a_loss_that_is_accepted_under_the_previous_version_is_announced_once_the_version_rises` shows the fix.
-`a_loss_that_is_accepted_under_the_previous_version_is_announced_although_its_anchor_restarts` shows that a restart loses the steps, and is expected to fail. No test shows the wait for an absent member.
+`an_accepted_loss_is_recorded_although_a_member_of_an_earlier_release_is_away` restarts the anchor that took the order, and the absent member never returns.

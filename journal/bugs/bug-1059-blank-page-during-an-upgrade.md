@@ -10,7 +10,7 @@ A page fetched each of its modules by itself, at addresses that were the same in
 Each page is now one response, with its scripts and styles inside it (`gateway/src/pages/`). Its content security policy allows those by their digests, and no other.
 The chat page also carries its own texts, for any that another release's settings lack. The demo page has only one server, and is unchanged.
 
-The pages of 0.2.0 cannot be changed, and still ask any gateway for their modules. A later gateway redirects such a request to the same path and closes the connection, up to 19 times, until the balancer picks a gateway of 0.2.0.
+The pages of 0.2.0 could not be changed, and still asked any gateway for their modules. A gateway of 0.3.0 redirected such a request to the same path and closed the connection, up to 19 times, until the balancer picked a gateway of 0.2.0.
 
 The table gives the blank loads in Chromium behind HAProxy, out of those that got the page of 0.2.0. No load of the new page was blank.
 
@@ -32,9 +32,9 @@ A bundler from npm was rejected because the gateway must build without npm.
 A proxy that adds a policy of its own, such as `script-src 'self'`, blocks the new pages' scripts. The modules may use only the forms of `import` and `export` that `bundle.rs` lists.
 
 ## Tests
-`a_page_links_to_no_script_or_style_sheet` replaces the test that was expected to fail, which looked for one address. `a_page_of_the_previous_release_is_sent_back_to_the_balancer_and_gets_no_newer_file` follows the redirects.
+`a_page_links_to_no_script_or_style_sheet` replaces the test that was expected to fail, which looked for one address.
 `browser/upgrade.test.js` uses both pages while every request for a file gets 404.
 
-## What is still open
-A page of 0.2.0 stays blank if 20 requests in a row for one of its files reach upgraded gateways. A reload then most likely gets the new page. This cannot happen between later releases.
-`a_page_of_the_previous_release_loads_although_only_upgraded_gateways_are_asked` is expected to fail.
+## The pages of 0.2.0
+Such a page stayed blank if 20 requests in a row for one of its files reached upgraded gateways. [Release 0.2 is now refused](../shutting-out-0.2.md), so its gateways never serve beside this release's, and the redirects are deleted.
+`a_module_that_a_page_of_release_0_2_asks_for_is_not_found` covers a request that still comes.

@@ -13,11 +13,11 @@ Before the directory enrols a cluster that has no enrolment, it commits `MarkUnr
 The order matters: once the cluster is enrolled, nothing shows that it was on its own, so a leader that crashed before reading it would leave its successor no sign.
 The reading also takes in the keys that were added or revoked there.
 
-## What is left
-A directory whose ledger still has version 20 cannot commit that command. Its leader reads the cell straight after enrolling it, and goes on routing meanwhile.
-If the leader crashes between the two, its successor does not read the cell. In the test, a chat for trusted peers then goes on as open.
+## Under version 20
+A directory whose ledger had version 20 could not commit that command. If its leader crashed between enrolling the cell and reading it, the successor did not read the cell, and a chat for trusted peers went on as open.
+[Release 0.2 is now refused](../shutting-out-0.2.md), and a directory raises its ledger before it does anything else, which closes the case.
 
-One fix was tried. An enrolled cell reports revision 0 of the keys until it is sent a copy, which normally follows the reading, so the successor read any cell that reported 0.
+One fix was tried before that. An enrolled cell reports revision 0 of the keys until it is sent a copy, which normally follows the reading, so the successor read any cell that reported 0.
 That passed the test, but was not kept, because the code shows that the sign is unreliable:
 - Any change of the keys, and the promotion of another cell, sends every cell a copy. That erases the sign.
 - The successor may be the member that still runs 0.2.0. It sends the copy without reading.
@@ -37,4 +37,4 @@ As after any reading of a cell that has served, chats that began earlier go on a
 
 ## Test
 `crates/anchor/tests/cells/lost_enrolment.rs`. One of its tests cuts the directory's power at 16 moments, one round trip to the cell apart.
-Under version 20, `a_directory_in_mid_upgrade_reads_a_cell_that_served_on_its_own` passes, and `a_directory_in_mid_upgrade_reads_a_cell_although_it_crashes_after_enrolling_it` is expected to fail.
+`a_directory_of_version_20_reads_a_cell_although_it_crashes_after_enrolling_it` starts from a ledger of version 20, with one member away.

@@ -32,6 +32,8 @@ Two old copies look exactly like a power cut of those two anchors, with no disk 
 A later independent check pointed out that a gateway which keeps running has seen the lost commits, and still answered 404 with no warning. That case is fixed: [the gateway compares histories](../precedence.md#a-rollback), and answers 503 until an operator accepts the loss.
 The tests are `a_gateway_serves_nothing_from_servers_that_were_rolled_back_until_the_loss_is_accepted`, `nor_does_it_from_a_pilot_that_was_rolled_back` and `a_rollback_is_noticed_exactly_if_it_loses_a_write_however_far_the_ledger_goes_on`.
 
+A ledger of version 20 counted no writes, so no gateway noticed its rollback. [Release 0.2 is now refused](../shutting-out-0.2.md), and nothing is served under that version.
+
 ## After a gateway's restart
 A gateway now writes what it has seen to its secrets folder, at most ten times a second, and uses that after a restart. A restore from a backup founds another cluster, and so needs no further command.
 The tests are `a_gateway_that_has_restarted_refuses_a_rollback_and_nothing_else` and `a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_back`.

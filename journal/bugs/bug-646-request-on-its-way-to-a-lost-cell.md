@@ -17,10 +17,8 @@ Adding digits for that would have made gateways of version 0.2 answer 404, so it
 ## Cost
 The request waits 4 s first. Deleting such a response erases it at once, but gives 503 until its first cell has returned or is forgotten.
 
-## What is still open
-A gateway that still runs version 0.2 erases only the second attempt, and reports the response as deleted. The first attempt stays in its cell until it expires.
-
-No cure was found that does not bring back an older fault:
+## Beside a gateway of version 0.2
+Such a gateway erased only the second attempt, and reported the response as deleted. [Release 0.2 is now refused](../shutting-out-0.2.md), so it can no longer reach a cell. While it had to be served, no cure was found that did not bring back an older fault:
 
 | option | why not |
 |---|---|
@@ -32,4 +30,4 @@ No cure was found that does not bring back an older fault:
 ## Test
 `a_request_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another`, `a_response_that_is_on_its_way_to_a_cell_as_that_is_lost_is_served_by_another` and `deleting_a_response_that_was_started_again_erases_its_first_attempt_too`.
 
-`a_first_attempt_is_erased_although_a_gateway_of_the_previous_release_deletes_its_response` shows what is open, and is expected to fail. It does not run a gateway of version 0.2, but sends the cells the requests that one would.
+`the_last_release_is_linked_to_and_the_one_before_it_is_refused` covers the refusal of the old gateway.

@@ -17,17 +17,13 @@ recovery's survivors have been seen in the chosen ledger, both fail if the loser
 
 Instead a ledger now records that it has served under this release, and which orders were given under it. An older order has no claim against a ledger that has served since. If the recovered ledger has served since too, both wait for the operator.
 
-An image may also bring back the program of release 0.2. Its ledger used to count as having served, so the chosen one stopped, and on real processes all three anchors then waited.
-It now counts only from when it is seen to serve. That release does not start beside a rival that serves, so the image waits.
-
-## What is left
-Such an image does begin to serve if the chosen ledger is down or out of its reach when it starts. If no choice is on record, the chosen ledger then stops until `anchors choose`. No safe cure exists:
-the reports are the same as when the recovery was never undone, release 0.2 stops for no rival, and the two ledgers must not both confirm writes.
+An image may also bring back the program of release 0.2, which stops for no rival. If it began to serve out of the chosen ledger's reach, and no choice was on record, the chosen ledger stopped when they met.
+[Release 0.2 is now refused](../shutting-out-0.2.md), so the two no longer meet, and the chosen ledger goes on. The image can serve its own gateways unnoticed, as a retired anchor can.
+If it is upgraded and serves out of reach, both ledgers stop when they meet, and keep their disks.
 
 ## Cost
 A quorum that was left out under the previous release, and is then upgraded and serves out of reach, now stops the recovered ledger as well as itself.
 
 ## Test
 `a_choice_outlasts_the_disks_of_the_anchors_that_were_told_of_it`, and the scenarios in `old_choices.rs`. The exhaustive search of meetings copies choices, and starts with and without ledgers that have served since the upgrade.
-`the_old_release_stops_an_upgraded_ledger_only_once_it_has_served_and_if_no_choice_is_on_record` covers the older program, and the real 0.2.0 waited in three runs of three.
-`a_chosen_ledger_goes_on_although_the_old_release_serves_its_rival_and_no_choice_is_on_record` is expected to fail.
+`a_server_of_release_0_2_does_not_keep_an_upgraded_one_from_restarting` covers the older program.

@@ -16,9 +16,9 @@ Now [every replica checks each leader](../checking-leaders.md), every write to t
 ## What is left
 - **A disk that stopped between a commit and its next write.** A running ledger writes at least every 75 ms, and far more often under load. Until then the disk is just like that of a leader which crashed before anyone else had the entry, and
   that one must rejoin by itself. A second sync would tell the two apart, [at a price](#why-there-is-no-second-sync).
-- **Rollbacks in the middle of an upgrade.** A leader that runs release 0.2 says nothing of its log, so a replica follows it unless its own ledger has been raised to a later version. And until the voters' ledger has been raised, up to 255 of the
-  last entries that release 0.2 wrote do not count. That release did not record whether they were committed, and a healthy replica may have such entries that were not.
-- **A disk of release 0.2 whose terms prove nothing.** The voters may have gone on under that release and compacted their logs, or have used the same terms again. It then looks like an old copy.
+
+Two more cases were left while release 0.2 could take part. Its leaders said nothing of their logs, and its disks recorded only one commit in 256, in terms that a rollback may have used again.
+[Release 0.2 is now refused](../shutting-out-0.2.md). The voters raise the ledger without a member that is away, and a disk of that release which then meets them waits for `anchors choose`, whatever its terms show.
 
 ## Why there is no second sync
 A replica could record that an entry is committed, and sync that, before it shows the entry to any client. This was worked out from the code and from earlier measurements, and was not built.
@@ -56,4 +56,7 @@ See [the design](../checking-leaders.md#the-price).
 ## Test
 `later_disks_that_are_put_back_one_at_a_time_are_kept_and_serve_once_all_are_back`, `a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stopped`, `a_later_disk_is_kept_although_its_release_recorded_no_history`,
 and the generated cases in `random_rollbacks.rs`. A later disk that the real 0.2.0 wrote was kept too.
-Two tests are expected to fail: `a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit` and `a_later_disk_is_kept_during_the_upgrade_although_its_release_had_not_recorded_the_commit`.
+`a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit` is expected to fail.
+
+For disks of release 0.2: `a_later_disk_of_release_0_2_is_kept_although_that_release_had_not_recorded_the_commit`, `a_later_disk_of_release_0_2_is_kept_although_the_voters_went_on_under_that_release`
+and `a_disk_of_release_0_2_that_has_missed_the_raise_waits_for_a_choice_even_while_the_voters_restart`.

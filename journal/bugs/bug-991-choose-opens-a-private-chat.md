@@ -18,8 +18,8 @@ It costs peers' drafts of later turns for a day. A cell does not pay that, since
 Version 20 of the ledger has no command for that record. So anchors commit a tombstone under a fixed id instead, and renew it until the upgrade lets the record take its place (`ledger/src/lost_chats.rs`). A note in one anchor's memory would have reached no other, and ended with its process.
 Version 20 also records every private turn, so such a turn is submitted as one of the chat that stands for all lost ones. Later turns then lose peers' drafts until a day after the upgrade.
 
-## What is left
-A turn that an anchor of release 0.2 submits is still open. Only the anchor that submits a request knows that it is a later turn, and that program never looks for the note.
+## Turns that an anchor of release 0.2 submitted
+Those were still open, since that program never looks for the note. [Release 0.2 is now refused](../shutting-out-0.2.md), and nothing is served under version 20, which closes the case. A note that is stored under version 20 still becomes the record.
 
 **Having upgraded gateways mark such turns was built, and taken out.** Once its ledger had replaced another, a gateway set `privacy` to `private` in each later turn that it sent to an anchor of release 0.2.
 It was run on real processes with one anchor of each release. Twelve later turns were each sent four times under one `Idempotency-Key`:
@@ -37,11 +37,9 @@ The one other field that makes that release run a turn as private is a cell's ro
 | other option | why it was not built |
 |---|---|
 | gateways send later turns only to upgraded anchors | a server's gateway is upgraded together with its anchor, so the old gateway beside the old anchor would still leak. Losing the only upgraded anchor would also refuse every later turn |
-| a recovery shuts out release 0.2, by raising the ledger's version | this would close the leak. But a survivor that runs 0.2 could then neither take part nor rejoin, and no server could go back to that release, just when the cluster has lost its quorum |
-
-To avoid the leak, upgrade the remaining anchors before they serve from the recovered ledger.
+| a recovery shuts out release 0.2, by raising the ledger's version | a survivor that ran 0.2 could then neither take part nor rejoin, just when the cluster had lost its quorum. The next release shut it out from the start |
 
 ## Test
 `a_chat_that_was_private_on_the_side_that_is_given_up_stays_private`, `continued_chats_stay_private_after_a_recovery`, `continued_chats_stay_private_after_a_rollback_is_accepted` and `later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer`.
-Under version 20: `continued_chats_stay_private_after_a_recovery_beside_a_member_of_the_previous_release` and `a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_its_place`.
-`a_later_turn_stays_private_although_an_anchor_of_the_previous_release_submits_it` shows what is left, and is expected to fail.
+Under version 20: `continued_chats_stay_private_after_a_recovery_whichever_release_founded_the_ledger` and `a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_its_place`.
+`an_anchor_refuses_to_start_beside_release_0_2_and_leaves_its_files_as_they_were` covers the refusal.
