@@ -25,7 +25,7 @@ use tokio::time::timeout;
 
 use crate::api::rig::{FINISHED, Rig, opened};
 
-libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]), |input: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]), |input: &[u8]| {
     if input.starts_with(b"{") {
         converse(&to_every_api(input));
     } else {

@@ -120,7 +120,7 @@ impl Pattern {
 }
 
 libfuzzer_sys::fuzz_target!(
-    init: sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]),
+    init: sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]),
     |input: (u8, Schema)| {
         let (seed, schema) = input;
         check(&schema.json(), seed);

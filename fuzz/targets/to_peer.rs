@@ -52,7 +52,7 @@ enum Event {
     },
 }
 
-libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]), |events: Vec<Event>| {
+libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]), |events: Vec<Event>| {
     let mut drafting = Slots::new(Box::new(StandInDraft::new(Weights::built_in(), 0.8)));
     drafting.insert(DrafterId(1), Box::new(StandInDraft::new(Weights::built_in(), 1.0)));
     let mut slot = Slot::default();

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 #[ctor::ctor(unsafe)]
 fn use_the_sandbox() {
-    sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]);
+    sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]);
 }
 
 async fn lone_anchor(disk: MemoryDisk) -> Anchor {

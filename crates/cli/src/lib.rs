@@ -24,11 +24,11 @@ const MISUSE: u8 = 2;
 
 /// The work of unknown cost that a peer runs in child processes. It renders no chats, and leaving
 /// that service out keeps Jinja out of its program.
-pub const PEER_SERVICES: &[Entry] = &[Entry::of::<model::GrammarService>()];
+pub const PEER_SERVICES: &[Entry] = &[Entry::of::<grammar::GrammarService>()];
 /// The work of unknown cost that a program which loads a target model runs in child processes:
 /// grammars and chat templates.
 pub const SERVER_SERVICES: &[Entry] =
-    &[Entry::of::<model::GrammarService>(), Entry::of::<chat_template::Renderer>()];
+    &[Entry::of::<grammar::GrammarService>(), Entry::of::<chat_template::Renderer>()];
 
 /// Parses the flags, the environment and the config file, calls `run`, and reports its error.
 /// `services` are those that the program runs in the sandbox.

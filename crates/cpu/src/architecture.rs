@@ -3,10 +3,10 @@
 use gguf_rs_lib::format::MetadataValue;
 
 use crate::Error;
-use crate::gguf::{Gguf, count};
 use crate::kernels::GROUP;
 use crate::kernels::elementwise::Activation;
 use crate::rope::{Pairing, Rope};
+use gguf::{Gguf, count};
 
 /// What GGUF calls the architectures that can be run.
 pub const ARCHITECTURES: [&str; 5] = ["llama", "qwen2", "qwen3", "qwen3moe", "gemma3"];
@@ -223,7 +223,7 @@ impl Keys<'_> {
     }
 
     fn size(&self, key: &str) -> Result<usize, Error> {
-        self.file.require(&self.name(key), |value| count(value).filter(|&size| size > 0))
+        Ok(self.file.require(&self.name(key), |value| count(value).filter(|&size| size > 0))?)
     }
 
     fn float(&self, key: &str) -> Option<f64> {

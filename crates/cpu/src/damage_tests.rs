@@ -1,4 +1,4 @@
-//! A real model whose weights, vocabulary or KV cache go bad in memory.
+//! A real model whose weights or KV cache go bad in memory.
 
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -7,14 +7,12 @@ use std::process::Command;
 use std::sync::Arc;
 
 use gguf_rs_lib::format::GGUFTensorType::I8;
-use model::{BlockId, DraftNode, Model, Segment, Token, Vocabulary as _};
+use model::{BlockId, DraftNode, Model, Segment, Token};
 use protocol::integrity::is_damage;
 
-use crate::gguf::Gguf;
 use crate::kernels::elementwise::Activation;
 use crate::kv_cache::Block;
 use crate::random_files::Recipe;
-use crate::vocabulary::Vocabulary;
 use crate::weights::Weights;
 use crate::{CpuTarget, Hardware, Settings};
 
@@ -133,18 +131,4 @@ fn no_logits_come_from_a_draft_token_that_went_bad_in_its_block_before_it_was_ke
     model.keep(0, &[0]);
     assert!(stops(|| model.export(BlockId(1))));
     assert!(stops(|| model.forward(&[Segment { cached: CACHED + 2, ..next_token(1) }])));
-}
-
-#[test]
-fn a_token_is_not_spelled_with_text_that_has_gone_bad() {
-    let mut vocabulary = Vocabulary::read(&Gguf::open(&small_model()).unwrap()).unwrap();
-    vocabulary.entries[300].bytes[0] ^= 1;
-    assert!(stops(|| vocabulary.bytes(Token(300))));
-}
-
-#[test]
-fn no_reply_is_ended_by_an_end_token_that_has_gone_bad() {
-    let mut vocabulary = Vocabulary::read(&Gguf::open(&small_model()).unwrap()).unwrap();
-    vocabulary.end_of_reply.damage().0 ^= 64;
-    assert!(stops(|| vocabulary.end_of_reply()));
 }

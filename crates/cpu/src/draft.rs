@@ -14,12 +14,12 @@ use model::{
 };
 
 use crate::architecture::Architecture;
-use crate::gguf::Gguf;
 use crate::kv_cache::{BLOCK_TOKENS, Slot};
 use crate::spare_lists::SpareLists;
 use crate::transformer::{Input, Transformer};
-use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
+use gguf::Gguf;
+use tokenizer::Vocabulary;
 
 /// The longest text that the model drafts for. This bounds the memory that an anchor can make a
 /// peer use.
@@ -193,7 +193,7 @@ impl CpuDraft {
         let candidates = paths.iter().map(|(path, place)| {
             let Some(place) = place else { return Vec::new() };
             self.logits.lend(|logits| {
-                self.vocabulary.list(self.transformer.logits(*place), logits);
+                self.vocabulary.list(self.transformer.logits(*place).map(|it| &it.0), logits);
                 DraftToken::candidates(logits, sampler, path, length + path.len())
             })
         });

@@ -44,3 +44,26 @@ pub enum Error {
     #[error("there is not enough memory for its weights: {0}")]
     NoMemory(std::io::Error),
 }
+
+impl From<gguf::Error> for Error {
+    fn from(error: gguf::Error) -> Self {
+        match error {
+            gguf::Error::Unreadable(error) => Self::Unreadable(error),
+            gguf::Error::NotGguf => Self::NotGguf,
+            gguf::Error::Damaged(fault) => Self::Damaged(fault),
+            gguf::Error::NotFirstPart(parts) => Self::NotFirstPart(parts),
+            gguf::Error::Part(path, error) => Self::Part(path, Box::new((*error).into())),
+            gguf::Error::Unsupported(what) => Self::Unsupported(what),
+        }
+    }
+}
+
+impl From<tokenizer::Error> for Error {
+    fn from(error: tokenizer::Error) -> Self {
+        match error {
+            tokenizer::Error::File(error) => error.into(),
+            tokenizer::Error::NoTemplate => Self::NoTemplate,
+            tokenizer::Error::Template(error) => Self::Template(error),
+        }
+    }
+}

@@ -13,18 +13,15 @@
 #[cfg(test)]
 extern crate self as draftmesh_cpu;
 
-mod alphabet;
 mod architecture;
 #[cfg(test)]
 mod damage_tests;
 mod draft;
 mod error;
-mod gguf;
 mod job_memory;
 mod kernels;
 mod kv_cache;
 mod matrix;
-mod merges;
 mod model_file;
 #[cfg(test)]
 #[expect(dead_code, reason = "the integration tests use the rest")]
@@ -34,9 +31,7 @@ mod rope;
 mod spare_lists;
 mod target;
 mod threads;
-mod tokenizer;
 mod transformer;
-mod vocabulary;
 mod weights;
 
 use std::num::NonZero;
@@ -78,7 +73,7 @@ impl Hardware {
         self,
         file: gguf::Gguf,
         architecture: architecture::Architecture,
-        vocabulary: &vocabulary::Vocabulary,
+        vocabulary: &tokenizer::Vocabulary,
     ) -> Result<transformer::Runtime, Error> {
         let threads = threads::Threads::new(self.threads);
         let weights = threads

@@ -7,11 +7,11 @@ pub(crate) mod rotated;
 
 use std::ops::Range;
 
+use gguf::{Gguf, floats};
 use gguf_rs_lib::format::GGUFTensorType;
 use memmap2::MmapMut;
 
 use self::format::{Format, Scaling, Strip};
-pub(crate) use self::pack::floats;
 use crate::Error;
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, five_bit_words, matmul};
@@ -134,6 +134,25 @@ pub(crate) struct Rows<'a> {
     pub(crate) bytes: &'a [u8],
 }
 
+impl<'a> Rows<'a> {
+    /// `shape` has the columns, the rows, and for a tensor of experts their number.
+    pub(crate) fn read(file: &'a mut Gguf, name: &str, shape: &[usize]) -> Result<Self, Error> {
+        let mut stored = shape.to_vec();
+        if let Some(encoding) = file.tensors.get(name).and_then(|it| Encoding::of(it.kind)) {
+            stored[0] = encoding.row_length(shape[0]);
+        }
+        let (kind, bytes) = file.read(name, &stored)?;
+        let encoding =
+            Encoding::of(kind).ok_or_else(|| gguf::Error::unsupported_type(name, kind))?;
+        if let Encoding::Gguf(format) = encoding
+            && !shape[0].is_multiple_of(GROUP * format.superblock_groups())
+        {
+            return Err(Error::Damaged(format!("{name} has rows that end inside a block")));
+        }
+        Ok(Rows { kind, encoding, count: shape[1..].iter().product(), bytes })
+    }
+}
+
 impl Matrix {
     /// All that says how its strips are read, for a checksum.
     pub(crate) fn shape(&self) -> [usize; 4] {
@@ -164,6 +183,19 @@ impl Matrix {
 pub(crate) struct Arena {
     memory: MmapMut,
     used_lines: usize,
+}
+
+/// How many cache lines of memory all of a file's matrices need.
+pub(crate) fn arena_lines(file: &Gguf) -> usize {
+    let lines = file.tensors.values().map(|tensor| match &tensor.shape[..] {
+        [] | [_] => 0,
+        [length, rows @ ..] => {
+            let lines = Encoding::of(tensor.kind)
+                .map_or(0, |it| it.strip_lines(it.columns(*length) / GROUP));
+            rows.iter().product::<usize>().div_ceil(GROUP) * lines
+        }
+    });
+    lines.sum()
 }
 
 /// Maps room for `lines` cache lines, in huge pages where the system has them.

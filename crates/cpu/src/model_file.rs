@@ -7,9 +7,9 @@ use bytemuck::Zeroable;
 use gguf_rs_lib::format::Metadata;
 
 use crate::Error;
-use crate::gguf::{Gguf, Tensor, unsupported};
 use crate::kernels::{Floats, GROUP, InstructionSet, Line};
-use crate::matrix::{Encoding, floats};
+use crate::matrix::Encoding;
+use gguf::{Gguf, Tensor, floats};
 
 /// A GGUF model, in one file or several, whose weights stay on the disk.
 pub struct ModelFile(Gguf);
@@ -27,7 +27,7 @@ pub struct StoredTensor<'a> {
 impl ModelFile {
     /// Opens a model's file. If the model is in several files, `path` must be the first.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        Gguf::open(path).map(Self)
+        Ok(Self(Gguf::open(path)?))
     }
 
     /// All its keys.
@@ -66,7 +66,8 @@ impl StoredTensor<'_> {
         if let Some(values) = floats(kind, &bytes) {
             return Ok(values);
         }
-        let encoding = Encoding::of(kind).ok_or_else(|| unsupported(self.name, kind))?;
+        let encoding =
+            Encoding::of(kind).ok_or_else(|| gguf::Error::unsupported_type(self.name, kind))?;
         let (set, groups) = (InstructionSet::best(), self.shape[0] / GROUP);
         if groups == 0 || encoding.file_bytes(groups) != row_bytes {
             return Err(Error::Damaged(format!("{} has rows that end inside a block", self.name)));

@@ -14,13 +14,13 @@ use model::{
 
 use self::placement::Output;
 use crate::architecture::Architecture;
-use crate::gguf::Gguf;
 use crate::kv_cache::BLOCK_TOKENS;
 use crate::spare_lists::SpareLists;
-use crate::tokenizer::{ChatTokenizer, read_template};
 use crate::transformer::{Runtime, Transformer};
-use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
+use gguf::Gguf;
+use tokenizer::Vocabulary;
+use tokenizer::{ChatTokenizer, read_template};
 
 /// The default length of the context, unless the model was trained on less.
 const USUAL_CONTEXT_TOKENS: usize = 8192;
@@ -61,7 +61,7 @@ impl SegmentLogits for Reader<'_> {
     fn after(&mut self, node: Option<usize>) -> &Logits {
         let CpuTarget { transformer, vocabulary, outputs, .. } = self.model;
         let index = outputs[self.segment].logits_index(node);
-        vocabulary.list(transformer.logits(index), self.list);
+        vocabulary.list(transformer.logits(index).map(|it| &it.0), self.list);
         self.list
     }
 }
@@ -163,7 +163,7 @@ impl Model for CpuTarget {
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
         let index = self.outputs[segment].logits_index(after);
-        self.vocabulary.list(self.transformer.logits(index), &mut self.logits);
+        self.vocabulary.list(self.transformer.logits(index).map(|it| &it.0), &mut self.logits);
         &self.logits
     }
 

@@ -4,11 +4,11 @@ use protocol::integrity;
 
 use crate::Error;
 use crate::architecture::{Architecture, Arithmetic, Experts};
-use crate::gguf::Gguf;
 use crate::kernels::attention::Precision;
 use crate::kernels::{Floats, GROUP, InstructionSet, checksum};
-use crate::matrix::{Arena, Matrix};
+use crate::matrix::{Arena, Matrix, Rows, arena_lines};
 use crate::threads::Threads;
+use gguf::Gguf;
 
 /// A product with longer rows than this many groups is cut into slices whose outputs are added up.
 /// That keeps a slice's inputs in the L2 cache, and gives all threads work even if a matrix has few
@@ -82,7 +82,7 @@ impl Weights {
         vocabulary_size: usize,
         threads: Threads,
     ) -> Result<Self, Error> {
-        let arena = Arena::new(file.arena_lines()).map_err(Error::NoMemory)?;
+        let arena = Arena::new(arena_lines(&file)).map_err(Error::NoMemory)?;
         let width = architecture.width;
         let mut loader = Loader { file: &mut file, arena, threads, width };
         let embedding = loader.matrix("token_embd", vocabulary_size, width)?;
@@ -260,7 +260,7 @@ impl Loader<'_> {
         let router = rows.chunks(GROUP * width).map(strip).collect();
 
         let mut matrices = |part: &str, rows: usize, columns: usize| {
-            let rows = self.file.matrix(&name(part), &[columns, rows, count])?;
+            let rows = Rows::read(self.file, &name(part), &[columns, rows, count])?;
             Ok::<_, Error>(self.arena.add(self.threads, &rows, 0..columns / GROUP)?.split(count))
         };
         let gates = matrices("ffn_gate_exps.weight", hidden, width)?;
@@ -271,13 +271,13 @@ impl Loader<'_> {
     }
 
     fn matrix(&mut self, name: &str, rows: usize, columns: usize) -> Result<Matrix, Error> {
-        let rows = self.file.matrix(&format!("{name}.weight"), &[columns, rows])?;
+        let rows = Rows::read(self.file, &format!("{name}.weight"), &[columns, rows])?;
         self.arena.add(self.threads, &rows, 0..columns / GROUP)
     }
 
     fn projection(&mut self, name: &str, columns: usize, norm: &str) -> Result<Projection, Error> {
         let norm = self.optional(&format!("{norm}.weight"), self.width)?.as_deref().map(in_groups);
-        let rows = self.file.matrix(&format!("{name}.weight"), &[columns, self.width])?;
+        let rows = Rows::read(self.file, &format!("{name}.weight"), &[columns, self.width])?;
         let (groups, each) = (columns / GROUP, rows.encoding.block_groups());
         let slices = crate::kernels::even_ranges(groups.div_ceil(each), SLICE_GROUPS / each)
             .map(|blocks| blocks.start * each..groups.min(blocks.end * each))
@@ -290,7 +290,7 @@ impl Loader<'_> {
     }
 
     fn optional(&mut self, name: &str, length: usize) -> Result<Option<Vec<f32>>, Error> {
-        self.file.has_tensor(name).then(|| self.file.floats(name, &[length])).transpose()
+        Ok(self.file.has_tensor(name).then(|| self.file.floats(name, &[length])).transpose()?)
     }
 }
 

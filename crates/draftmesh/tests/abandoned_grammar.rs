@@ -10,7 +10,7 @@ use stand_in::Weights;
 
 #[ctor::ctor(unsafe)]
 fn use_the_sandbox() {
-    sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]);
+    sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]);
 }
 
 /// The fields of a process's status, counted from the one after its name.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, Role, Sampler, Sampling,
-    Token, Tokenizer, ToolChoice, Tools, grammar, noise,
+    Token, Tokenizer, ToolChoice, Tools, noise,
 };
 
 /// The longest reply to a chat that sets no limit of its own.
@@ -123,7 +123,7 @@ impl Chat {
             banned: self.ignore_eos.then(|| tokenizer.end_of_reply()),
         };
         let grammar =
-            grammar::source::for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
+            tokenizer.grammars().for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
         let processors = LogitProcessors { grammar, ..self.processors.clone() };
         let (stop, logprobs, origins) = (self.stop.clone(), self.logprobs, self.origins);
         Ok(Request {
@@ -144,7 +144,7 @@ impl Chat {
         &self,
         tokenizer: &dyn Tokenizer,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
-        grammar::source::check_readable(self.json_schema.as_deref(), &self.tools)?;
+        tokenizer.grammars().check_readable(self.json_schema.as_deref(), &self.tools)?;
         let prompt = match &self.form {
             PromptForm::Templated if self.messages.is_empty() => {
                 return Err(Unservable::new("messages", "A chat needs at least one message."));

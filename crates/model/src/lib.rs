@@ -1,7 +1,6 @@
-//! The model interface, the seeded sampler, grammars and tool calls.
+//! The model interface, the seeded sampler and tool calls.
 //!
-//! Nothing here does I/O, except that grammars run in the sandbox. Only [`Clock`] and
-//! [`PromptDate::today`] read the time.
+//! Nothing here does I/O. Only [`Clock`] and [`PromptDate::today`] read the time.
 
 mod batch_draft;
 mod calibration;
@@ -11,7 +10,7 @@ mod clock;
 mod draft;
 mod embedding;
 mod ending;
-mod grammar;
+mod grammars;
 pub mod json_text;
 mod logit_processors;
 mod logprobs;
@@ -24,7 +23,7 @@ mod reply_reader;
 mod sampler;
 mod scans;
 mod tokenizer;
-mod tool_parameters;
+pub mod tool_parameters;
 mod tools;
 
 pub use batch_draft::{
@@ -37,7 +36,7 @@ pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use embedding::Embedding;
 pub use ending::Ending;
-pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};
+pub use grammars::{Grammar, Grammars, NextTokens, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};

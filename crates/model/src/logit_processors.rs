@@ -8,9 +8,8 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::grammar::Grammar;
 use crate::scans::{are_finite, highest};
-use crate::{Finish, Logits, Sampling, Token, Vocabulary, noise};
+use crate::{Finish, Grammar, Logits, Sampling, Token, Vocabulary, noise};
 
 /// The logit, before its bias, of a token that a model with sparse logits does not list.
 const UNLISTED_LOGIT: f32 = -30.0;
@@ -68,7 +67,7 @@ enum Health {
 struct State {
     settings: LogitProcessors,
     vocabulary_size: usize,
-    grammar: Option<Grammar>,
+    grammar: Option<Box<dyn Grammar>>,
     /// Each token's bias and counts, indexed by token. Empty if there is no bias and no penalty.
     tokens: Vec<TokenState>,
 }
@@ -168,8 +167,8 @@ impl Sampler {
     }
 
     /// The reply's grammar, if it has one.
-    pub fn grammar(&self) -> Option<&Grammar> {
-        self.state.as_ref()?.grammar.as_ref()
+    pub fn grammar(&self) -> Option<&dyn Grammar> {
+        self.state.as_ref()?.grammar.as_deref()
     }
 
     /// Makes the grammar return at once where it would wait for a mask, and says which account
@@ -195,7 +194,10 @@ impl Sampler {
 impl State {
     fn new(settings: &LogitProcessors, vocabulary: &dyn Vocabulary, prompt: &[Token]) -> Self {
         let vocabulary_size = vocabulary.vocabulary_size() as usize;
-        let grammar = settings.grammar.as_ref().map(|source| Grammar::new(source, vocabulary));
+        let grammar = settings
+            .grammar
+            .as_ref()
+            .map(|source| vocabulary.grammars().follow(source, vocabulary));
         let settings = LogitProcessors { grammar: None, ..settings.clone() };
         let only_min_p = LogitProcessors { min_p: settings.min_p, ..LogitProcessors::default() };
         let length = if settings == only_min_p { 0 } else { vocabulary_size };

@@ -4,7 +4,7 @@
 use crate::{
     Chat, Ending, Fingerprint, Finish, LogitProcessors, Logits, Logprobs, Message, Model,
     ReplyParts, ReplyReader, Request, Role, Segment, Token, Tokenizer, ToolCall, Unservable,
-    block_table, grammar,
+    block_table,
 };
 
 /// The rule for the answer in a fingerprint's constrained reply. It is spelt out so that a change in how
@@ -113,7 +113,8 @@ fn constrained(chat: &Chat, tokenizer: &dyn Tokenizer, context_tokens: usize) ->
     let chat =
         Chat { json_schema: Some("{}".into()), processors, max_tokens: Some(16), ..chat.clone() };
     let mut request = chat.prepare_untried(tokenizer, context_tokens, 1).ok()?;
-    request.processors.grammar = Some(grammar::source::for_answer(FIXED_ANSWER, &request.format));
+    request.processors.grammar =
+        Some(tokenizer.grammars().for_answer(FIXED_ANSWER, &request.format));
     request.try_grammar(&chat, 0, 0, tokenizer).ok()?;
     Some(request)
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GrammarWorkers, Message, ReplyFormat, Tool, Unservable};
+use crate::{Grammars, Message, ReplyFormat, Tool, Unservable};
 
 /// An entry of the vocabulary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -96,8 +96,8 @@ pub trait Vocabulary: Send + Sync {
     /// Every token is below this.
     fn vocabulary_size(&self) -> u32;
 
-    /// The processes that compile and follow grammars for this vocabulary.
-    fn grammar_workers(&self) -> &GrammarWorkers;
+    /// What writes and follows grammars for this vocabulary.
+    fn grammars(&self) -> &dyn Grammars;
 }
 
 /// A model's vocabulary and chat template.

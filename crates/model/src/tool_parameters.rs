@@ -4,9 +4,11 @@ use std::collections::HashSet;
 
 use serde_json::{Map, Value};
 
-use crate::grammar::is_enforced_format;
 use crate::{ParameterTags, Tool};
 
+/// The formats that llguidance enforces. Any other is an annotation, as JSON Schema allows.
+const FORMATS: [&str; 10] =
+    ["date", "date-time", "time", "duration", "email", "hostname", "ipv4", "ipv6", "uri", "uuid"];
 /// Keywords that describe a value, or name other schemas, and do not constrain it.
 const ANNOTATIONS: [&str; 7] =
     ["description", "title", "default", "examples", "$schema", "$defs", "definitions"];
@@ -15,18 +17,32 @@ const DEFINITIONS: [&str; 2] = ["$defs", "definitions"];
 /// in a grammar anyway.
 const MAX_COPIED_BYTES: usize = 256 << 10;
 
+/// Whether a grammar enforces this value of a schema's `format`.
+pub fn is_enforced_format(format: &Value) -> bool {
+    format.as_str().is_some_and(|format| FORMATS.contains(&format))
+}
+
 /// One property of a tool's schema.
-pub(crate) struct Parameter {
-    pub(crate) key: String,
-    pub(crate) is_required: bool,
-    pub(crate) is_nullable: bool,
-    pub(crate) kind: Kind,
+pub struct Parameter {
+    /// Its name.
+    pub key: String,
+    /// Whether every call gives it.
+    pub is_required: bool,
+    /// Whether it may be `null` instead.
+    pub is_nullable: bool,
+    /// How its value is written.
+    pub kind: Kind,
 }
 
 /// How a parameter's value is written.
-pub(crate) enum Kind {
+pub enum Kind {
     /// As a string with no quotes, of so many characters.
-    Text { least: u64, most: Option<u64> },
+    Text {
+        /// The fewest.
+        least: u64,
+        /// The most, if there is a limit.
+        most: Option<u64>,
+    },
     /// As one of these strings, with no quotes.
     OneOf(Vec<String>),
     /// As JSON's or Python's word for it.
@@ -41,7 +57,7 @@ pub(crate) enum Kind {
 impl Parameter {
     /// The parameters of `tool`, in the order in which a call gives them. `None` if its schema asks for
     /// more than a list of properties, or if `tags` cannot spell their keys.
-    pub(crate) fn all(tool: &Tool, tags: &ParameterTags) -> Option<Vec<Self>> {
+    pub fn all(tool: &Tool, tags: &ParameterTags) -> Option<Vec<Self>> {
         let root: Value = serde_json::from_str(&tool.parameters).ok()?;
         let properties = root["properties"].as_object().cloned().unwrap_or_default();
         let required = root["required"].as_array().map_or(&[][..], Vec::as_slice);

@@ -70,7 +70,8 @@ pub enum ToolChoice {
 }
 
 impl Tools {
-    pub(crate) fn is_strict(&self, tool: &Tool) -> bool {
+    /// Whether every keyword of this tool's schema must be enforced.
+    pub fn is_strict(&self, tool: &Tool) -> bool {
         self.strict.contains(&tool.name)
     }
 }

@@ -47,7 +47,7 @@ impl StreamSampler {
         sampler.never_wait(account.0, scope.id);
         // Ask for the first mask now, so that compiling the grammar, and replaying a moved stream's
         // reply, overlap with the prefill.
-        sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
+        sampler.grammar().inspect(|grammar| grammar.prefetch(vec![Vec::new()]));
         let checksum = checksum(&sampler.summary());
         let has_grammar = sampler.grammar().is_some();
         let state = State {
@@ -93,7 +93,7 @@ impl StreamSampler {
         state.checksum = checksum(&state.sampler.summary());
         let top = state.top_logprobs.verified();
         state.logprobs.extend(top.map(|top| Logprobs::new(logits, token, top)));
-        state.sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
+        state.sampler.grammar().inspect(|grammar| grammar.prefetch(vec![Vec::new()]));
         Some(token)
     }
 

@@ -9,7 +9,7 @@ use stand_in::{Target, Weights};
 
 #[ctor::ctor(unsafe)]
 fn use_the_sandbox() {
-    sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]);
+    sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]);
 }
 
 const ORDINARY: &str = r#"{"type": "array", "minItems": 12, "items": {"type": "object",

@@ -7,9 +7,10 @@
 use std::collections::HashMap;
 
 use crate::merges::{Pair, Trainer, spell};
+use grammar::GrammarWorkers;
 use model::{
-    CallFormat, Fingerprint, GrammarWorkers, Message, PromptOptions, Reasoning, ReplyFormat, Role,
-    Token, Tokenizer, Tool, Unservable, Vocabulary, tools_as_text,
+    CallFormat, Fingerprint, Grammars, Message, PromptOptions, Reasoning, ReplyFormat, Role, Token,
+    Tokenizer, Tool, Unservable, Vocabulary, tools_as_text,
 };
 
 /// Closes every message, and so ends a reply.
@@ -125,7 +126,7 @@ impl Vocabulary for Subwords {
         self.spellings.len() as u32
     }
 
-    fn grammar_workers(&self) -> &GrammarWorkers {
+    fn grammars(&self) -> &dyn Grammars {
         &self.grammars
     }
 }

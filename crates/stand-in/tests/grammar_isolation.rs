@@ -10,7 +10,7 @@ use model::{Chat, Message, Role, Sampler, Token};
 
 #[ctor::ctor(unsafe)]
 fn use_the_sandbox() {
-    sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]);
+    sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]);
 }
 
 /// The descendants of `process` that have no children of their own.
@@ -58,7 +58,7 @@ fn new_replies_get_their_masks_while_forty_other_accounts_have_calls_that_never_
     assert!(all_get_masks(&stuck));
     let workers = workers_under(&std::process::id().to_string());
     signal("STOP", &workers);
-    stuck.iter().for_each(|reply| reply.grammar().unwrap().prefetch([vec![Token(5)]]));
+    stuck.iter().for_each(|reply| reply.grammar().unwrap().prefetch(vec![vec![Token(5)]]));
 
     let are_served = all_get_masks(&(41..=50).map(reply).collect::<Vec<_>>());
     signal("CONT", &workers);

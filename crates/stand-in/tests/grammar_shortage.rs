@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[ctor::ctor(unsafe)]
 fn use_the_sandbox() {
-    sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]);
+    sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]);
 }
 
 fn holds_within(seconds: u64, condition: impl Fn() -> bool) -> bool {

@@ -3,15 +3,15 @@
 
 use draftmesh_stand_in::{Target, Weights};
 use model::{
-    CallFormat, Chat, Fingerprint, Finish, GrammarWorkers, Logits, Message, PromptOptions,
-    Reasoning, Reply, ReplyFormat, ReplyParser, ReplyParts, Request, Role, Token, Tokenizer, Tool,
-    ToolChoice, Tools, Unservable, Vocabulary, generate, noise,
+    CallFormat, Chat, Fingerprint, Finish, Grammars, Logits, Message, PromptOptions, Reasoning,
+    Reply, ReplyFormat, ReplyParser, ReplyParts, Request, Role, Token, Tokenizer, Tool, ToolChoice,
+    Tools, Unservable, Vocabulary, generate, noise,
 };
 use serde_json::{Map, Value, json};
 
 #[ctor::ctor(unsafe)]
 fn use_the_sandbox() {
-    sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]);
+    sandbox::init(&[sandbox::Entry::of::<grammar::GrammarService>()]);
 }
 
 fn loan() -> Value {
@@ -238,8 +238,8 @@ impl Vocabulary for Template {
         self.0.vocabulary_size()
     }
 
-    fn grammar_workers(&self) -> &GrammarWorkers {
-        self.0.grammar_workers()
+    fn grammars(&self) -> &dyn Grammars {
+        self.0.grammars()
     }
 }
 

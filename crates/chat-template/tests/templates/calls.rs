@@ -2,8 +2,9 @@
 //! format and parsed in it.
 
 use draftmesh_chat_template::NoCallFormat;
+use grammar::GrammarWorkers;
 use model::{
-    CallFormat, Chat, Fingerprint, GrammarWorkers, Logits, REPLY_MARKERS, ReplyFormat, ReplyParser,
+    CallFormat, Chat, Fingerprint, Grammars, Logits, REPLY_MARKERS, ReplyFormat, ReplyParser,
     ReplyParts, Tokenizer, ToolChoice, Tools, Unservable, Vocabulary, noise,
 };
 use serde_json::{Value, json};
@@ -110,7 +111,7 @@ impl Vocabulary for Bytes {
         self.spellings.len() as u32
     }
 
-    fn grammar_workers(&self) -> &GrammarWorkers {
+    fn grammars(&self) -> &dyn Grammars {
         &self.grammars
     }
 }

@@ -12,7 +12,7 @@ use model::{Message, PromptOptions, Role, Token, Tool, ToolCall};
 fn init() {
     sandbox::init(&[
         sandbox::Entry::of::<Renderer>(),
-        sandbox::Entry::of::<model::GrammarService>(),
+        sandbox::Entry::of::<grammar::GrammarService>(),
     ]);
 }
 

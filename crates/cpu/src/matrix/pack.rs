@@ -2,8 +2,7 @@
 
 use std::array::from_fn;
 
-use gguf_rs_lib::format::GGUFTensorType;
-use half::{bf16, f16};
+use half::f16;
 
 use super::{Format, Scaling};
 use crate::kernels::{GROUP, Line};
@@ -136,19 +135,6 @@ fn pack_quants(format: Format, quants: [u8; GROUP], lane: usize, lines: &mut [Li
     for (line, word) in lines.iter_mut().zip(&words[..bits]) {
         line.0[4 * lane..][..4].copy_from_slice(&word.to_le_bytes());
     }
-}
-
-/// The values in the bytes of a tensor, unless it is quantized.
-pub(crate) fn floats(kind: GGUFTensorType, bytes: &[u8]) -> Option<Vec<f32>> {
-    let halves = bytes.as_chunks().0.iter().copied();
-    Some(match kind {
-        GGUFTensorType::F32 => {
-            bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect()
-        }
-        GGUFTensorType::F16 => halves.map(|half| f16::from_le_bytes(half).to_f32()).collect(),
-        GGUFTensorType::BF16 => halves.map(|half| bf16::from_le_bytes(half).to_f32()).collect(),
-        _ => return None,
-    })
 }
 
 /// Quantizes floats to Q8_0 blocks, as a file would store them. A block that contains a NaN gets

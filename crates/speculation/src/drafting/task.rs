@@ -162,7 +162,7 @@ impl Task {
         loop {
             let leaves = self.best_leaves();
             let Some(grammar) = self.sampler.grammar() else { return leaves };
-            grammar.prefetch(leaves.iter().map(|leaf| self.tree.path(leaf.node)));
+            grammar.prefetch(leaves.iter().map(|leaf| self.tree.path(leaf.node)).collect());
             if !leaves.iter().any(|leaf| self.grow_forced(leaf.node)) {
                 return leaves;
             }

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{Fingerprint, GrammarWorkers, PromptOptions, ReplyFormat, Tool, ToolCall, Vocabulary};
+use model::{Fingerprint, Grammars, PromptOptions, ReplyFormat, Tool, ToolCall, Vocabulary};
 use protocol::{CallerId, StreamId};
 use stand_in::Weights;
 use tokio::time::timeout;
@@ -104,8 +104,8 @@ impl Vocabulary for SlowTemplate {
         self.inner.vocabulary_size()
     }
 
-    fn grammar_workers(&self) -> &GrammarWorkers {
-        self.inner.grammar_workers()
+    fn grammars(&self) -> &dyn Grammars {
+        self.inner.grammars()
     }
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::json_schema::{JsonSchema, Keywords};
 use super::limits::TRIAL_MASKS;
-use crate::{Token, Vocabulary, noise};
+use model::{NextTokens, Token, Vocabulary, noise};
 
 /// The most forced tokens that are computed at once. No pass or draft could use more.
 const MAX_FORCED_TOKENS: usize = 64;
@@ -61,7 +61,7 @@ pub enum Response {
     Relax(Relaxations),
     /// The answer to `Advance`: what may follow each path. `None` for a path that breaks the
     /// grammar, or exceeds one of llguidance's own limits.
-    Answers(Vec<Option<Next>>),
+    Answers(Vec<Option<NextTokens>>),
 }
 
 /// The index of each part that is at fault, and the keywords to leave out of it.
@@ -72,15 +72,6 @@ pub struct Unsupported {
     /// The index of the part at fault, if one is.
     pub(super) part: Option<usize>,
     pub(super) reason: String,
-}
-
-/// What may follow a text.
-#[derive(Serialize, Deserialize)]
-pub struct Next {
-    /// A bit for each token, of which at least one is set.
-    mask: Vec<u32>,
-    /// The tokens that must follow, because the grammar allows no others.
-    pub(super) forced: Vec<Token>,
 }
 
 /// A grammar that has not been advanced.
@@ -241,7 +232,7 @@ impl GrammarService {
     }
 
     /// A path is followed on a copy, so that a draft that breaks the grammar spoils only the copy.
-    fn after(&self, cursor: &mut Cursor, path: &[Token]) -> Option<Next> {
+    fn after(&self, cursor: &mut Cursor, path: &[Token]) -> Option<NextTokens> {
         if path.is_empty() {
             return self.next(cursor);
         }
@@ -250,17 +241,17 @@ impl GrammarService {
         self.next(&mut copy)
     }
 
-    fn next(&self, Cursor { matcher, has_ended }: &mut Cursor) -> Option<Next> {
+    fn next(&self, Cursor { matcher, has_ended }: &mut Cursor) -> Option<NextTokens> {
         if matcher.is_error() {
             return None;
         } else if *has_ended || matcher.is_stopped() {
             let forced = if *has_ended { Vec::new() } else { vec![self.end_of_reply] };
-            return Some(Next { mask: self.only_the_end(), forced });
+            return Some(NextTokens { mask: self.only_the_end(), forced });
         }
         let forced = matcher.compute_ff_tokens().into_iter().take(MAX_FORCED_TOKENS).map(Token);
         let mask = matcher.compute_mask_or_eos().ok()?;
         let mask = if mask.is_zero() { self.only_the_end() } else { mask.as_slice().to_vec() };
-        Some(Next { mask, forced: forced.collect() })
+        Some(NextTokens { mask, forced: forced.collect() })
     }
 
     fn only_the_end(&self) -> Vec<u32> {
@@ -323,18 +314,6 @@ fn explain_error(matcher: &Matcher) -> Option<String> {
         Some(detail) => format!("in a pattern, {detail}"),
         None => reason.to_owned(),
     })
-}
-
-impl Next {
-    pub(crate) fn allows(&self, token: Token) -> bool {
-        self.mask.get(token.0 as usize / 32).is_some_and(|word| word >> (token.0 % 32) & 1 == 1)
-    }
-
-    pub(crate) fn allowed(&self) -> impl Iterator<Item = Token> {
-        let words = (0..).zip(&self.mask).filter(|&(_, &word)| word != 0);
-        let candidates = words.flat_map(|(word, _)| word * 32..(word + 1) * 32).map(Token);
-        candidates.filter(|&token| self.allows(token))
-    }
 }
 
 #[cfg(test)]

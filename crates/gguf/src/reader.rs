@@ -8,35 +8,37 @@ use std::path::{Path, PathBuf};
 use gguf_rs_lib::format::{GGUFTensorType, Metadata, MetadataValue};
 use gguf_rs_lib::reader::GGUFFileReader;
 
-use crate::Error;
-use crate::kernels::GROUP;
-use crate::matrix::{Encoding, Rows, floats};
+use crate::{Error, floats};
 
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
-pub(crate) struct Gguf {
-    pub(crate) paths: Vec<PathBuf>,
+pub struct Gguf {
+    /// The files, in order.
+    pub paths: Vec<PathBuf>,
     /// Once this returns true, reading a tensor fails.
-    pub(crate) is_abandoned: Option<Box<dyn Fn() -> bool + Send + Sync>>,
+    pub is_abandoned: Option<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The model's metadata, all of which is in the first file.
-    pub(crate) metadata: Metadata,
+    pub metadata: Metadata,
     /// A tensor is removed from here when it is read.
-    pub(crate) tensors: BTreeMap<String, Tensor>,
+    pub tensors: BTreeMap<String, Tensor>,
     buffer: Vec<u8>,
 }
 
-pub(crate) struct Tensor {
-    pub(crate) kind: GGUFTensorType,
+/// Where a tensor is, and what it holds.
+pub struct Tensor {
+    /// How its values are encoded.
+    pub kind: GGUFTensorType,
     /// The tensor's dimensions, with the number of columns first.
-    pub(crate) shape: Vec<usize>,
+    pub shape: Vec<usize>,
     /// Which of the files has it, and where.
     part: usize,
     offset: u64,
-    pub(crate) bytes: usize,
+    /// Its size in the file.
+    pub bytes: usize,
 }
 
 impl Gguf {
     /// Opens a model's file. If the model is in several files, `path` must be the first.
-    pub(crate) fn open(path: &Path) -> Result<Self, Error> {
+    pub fn open(path: &Path) -> Result<Self, Error> {
         let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
         let mut this =
             Self { paths: Vec::new(), is_abandoned: None, metadata, tensors, buffer: Vec::new() };
@@ -75,7 +77,7 @@ impl Gguf {
     }
 
     /// The value of `key`, if it has one that `read` accepts.
-    pub(crate) fn get<'a, T>(
+    pub fn get<'a, T>(
         &'a self,
         key: &str,
         read: impl Fn(&'a MetadataValue) -> Option<T>,
@@ -83,7 +85,8 @@ impl Gguf {
         self.metadata.get(key).and_then(read)
     }
 
-    pub(crate) fn require<'a, T>(
+    /// The same, for a key that the file must have.
+    pub fn require<'a, T>(
         &'a self,
         key: &str,
         read: impl Fn(&'a MetadataValue) -> Option<T>,
@@ -91,7 +94,8 @@ impl Gguf {
         self.get(key, read).ok_or_else(|| Error::Damaged(format!("{key} is missing or malformed")))
     }
 
-    pub(crate) fn array<'a, T>(
+    /// The same, for a key whose value is a list.
+    pub fn array<'a, T>(
         &'a self,
         key: &str,
         read: impl Fn(&'a MetadataValue) -> Option<T>,
@@ -103,61 +107,33 @@ impl Gguf {
     }
 
     /// A setting that GGUF has no key for. Only a file that was converted from safetensors has it.
-    pub(crate) fn own_flag(&self, name: &str) -> Option<bool> {
+    pub fn own_flag(&self, name: &str) -> Option<bool> {
         self.get(&format!("draftmesh.{name}"), MetadataValue::as_bool)
     }
 
-    pub(crate) fn has_tensor(&self, name: &str) -> bool {
+    /// Whether it has this tensor, which has not been read yet.
+    pub fn has_tensor(&self, name: &str) -> bool {
         self.tensors.contains_key(name)
     }
 
     /// A tensor that nothing has asked for, which must belong to a feature that is not supported.
-    pub(crate) fn unread_tensor(&self) -> Option<&str> {
+    pub fn unread_tensor(&self) -> Option<&str> {
         self.tensors.keys().next().map(String::as_str)
     }
 
     /// The size of the tensors that are yet to be read.
-    pub(crate) fn tensor_bytes(&self) -> usize {
+    pub fn tensor_bytes(&self) -> usize {
         self.tensors.values().map(|tensor| tensor.bytes).sum()
     }
 
-    /// How many cache lines of memory all its matrices need.
-    pub(crate) fn arena_lines(&self) -> usize {
-        let lines = self.tensors.values().map(|tensor| match &tensor.shape[..] {
-            [] | [_] => 0,
-            [length, rows @ ..] => {
-                let lines = Encoding::of(tensor.kind)
-                    .map_or(0, |it| it.strip_lines(it.columns(*length) / GROUP));
-                rows.iter().product::<usize>().div_ceil(GROUP) * lines
-            }
-        });
-        lines.sum()
-    }
-
     /// A tensor that is kept in floats.
-    pub(crate) fn floats(&mut self, name: &str, shape: &[usize]) -> Result<Vec<f32>, Error> {
-        let kind = self.read(name, shape)?;
-        floats(kind, &self.buffer).ok_or_else(|| unsupported(name, kind))
+    pub fn floats(&mut self, name: &str, shape: &[usize]) -> Result<Vec<f32>, Error> {
+        let (kind, bytes) = self.read(name, shape)?;
+        floats(kind, bytes).ok_or_else(|| Error::unsupported_type(name, kind))
     }
 
-    /// `shape` has the columns, the rows, and for a tensor of experts their number.
-    pub(crate) fn matrix(&mut self, name: &str, shape: &[usize]) -> Result<Rows<'_>, Error> {
-        let mut stored = shape.to_vec();
-        if let Some(encoding) = self.tensors.get(name).and_then(|it| Encoding::of(it.kind)) {
-            stored[0] = encoding.row_length(shape[0]);
-        }
-        let kind = self.read(name, &stored)?;
-        let encoding = Encoding::of(kind).ok_or_else(|| unsupported(name, kind))?;
-        if let Encoding::Gguf(format) = encoding
-            && !shape[0].is_multiple_of(GROUP * format.superblock_groups())
-        {
-            return Err(Error::Damaged(format!("{name} has rows that end inside a block")));
-        }
-        Ok(Rows { kind, encoding, count: shape[1..].iter().product(), bytes: &self.buffer })
-    }
-
-    /// Reads a tensor into the buffer.
-    fn read(&mut self, name: &str, shape: &[usize]) -> Result<GGUFTensorType, Error> {
+    /// Reads a tensor that must have this shape, and gives its type and its bytes.
+    pub fn read(&mut self, name: &str, shape: &[usize]) -> Result<(GGUFTensorType, &[u8]), Error> {
         if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
             return Err(Error::Unreadable(std::io::ErrorKind::Interrupted.into()));
         }
@@ -170,16 +146,11 @@ impl Gguf {
         buffer.resize(tensor.bytes, 0);
         self.read_at(&tensor, 0, &mut buffer)?;
         self.buffer = buffer;
-        Ok(tensor.kind)
+        Ok((tensor.kind, &self.buffer))
     }
 
     /// Fills `bytes` from a tensor, beginning with its byte `first`.
-    pub(crate) fn read_at(
-        &self,
-        tensor: &Tensor,
-        first: usize,
-        bytes: &mut [u8],
-    ) -> std::io::Result<()> {
+    pub fn read_at(&self, tensor: &Tensor, first: usize, bytes: &mut [u8]) -> std::io::Result<()> {
         let mut file = File::open(&self.paths[tensor.part])?;
         file.seek(SeekFrom::Start(tensor.offset + first as u64))?;
         file.read_exact(bytes)
@@ -194,11 +165,7 @@ fn path_of_part(first: &Path, part: usize, parts: usize) -> Option<PathBuf> {
 }
 
 /// Reads a whole number, of any width, that fits in 32 bits.
-pub(crate) fn count(value: &MetadataValue) -> Option<usize> {
+pub fn count(value: &MetadataValue) -> Option<usize> {
     let number = value.as_u64().or_else(|| value.as_i64()?.try_into().ok())?;
     Some(u32::try_from(number).ok()? as usize)
-}
-
-pub(crate) fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
-    Error::Unsupported(format!("the type {kind:?}, of {name}"))
 }

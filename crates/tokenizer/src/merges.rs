@@ -11,9 +11,8 @@ use model::Token;
 use tokenizers::Model as _;
 use tokenizers::models::bpe::{BPE, Vocab};
 
-use crate::Error;
-use crate::gguf::{Gguf, count};
 use crate::vocabulary::{Kind, SPACE_MARK, Scheme, Vocabulary, byte_level_text};
+use gguf::{Error, Gguf, count};
 
 /// The pre-tokenizers of the families that take a word whole if it is a token, whatever the pairs say.
 /// A standard GGUF file has no key for that.

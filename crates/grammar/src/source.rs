@@ -1,6 +1,6 @@
 //! Writing the grammar of a reply that must be JSON or may call tools, in llguidance's Lark syntax.
 //!
-//! Wherever [`ReplyParser`](crate::ReplyParser) finds a call, this grammar must have constrained it.
+//! Wherever [`ReplyParser`](model::ReplyParser) finds a call, this grammar must have constrained it.
 
 use std::fmt::Display;
 
@@ -8,7 +8,7 @@ use serde_json::{Map, Value, json};
 
 use super::json_schema::{JsonSchema, WHITE_SPACE, forbid_other_properties, literal};
 use super::tagged_arguments::tagged_arguments_rule;
-use crate::{
+use model::{
     CallFormat, CallId, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tool, ToolChoice, Tools,
     Unservable,
 };
@@ -72,8 +72,6 @@ fn refusal(field: &'static str, subject: &str, reason: impl Display) -> Unservab
     Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
 }
 
-/// Refuses schemas that are too long, or are not JSON objects. This must come before anything else
-/// parses them, since parsed JSON can take over a hundred times the memory of its text.
 pub(crate) fn check_readable(json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable> {
     let schemas = Schema::all(json_schema, tools);
     check_bytes(&schemas, schemas.iter().map(|schema| schema.text().len()).sum())?;
@@ -88,7 +86,6 @@ fn check_bytes(schemas: &[Schema], bytes: usize) -> Result<(), Unservable> {
     Err(refuse_all(schemas, reason))
 }
 
-/// The reply's grammar, if it needs one. Writing it takes time in proportion to the schemas' size.
 pub(crate) fn for_reply(
     json_schema: Option<&str>,
     tools: &Tools,
@@ -107,7 +104,6 @@ pub(crate) fn for_reply(
     Ok(Some(text))
 }
 
-/// The grammar of a reply that has no tools, and whose answer follows this rule.
 pub(crate) fn for_answer(rule: &str, format: &ReplyFormat) -> String {
     write(Some(rule), &Tools::default(), format, &mut |_, _| unreachable!("there are no tools"))
         .expect("only a tool's schema can be refused")

@@ -24,7 +24,7 @@ mod limits;
 mod service;
 mod session;
 mod slices;
-pub(crate) mod source;
+mod source;
 mod tagged_arguments;
 mod trial;
 mod workers;
@@ -33,29 +33,67 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use self::account_queue::AccountQueue;
-pub(crate) use self::json_schema::is_enforced_format;
 pub use self::service::GrammarService;
-pub(crate) use self::service::Next;
-pub use self::trial::TrialError;
 pub use self::workers::GrammarWorkers;
-use self::workers::Reply;
-use crate::{Token, Vocabulary};
+use self::workers::{Reply, Workers};
+use model::{
+    Chat, Grammar, Grammars, NextTokens, ReplyFormat, Request, Token, Tools, TrialError,
+    Unservable, Vocabulary,
+};
 
-/// A reply's place in its grammar. A *path* is a list of draft tokens that might follow the reply.
-pub struct Grammar {
+impl Grammars for GrammarWorkers {
+    fn check_readable(&self, json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable> {
+        source::check_readable(json_schema, tools)
+    }
+
+    fn for_reply(
+        &self,
+        json_schema: Option<&str>,
+        tools: &Tools,
+        format: &ReplyFormat,
+    ) -> Result<Option<String>, Unservable> {
+        source::for_reply(json_schema, tools, format)
+    }
+
+    fn for_answer(&self, rule: &str, format: &ReplyFormat) -> String {
+        source::for_answer(rule, format)
+    }
+
+    fn has_passed(&self, source: &str, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
+        self.started(vocabulary).has_passed(source, scope)
+    }
+
+    fn try_grammar(
+        &self,
+        request: &mut Request,
+        chat: &Chat,
+        account: u64,
+        scope: u128,
+        vocabulary: &dyn Vocabulary,
+    ) -> Result<(), TrialError> {
+        self.started(vocabulary).try_grammar(request, chat, account, scope)
+    }
+
+    fn follow(&self, source: &str, vocabulary: &dyn Vocabulary) -> Box<dyn Grammar> {
+        Box::new(SandboxedGrammar::new(source, self.started(vocabulary).clone()))
+    }
+}
+
+/// A reply's place in its grammar, which a worker process follows.
+struct SandboxedGrammar {
     reply: Arc<Reply>,
     /// Makes the reply's calls in the background. Without it, whoever needs an answer makes them.
     queue: Option<Arc<AccountQueue>>,
 }
 
-impl Grammar {
-    /// A grammar at the start of a reply. It is not compiled until a mask is first needed.
-    pub(crate) fn new(source: &str, vocabulary: &dyn Vocabulary) -> Self {
-        let workers = GrammarWorkers::of(vocabulary).clone();
+impl SandboxedGrammar {
+    fn new(source: &str, workers: Arc<Workers>) -> Self {
         Self { reply: Arc::new(Reply::new(source, workers)), queue: None }
     }
+}
 
-    pub(crate) fn never_wait(&mut self, account: u64, scope: u128) {
+impl Grammar for SandboxedGrammar {
+    fn never_wait(&mut self, account: u64, scope: u128) {
         // With no sandbox, as in a simulation, answers are computed on demand and so are never late.
         if sandbox::is_enabled() {
             self.queue = Some(self.reply.workers.queues.of(account));
@@ -64,24 +102,19 @@ impl Grammar {
         }
     }
 
-    /// Lets the grammar fail if it proves costly or finds no worker. This is for a peer, which then
-    /// drafts without it.
-    pub fn make_optional(&self) {
+    fn make_optional(&self) {
         let mut session = self.reply.session();
         session.is_optional = true;
         // A peer is not told whose reply this is. In a simulation, compiling takes no time to observe.
         session.scope.take_if(|_| sandbox::is_enabled());
     }
 
-    /// Asks ahead for the masks after these paths. They are computed together, and in the
-    /// background if this grammar has been told never to wait.
-    pub fn prefetch(&self, paths: impl IntoIterator<Item = Vec<Token>>) {
+    fn prefetch(&self, paths: Vec<Vec<Token>>) {
         let is_any_new = self.reply.session().ask(paths);
         self.queue.as_ref().filter(|_| is_any_new).inspect(|queue| queue.push(&self.reply));
     }
 
-    /// The tokens that must follow the reply and then `path`, as far as they are known.
-    pub fn forced(&self, path: &[Token]) -> Vec<Token> {
+    fn forced(&self, path: &[Token]) -> Vec<Token> {
         match self.next(path) {
             Some(next) => next.forced.clone(),
             None if path.is_empty() => self.reply.session().forced.clone(),
@@ -89,22 +122,19 @@ impl Grammar {
         }
     }
 
-    /// Whether the grammar has proved too costly, and will give no more masks.
-    pub fn has_failed(&self) -> bool {
+    fn has_failed(&self) -> bool {
         self.reply.session().has_failed()
     }
 
-    /// Ready once the mask for the reply's next token has arrived, or never will.
-    pub fn poll_mask(&self, context: &Context) -> Poll<()> {
+    fn poll_mask(&self, context: &Context) -> Poll<()> {
         let mask = self.reply.session().poll_mask(context);
         // The system may have had no thread to spare when the mask was asked for.
         self.queue.as_ref().filter(|_| mask.is_pending()).inspect(|queue| queue.ensure_a_thread());
         mask
     }
 
-    /// What may follow the reply and then `path`. `None` if that is not known yet, or never will be.
-    pub(crate) fn next(&self, path: &[Token]) -> Option<Arc<Next>> {
-        self.prefetch([path.to_vec()]);
+    fn next(&self, path: &[Token]) -> Option<Arc<NextTokens>> {
+        self.prefetch(vec![path.to_vec()]);
         while self.queue.is_none() && self.reply.session().awaits(path) {
             let pause = self.reply.session().pause();
             std::thread::sleep(pause);
@@ -113,13 +143,13 @@ impl Grammar {
         self.reply.session().answer(path)
     }
 
-    pub(crate) fn consume(&mut self, tokens: &[Token]) {
+    fn consume(&mut self, tokens: &[Token]) {
         self.reply.session().consume(tokens);
     }
 }
 
 /// Has the worker forget the text, so that it can serve another reply.
-impl Drop for Grammar {
+impl Drop for SandboxedGrammar {
     fn drop(&mut self) {
         self.reply.session().close();
         match &self.queue {

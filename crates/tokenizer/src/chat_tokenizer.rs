@@ -6,15 +6,15 @@ use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use chat_template::{ChatTemplate, ControlTokens, Piece, with_template_for_tools};
 use gguf_rs_lib::format::MetadataValue;
 use model::{
-    Fingerprint, GrammarWorkers, Message, PromptOptions, ReplyFormat, Token, Tokenizer, Unservable,
+    Fingerprint, Grammars, Message, PromptOptions, ReplyFormat, Token, Tokenizer, Unservable,
     Vocabulary as _,
 };
 
 use crate::Error;
 use crate::alphabet::Alphabet;
-use crate::gguf::{Gguf, count};
 use crate::merges::Merges;
 use crate::vocabulary::{Kind, SPACE_MARK, Scheme, Vocabulary};
+use gguf::{Gguf, count};
 
 /// A text is encoded in pieces of this size, since the regex engine gives up on a much longer word.
 const PIECE_BYTES: usize = 256 << 10;
@@ -30,7 +30,8 @@ const STANDARD_NAMED_TOKENS: [(&str, &str); 7] = [
     ("mask_token", "mask"),
 ];
 
-pub(crate) struct ChatTokenizer {
+/// A GGUF model's tokenizer and chat template.
+pub struct ChatTokenizer {
     vocabulary: Arc<Vocabulary>,
     merges: Merges,
     /// Those for a fingerprint's samples, if they differ.
@@ -57,7 +58,7 @@ struct Verbatim {
 
 impl ChatTokenizer {
     /// `template` replaces the file's own.
-    pub(crate) fn read(
+    pub fn read(
         file: &Gguf,
         vocabulary: Arc<Vocabulary>,
         template: Option<&str>,
@@ -156,8 +157,8 @@ impl model::Vocabulary for ChatTokenizer {
         self.vocabulary.size() as u32
     }
 
-    fn grammar_workers(&self) -> &GrammarWorkers {
-        self.vocabulary.grammar_workers()
+    fn grammars(&self) -> &dyn Grammars {
+        self.vocabulary.grammars()
     }
 }
 
@@ -195,7 +196,7 @@ impl Tokenizer for ChatTokenizer {
 }
 
 /// The file's chat template, or else `replacement`.
-pub(crate) fn read_template(
+pub fn read_template(
     file: &Gguf,
     vocabulary: &Vocabulary,
     replacement: Option<&str>,

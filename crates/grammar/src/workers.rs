@@ -9,7 +9,7 @@ use super::limits::{GrammarLimits, SETUP};
 use super::service::{GrammarService, Request, Spellings};
 use super::session::{Session, Start};
 use super::trial::Trials;
-use crate::Vocabulary;
+use model::Vocabulary;
 
 /// One vocabulary's worker processes, which start when they are first needed.
 #[derive(Default)]
@@ -23,8 +23,8 @@ pub(super) struct Workers {
 }
 
 impl GrammarWorkers {
-    pub(super) fn of(vocabulary: &dyn Vocabulary) -> &Arc<Workers> {
-        vocabulary.grammar_workers().0.get_or_init(|| {
+    pub(super) fn started(&self, vocabulary: &dyn Vocabulary) -> &Arc<Workers> {
+        self.0.get_or_init(|| {
             let limits = GrammarLimits::new(vocabulary.vocabulary_size());
             let pool = Pool::new(Spellings::of(vocabulary), SETUP, limits.total_bytes());
             Arc::new(Workers {

@@ -34,7 +34,7 @@ const ORDER: &str = "properties prefixItems items anyOf oneOf allOf $ref pattern
 
 /// Some of a schema's keywords, each by its place in a walk of the schema. Unlike their names, these
 /// numbers may be cached, since they hold none of a caller's text.
-pub(in crate::grammar) type Keywords = BTreeSet<usize>;
+pub(crate) type Keywords = BTreeSet<usize>;
 
 /// Leaves out what is known to be unsupported, or to be enforced wrongly.
 pub(super) fn drop_known_faults(root: &mut Value) {
@@ -95,11 +95,11 @@ fn without_look_around(pattern: &str) -> String {
 }
 
 /// Whether a keyword with this value is of some kind that can be costly.
-pub(in crate::grammar) type CostlyKind = fn(&str, &Value) -> bool;
+pub(crate) type CostlyKind = fn(&str, &Value) -> bool;
 
 /// The kinds of keyword of which a single one can exceed a grammar's memory, the likelier first. A worker
 /// that exceeds it is stopped, so it cannot search for the one at fault.
-pub(in crate::grammar) const COSTLY_KINDS: [CostlyKind; 2] = [
+pub(crate) const COSTLY_KINDS: [CostlyKind; 2] = [
     // The lexer has a state for each remainder, and their number follows from the step's digits.
     |keyword, step| {
         keyword == "multipleOf" && step.as_f64().is_some_and(|step| step.to_string().len() > 4)

@@ -5,22 +5,16 @@ use std::collections::HashSet;
 use serde_json::{Map, Value, json};
 
 use super::{numbers, subschemas};
-use crate::grammar::source::MAX_SOURCE_BYTES;
-use crate::json_text::RESERVED_PREFIX;
+use crate::source::MAX_SOURCE_BYTES;
+use model::json_text::RESERVED_PREFIX;
+use model::tool_parameters::is_enforced_format;
 
-/// The formats that llguidance enforces. Any other is an annotation, as JSON Schema allows.
-const FORMATS: [&str; 10] =
-    ["date", "date-time", "time", "duration", "email", "hostname", "ipv4", "ipv6", "uri", "uuid"];
 const COUNTS: [&str; 6] =
     ["minLength", "maxLength", "minItems", "maxItems", "minProperties", "maxProperties"];
 /// The most values of one branch's discriminator that are compared. It bounds the time that takes.
 const MAX_TAGS: usize = 64;
 /// References may form a cycle, so only this many are followed.
 const MAX_INDIRECTIONS: usize = 8;
-
-pub(crate) fn is_enforced_format(format: &Value) -> bool {
-    format.as_str().is_some_and(|format| FORMATS.contains(&format))
-}
 
 pub(super) fn rewrite(root: &mut Value) {
     let (original, mut room_bytes) = (root.clone(), MAX_SOURCE_BYTES);

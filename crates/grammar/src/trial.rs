@@ -10,8 +10,8 @@ use sandbox::Stopped;
 use super::json_schema::{COSTLY_KINDS, CostlyKind, JsonSchema};
 use super::service::{self, Relaxations, Response, Unsupported};
 use super::source::{self, Schema, Source};
-use super::workers::{GrammarWorkers, Workers};
-use crate::{Chat, Request, Unservable, Vocabulary};
+use super::workers::Workers;
+use model::{Chat, Request, TrialError};
 
 /// How many grammars' trial results are cached. Applications send the same few schemas again and
 /// again.
@@ -42,54 +42,26 @@ pub(super) struct Trials {
     with_priority: AtomicUsize,
 }
 
-/// Why a grammar has not passed its trial.
-#[derive(Debug)]
-pub enum TrialError {
-    /// It is unsupported or too costly.
-    Refused(Unservable),
-    /// It needs more time or memory than ordinary grammars, and other costly ones left it too little.
-    Busy(Unservable),
-    /// There was no worker process to try it. This says nothing about the grammar.
-    Unavailable(Unservable),
-}
-
-impl From<TrialError> for Unservable {
-    fn from(error: TrialError) -> Self {
-        let (TrialError::Refused(it) | TrialError::Busy(it) | TrialError::Unavailable(it)) = error;
-        it
-    }
-}
-
-impl Request {
-    /// False if the request has no grammar, or one that has passed a trial in this cache `scope`.
-    pub fn needs_trial(&self, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
-        self.processors.grammar.as_ref().is_some_and(|source| {
-            let digest = digest(source, &[], scope);
-            let verdicts = GrammarWorkers::of(vocabulary).trials.verdicts();
-            !matches!(verdicts.get(&digest), Some(Verdict::Passed))
-        })
+impl Workers {
+    pub(super) fn has_passed(&self, source: &str, scope: u128) -> bool {
+        matches!(self.trials.verdicts().get(&digest(source, &[], scope)), Some(Verdict::Passed))
     }
 
-    /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
-    /// each trial that runs at the same time takes a process, whose memory is charged to `account`.
-    ///
-    /// A tool that is not strict loses any keyword that proves to be unsupported, or to take too much
-    /// memory. It loses none for taking too long, since the reply would then depend on the machine's speed.
-    pub fn try_grammar(
-        &mut self,
+    pub(super) fn try_grammar(
+        &self,
+        request: &mut Request,
         chat: &Chat,
         account: u64,
         scope: u128,
-        vocabulary: &dyn Vocabulary,
     ) -> Result<(), TrialError> {
-        let Some(text) = &mut self.processors.grammar else { return Ok(()) };
-        let (json_schema, workers) = (chat.json_schema.as_deref(), GrammarWorkers::of(vocabulary));
+        let Some(text) = &mut request.processors.grammar else { return Ok(()) };
+        let json_schema = chat.json_schema.as_deref();
         let mut source =
-            Source::new(json_schema, &chat.tools, &self.format).map_err(TrialError::Refused)?;
+            Source::new(json_schema, &chat.tools, &request.format).map_err(TrialError::Refused)?;
         let schemas = Schema::all(json_schema, &chat.tools);
         let of_all = |reason: &dyn Display| source::refuse_all(&schemas, reason);
         for _ in 0..=RELAXATIONS {
-            return Err(match verdict(text, &source.values, account, scope, workers) {
+            return Err(match verdict(text, &source.values, account, scope, self) {
                 Verdict::Passed => return Ok(()),
                 Verdict::Relax(relaxations) => {
                     for (index, keywords) in relaxations {

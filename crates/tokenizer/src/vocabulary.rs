@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 
 use gguf_rs_lib::format::MetadataValue;
-use model::{Fingerprint, GrammarWorkers, Logits, Token, Vocabulary as _};
+use grammar::GrammarWorkers;
+use model::{Fingerprint, Grammars, Logits, Token, Vocabulary as _};
 use protocol::integrity::{Checked, checksum, verify};
 
-use crate::Error;
-use crate::gguf::{Gguf, count};
-use crate::kernels::{Floats, GROUP};
+use gguf::{Error, Gguf, count};
 
 /// How SentencePiece writes a space.
 pub(crate) const SPACE_MARK: &str = "\u{2581}";
@@ -58,7 +57,8 @@ pub(crate) struct Entry {
     pub(crate) bytes: Vec<u8>,
 }
 
-pub(crate) struct Vocabulary {
+/// The tokens of a GGUF model.
+pub struct Vocabulary {
     pub(crate) scheme: Scheme,
     pub(crate) entries: Vec<Entry>,
     /// One for each entry.
@@ -70,7 +70,8 @@ pub(crate) struct Vocabulary {
 }
 
 impl Vocabulary {
-    pub(crate) fn read(file: &Gguf) -> Result<Self, Error> {
+    /// Reads it from a file's metadata.
+    pub fn read(file: &Gguf) -> Result<Self, Error> {
         let scheme = match file.require("tokenizer.ggml.model", MetadataValue::as_str)? {
             "gpt2" => Scheme::ByteLevel,
             "llama" => Scheme::SentencePiece,
@@ -111,7 +112,8 @@ impl Vocabulary {
         })
     }
 
-    pub(crate) fn size(&self) -> usize {
+    /// The number of its tokens.
+    pub fn size(&self) -> usize {
         self.entries.len()
     }
 
@@ -126,20 +128,25 @@ impl Vocabulary {
             .map(|(token, entry)| (token, entry.bytes.as_slice()))
     }
 
-    pub(crate) fn fingerprint(&self) -> Fingerprint {
+    /// Equal for two vocabularies only if their tokens mean the same.
+    pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of_vocabulary((0..self.size() as u32).map(|id| self.bytes(Token(id))))
     }
 
     /// Turns a pass's `scores` into logits. The tokens that end a reply are merged into one, which
     /// gets the highest of their scores.
-    pub(crate) fn list<'a>(&self, scores: impl Iterator<Item = &'a Floats>, logits: &mut Logits) {
+    pub fn list<'a, const GROUP: usize>(
+        &self,
+        scores: impl Iterator<Item = &'a [f32; GROUP]>,
+        logits: &mut Logits,
+    ) {
         let (end, others) = (self.end_of_reply().0 as usize, self.other_endings.verified());
         let (mut unseen, mut merged) = (&others[..], Vec::new());
         logits.clear();
         for (scores, first) in scores.zip((0..self.size()).step_by(GROUP)) {
             let start = logits.len();
             let entry = |(offset, &score)| (Token((first + offset) as u32), score);
-            logits.extend(scores.0.iter().enumerate().map(entry));
+            logits.extend(scores.iter().enumerate().map(entry));
             // Take the other endings out now, while few entries follow them.
             let (later, here) = unseen.split_at(unseen.partition_point(|&id| id >= first + GROUP));
             merged.extend(here.iter().map(|id| logits.remove(start + id - first).1));
@@ -171,7 +178,7 @@ impl model::Vocabulary for Vocabulary {
         self.size() as u32
     }
 
-    fn grammar_workers(&self) -> &GrammarWorkers {
+    fn grammars(&self) -> &dyn Grammars {
         &self.grammars
     }
 }

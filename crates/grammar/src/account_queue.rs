@@ -214,11 +214,17 @@ impl AccountQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::grammar::{Grammar, GrammarWorkers};
-    use crate::{Token, Vocabulary};
+    use crate::{GrammarWorkers, SandboxedGrammar};
+    use model::{Grammar, Grammars, Token, Vocabulary};
 
     #[derive(Default)]
     struct OneLetter(GrammarWorkers);
+
+    impl OneLetter {
+        fn grammar(&self) -> SandboxedGrammar {
+            SandboxedGrammar::new("start: /a+/", self.0.started(self).clone())
+        }
+    }
 
     impl Vocabulary for OneLetter {
         fn bytes(&self, _: Token) -> &[u8] {
@@ -233,7 +239,7 @@ mod tests {
             2
         }
 
-        fn grammar_workers(&self) -> &GrammarWorkers {
+        fn grammars(&self) -> &dyn Grammars {
             &self.0
         }
     }
@@ -243,9 +249,9 @@ mod tests {
         let queue = Arc::<AccountQueue>::default();
         // No further thread will start, as if all were busy with the account's other replies.
         queue.state().threads = ORDINARY_CALLS;
-        let mut grammar = Grammar::new("start: /a+/", &OneLetter::default());
+        let mut grammar = OneLetter::default().grammar();
         grammar.queue = Some(queue.clone());
-        grammar.prefetch([Vec::new()]);
+        grammar.prefetch(vec![Vec::new()]);
         let reply = Arc::downgrade(&grammar.reply);
         assert_eq!(queue.state().turns.len(), 1);
         drop(grammar);
@@ -256,7 +262,7 @@ mod tests {
     fn every_costly_call_begins_at_once_and_takes_no_ordinary_ones_turn() {
         let (vocabulary, now) = (OneLetter::default(), Instant::now());
         let turn = |is_costly| {
-            let reply = Grammar::new("start: /a+/", &vocabulary).reply.clone();
+            let reply = vocabulary.grammar().reply.clone();
             Turn { reply, is_costly, not_before: now }
         };
         let turns = [true; 31].into_iter().chain([false; 30]).map(turn).collect();
@@ -272,10 +278,10 @@ mod tests {
     #[test]
     fn a_reply_for_which_no_thread_could_start_is_served_once_one_can() {
         let queue = Arc::<AccountQueue>::default();
-        let mut grammar = Grammar::new("start: /a+/", &OneLetter::default());
+        let mut grammar = OneLetter::default().grammar();
         grammar.queue = Some(queue.clone());
         queue.state().threads = ORDINARY_CALLS;
-        grammar.prefetch([Vec::new()]);
+        grammar.prefetch(vec![Vec::new()]);
         queue.state().threads = 0;
         let context = std::task::Context::from_waker(std::task::Waker::noop());
         let deadline = Instant::now() + Duration::from_secs(60);

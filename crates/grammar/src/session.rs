@@ -25,8 +25,8 @@ use std::time::Duration;
 use sandbox::{Canceller, Limits, Stopped, Usage};
 
 use super::limits::{Allowance, GrammarLimits};
-use super::service::{Next, Request, Response};
-use crate::Token;
+use super::service::{Request, Response};
+use model::{NextTokens, Token};
 
 /// The most tokens, and the most masks, in one call. The account's other replies get their turn
 /// between calls.
@@ -97,7 +97,7 @@ pub(super) struct Session {
 
 enum Answer {
     Wanted,
-    Known(Arc<Next>),
+    Known(Arc<NextTokens>),
     /// The path breaks the grammar.
     Impossible,
 }
@@ -196,7 +196,7 @@ impl Session {
         self.answers.len() > known
     }
 
-    pub(super) fn answer(&self, path: &[Token]) -> Option<Arc<Next>> {
+    pub(super) fn answer(&self, path: &[Token]) -> Option<Arc<NextTokens>> {
         if let Answer::Known(next) = self.answers.get(path)? { Some(next.clone()) } else { None }
     }
 
@@ -364,7 +364,7 @@ impl Session {
     }
 
     /// False if llguidance has no mask for the reply itself, because of a limit of its own.
-    fn take_answers(&mut self, call: &Call, answers: Vec<Option<Next>>) -> bool {
+    fn take_answers(&mut self, call: &Call, answers: Vec<Option<NextTokens>>) -> bool {
         // The reply may have grown during the call.
         let grown = &self.reply[call.position..];
         for (path, next) in call.paths.iter().zip(answers) {

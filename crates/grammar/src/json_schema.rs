@@ -14,7 +14,6 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-pub(crate) use self::equivalents::is_enforced_format;
 pub(super) use self::relaxing::{COSTLY_KINDS, CostlyKind, Keywords};
 
 /// The white space that may come between two tokens of JSON. A model that is denied the white space

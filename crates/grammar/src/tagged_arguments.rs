@@ -3,8 +3,8 @@
 use serde_json::{Map, Value};
 
 use super::json_schema::literal;
-use crate::tool_parameters::{Kind, Parameter};
-use crate::{ParameterTags, Tool};
+use model::tool_parameters::{Kind, Parameter};
+use model::{ParameterTags, Tool};
 
 /// The body of a rule for the arguments of `tool`. The rules that it refers to are added to `rules`,
 /// apart from those for JSON, which `json_rule` names.

@@ -6,7 +6,7 @@ use percent_encoding::percent_decode_str;
 use serde_json::{Map, Value};
 
 use super::Fault;
-use crate::grammar::source::MAX_SOURCE_BYTES;
+use crate::source::MAX_SOURCE_BYTES;
 
 /// The keywords whose value is an object of schemas, each under a name.
 const NAMED: [&str; 4] = ["properties", "patternProperties", "$defs", "definitions"];

@@ -11,7 +11,7 @@ use regex_syntax::hir::{Class, HirKind};
 use serde_json::{Map, Value, json};
 
 use super::subschemas;
-use crate::grammar::source::MAX_SOURCE_BYTES;
+use crate::source::MAX_SOURCE_BYTES;
 
 /// These noncharacters stand for `^` and `$` in a match.
 const START: char = '\u{fdd0}';
