@@ -1,6 +1,5 @@
 // The pages behind a load balancer, when a gateway of another release answers all but the page itself.
 
-import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Cluster, launch, newPage, stopAll } from "./rig.js";
