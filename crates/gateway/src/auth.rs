@@ -15,7 +15,8 @@ use crate::ApiError;
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
-use crate::openai::headers::bearer_token;
+use crate::openai::headers::{REPEATS_PRIVACY, bearer_token};
+use crate::openai::privacy_requests;
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 
@@ -32,6 +33,8 @@ pub(crate) struct Caller {
     pub(crate) privacy: Privacy,
     /// It has undertaken to ask for this turn's privacy in all later turns too, as the chat page does.
     pub(crate) repeats_privacy: bool,
+    /// The refusal of a request for privacy in its query or its headers, where none is read.
+    pub(crate) unread_privacy: Option<ApiError>,
     pub(crate) kind: RequestKind,
     pub(crate) permit: Arc<Permit>,
     /// Set if the operator's system prompt, from these settings, is put before its chats. That is
@@ -49,8 +52,8 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let arrived = Instant::now();
         gateway.check_no_loss()?;
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
-        let repeats_privacy =
-            request.headers.get("x-draftmesh-repeats-privacy").is_some_and(|it| it == "1");
+        let repeats_privacy = request.headers.get(REPEATS_PRIVACY).is_some_and(|it| it == "1");
+        let unread_privacy = privacy_requests::check_head(request).err();
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
@@ -59,6 +62,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
                 arrived,
                 privacy: Privacy::Open,
                 repeats_privacy,
+                unread_privacy,
                 kind,
                 permit,
                 page,
@@ -78,7 +82,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             true => page_for(request, gateway).await?,
             false => None,
         };
-        Ok(Self { id, arrived, privacy, repeats_privacy, kind, permit, page })
+        Ok(Self { id, arrived, privacy, repeats_privacy, unread_privacy, kind, permit, page })
     }
 }
 

@@ -1,6 +1,7 @@
 //! OpenAI's APIs on the wire: requests, replies, server-sent events and errors.
 
 pub(crate) mod arguments;
+pub(crate) mod attachments;
 pub(crate) mod chat;
 mod draft_metrics;
 pub(crate) mod embeddings;
@@ -12,6 +13,7 @@ mod memory_estimate;
 pub(crate) mod message;
 pub(crate) mod open;
 pub(crate) mod oracle;
+pub(crate) mod privacy_requests;
 pub(crate) mod reply_tag;
 pub(crate) mod request;
 pub(crate) mod responses;

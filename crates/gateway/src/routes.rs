@@ -12,6 +12,7 @@ use axum::routing::{MethodRouter, delete, get, post};
 use crate::health::health;
 use crate::limits::body;
 use crate::metrics::Metrics;
+use crate::openai::attachments::TEXT_ONLY;
 use crate::openai::{chat, embeddings, reply_tag, responses, tokenize};
 use crate::openapi::openapi;
 use crate::state::Gateway;
@@ -85,8 +86,8 @@ async fn wrong_method() -> ApiError {
 
 async fn unknown_path(uri: Uri) -> ApiError {
     let message = match uri.path().split('/').nth(2) {
-        Some(api @ ("images" | "audio")) => {
-            format!("the {api} API is not supported: this service only handles text")
+        Some(api @ ("images" | "audio" | "videos" | "files" | "uploads")) => {
+            format!("the {api} API is not supported: {TEXT_ONLY}")
         }
         _ => "there is no such path; GET /openapi.json lists them".to_owned(),
     };

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::memory;
 use super::quotas::Permit;
 use crate::ApiError;
+use crate::openai::attachments::{self, TEXT_ONLY};
 
 /// It has room for a prompt that fills the model's context, even with every character escaped.
 pub(crate) const CONVERSATION: Size =
@@ -77,6 +78,7 @@ pub(crate) async fn read(body: Body, size: Size, permit: &Permit) -> Result<Vec<
 async fn collect(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, ApiError> {
     let mut chunks = body.into_data_stream();
     let (mut kept, mut length) = (Ok(Vec::new()), 0);
+    let mut attachments = attachments::Scanner::default();
     while length <= MAX_DISCARDED_BYTES
         && let Some(chunk) = chunks.next().await
     {
@@ -84,8 +86,9 @@ async fn collect(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, Api
             ApiError::new(StatusCode::BAD_REQUEST, "body_unreadable", "the body was cut short")
         })?;
         length += chunk.len();
+        attachments.scan(&chunk);
         kept = match kept {
-            _ if length > size.max_bytes => Err(too_long(size)),
+            _ if length > size.max_bytes => Err(too_long(size, attachments.has_found_one)),
             Ok(mut bytes) => permit.reserve_memory(memory::for_json(&chunk)).map(|()| {
                 bytes.extend_from_slice(&chunk);
                 bytes
@@ -96,7 +99,12 @@ async fn collect(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, Api
     kept
 }
 
-fn too_long(Size { max_bytes, field, advice }: Size) -> ApiError {
-    let message = format!("the body is longer than {max_bytes} bytes; {advice}");
+fn too_long(Size { max_bytes, field, advice }: Size, has_attachment: bool) -> ApiError {
+    let message = match has_attachment {
+        true => format!(
+            "images, audio and files are not supported; {TEXT_ONLY}, of up to {max_bytes} bytes"
+        ),
+        false => format!("the body is longer than {max_bytes} bytes; {advice}"),
+    };
     ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message).about(field)
 }

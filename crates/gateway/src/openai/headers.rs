@@ -17,6 +17,7 @@ pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 pub(crate) const API_KEY: &str = "x-api-key";
 pub(crate) const CELL: &str = "x-draftmesh-cell";
 pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
+pub(crate) const REPEATS_PRIVACY: &str = "x-draftmesh-repeats-privacy";
 /// Keeps an answer out of every cache.
 pub(crate) const NO_STORE: [(HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 const MAX_KEY_BYTES: usize = 255;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::{arguments, schema_numbers};
+use super::{arguments, attachments, schema_numbers};
 use crate::ApiError;
 use crate::limits::quotas::Permit;
 use crate::limits::{body, json_shape};
@@ -25,7 +25,7 @@ pub(crate) async fn receive(body: Body, permit: &Permit) -> Result<Value, ApiErr
     parse(&body::read(body, body::CONVERSATION, permit).await?)
 }
 
-/// The JSON object that a body holds. A member that is null counts as absent.
+/// The JSON object that a body holds. A member that is null counts as absent, and an attachment is refused.
 pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
     let invalid = |error: serde_json::Error| {
         let message = format!("the body must be a JSON object: {error}");
@@ -39,6 +39,7 @@ pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
     let mut members: serde_json::Map<_, _> = serde_json::from_str(text).map_err(invalid)?;
     members.retain(|_, value| !value.is_null());
     let mut body = Value::Object(members);
+    attachments::refuse(&body)?;
     arguments::restore_long_numbers(text, &mut body).map_err(invalid)?;
     Ok(body)
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use axum::http::HeaderMap;
 use model::{Chat, Message, PromptForm, Role};
-use protocol::Position;
 use protocol::serving::{OpenStream, Refusal};
+use protocol::{Position, Privacy};
 
 use super::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
 use super::memory_estimate::{ReplySize, pay_for};
@@ -113,7 +113,8 @@ pub(super) fn opening(
     let prompt = caller.page.as_ref().map(|page| page.system_prompt()).filter(|it| !it.is_empty());
     let prompt_error = prompt.and_then(|prompt| add_system_prompt(&mut chat, prompt).err());
     let operator_prompt = prompt.is_some() && prompt_error.is_none();
-    let objection = match objection.or(prompt_error) {
+    let unread_privacy = caller.unread_privacy.clone().filter(|_| privacy != Privacy::Private);
+    let objection = match objection.or(unread_privacy).or(prompt_error) {
         Some(error) if !repeatable => return Err(error),
         // The request may repeat one that was accepted before an upgrade, or before the operator set a
         // system prompt.

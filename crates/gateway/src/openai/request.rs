@@ -10,6 +10,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::json::{self, TextOr, Whole, must_be, within};
+use super::privacy_requests;
 use super::unsupported::{
     IN_A_NEW_REQUEST, IN_ANY_REQUEST, WITH_A_PENALTY, refuse, refuse_best_of,
 };
@@ -161,6 +162,10 @@ impl ChatRequest {
             ..Chat::new(messages)
         };
         let privacy = if params.private { Privacy::Private } else { level };
+        let unread_privacy = match privacy {
+            Privacy::Private => None,
+            _ => privacy_requests::check_body(body).err(),
+        };
         Ok(Self {
             model: params.model,
             chat,
@@ -171,7 +176,7 @@ impl ChatRequest {
             cache_salt: params.cache_salt,
             streamed: params.stream,
             choices: 1,
-            objection: refuse(body, IN_A_NEW_REQUEST).err(),
+            objection: refuse(body, IN_A_NEW_REQUEST).err().or(unread_privacy),
         })
     }
 

@@ -1,5 +1,6 @@
 //! The fields of other servers' requests that would change the reply, and that draftmesh does not
-//! honour. Any other unknown field is ignored. A test walks the types of OpenAI's and Anthropic's SDKs,
+//! honour. Any other unknown field is ignored, unless it [asks for privacy](super::privacy_requests).
+//! A test walks the types of OpenAI's and Anthropic's SDKs,
 //! and fails for a field that is neither read, nor refused, nor listed in docs/api.md as ignored.
 
 use serde_json::Value;

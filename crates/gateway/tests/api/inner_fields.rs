@@ -53,6 +53,16 @@ async fn a_harmful_value_starts_no_stream_but_finds_one_that_was_started_without
         (CHAT, "reasoning_format", json!("parsed"), json!("raw")),
         (CHAT, "include_reasoning", json!(true), json!(false)),
         (CHAT, "messages[0].name", json!("Ann"), json!("Bob")),
+        (CHAT, "is_private", json!(false), json!(true)),
+        (CHAT, "Privacy", json!("open"), json!("trusted")),
+        (CHAT, "confidential", json!(0), json!(1)),
+        (CHAT, "messages[2].private", json!(null), json!(true)),
+        (CHAT, "metadata.privacyLevel", json!("public"), json!("high")),
+        (CHAT, "provider.data_collection", json!("allow"), json!("deny")),
+        ("POST /v1/completions", "privte", json!(false), json!(true)),
+        (RESPONSES, "input[0].private_mode", json!(false), json!(true)),
+        (MESSAGES, "metadata.private", json!("false"), json!("true")),
+        (MESSAGES, "messages[1].content[0].private", json!(false), json!(true)),
         ("POST /v1/completions", "tool_choice", json!("none"), json!("required")),
         (RESPONSES, "extra_body", json!(null), json!({"privacy": "trusted"})),
         (RESPONSES, "tools[0].allowed_callers", json!(["direct"]), json!(["programmatic"])),
@@ -75,6 +85,51 @@ async fn a_harmful_value_starts_no_stream_but_finds_one_that_was_started_without
         for body in [harmless, harmful] {
             assert_eq!(ledger.call(&mut rig, route, &[KEY], &body).await.status, 200, "{body}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn privacy_that_is_asked_for_in_a_header_or_the_query_is_refused_unless_the_body_has_it() {
+    for route in [CHAT, RESPONSES, MESSAGES, "POST /v1/completions"] {
+        let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+        for (query, headers, field) in [
+            ("?private=true", &[][..], "private"),
+            ("?beta=true&isPrivate", &[], "isPrivate"),
+            ("", &[("x-draftmesh-privacy", "private")], "x-draftmesh-privacy"),
+            ("", &[("x-private-chat", "1")], "x-private-chat"),
+        ] {
+            let path = format!("{route}{query}");
+            let refusal = ledger.call(&mut rig, &path, headers, &plain(route)).await;
+            assert_eq!(refusal.error_param().await, (400, field.into()));
+            let mut private = with(route, "private", true.into());
+            private["is_private"] = true.into();
+            assert_eq!(ledger.call(&mut rig, &path, headers, &private).await.status, 200);
+        }
+        let harmless = [("x-private-ip", "10.0.0.1"), ("x-draftmesh-repeats-privacy", "1")];
+        assert_eq!(ledger.call(&mut rig, route, &harmless, &plain(route)).await.status, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_schema_or_a_call_may_have_a_member_called_private() {
+    let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+    let schema = json!({"type": "object", "properties": {"private": {"type": "boolean"}}});
+    let arguments = json!({"private": true});
+    let call = json!({"type": "tool_use", "id": "1", "name": "f", "input": arguments});
+    for (route, field, value) in [
+        (
+            CHAT,
+            "response_format",
+            json!({"type": "json_schema", "json_schema": {"name": "a", "schema": schema}}),
+        ),
+        (CHAT, "messages[1].parsed", arguments.clone()),
+        (RESPONSES, "tools[0].parameters", schema.clone()),
+        (RESPONSES, "input[0].arguments", arguments.clone()),
+        (MESSAGES, "tools[0].input_schema", schema.clone()),
+        (MESSAGES, "messages[0]", json!({"role": "assistant", "content": [call]})),
+    ] {
+        let answer = ledger.call(&mut rig, route, &[], &with(route, field, value)).await;
+        assert_eq!(answer.status, 200, "{field}");
     }
 }
 
