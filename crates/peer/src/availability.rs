@@ -7,6 +7,10 @@ use jiff::ZonedDateTime;
 use protocol::terminals::Notice;
 use tokio::time::sleep;
 
+#[cfg(unix)]
+use crate::battery::is_discharging;
+#[cfg(windows)]
+use crate::windows::is_discharging;
 use crate::{Activity, Hours};
 
 /// How often the reasons to pause are checked. Polling works the same on every system, and copes
@@ -58,12 +62,15 @@ impl Availability {
             match was_recent {
                 Ok(false) => {}
                 Ok(true) => return Some((Notice::InUse, "someone is using this machine".into())),
-                // On Linux the folder is deleted when the watcher stops.
                 Err(error) => {
                     let why = format!("cannot watch for input in {}: {error}", folder.display());
                     return Some((Notice::CannotWatch, why));
                 }
             }
+        }
+        // Only a machine that people use is watched for input, and they need its charge.
+        if self.activity.is_some() && is_discharging() {
+            return Some((Notice::OutsideHours, "this machine is on its battery".into()));
         }
         if self.hours.is_empty() {
             return None;

@@ -9,11 +9,15 @@
 
 mod address_book;
 mod availability;
+#[cfg(unix)]
+mod battery;
 mod check_in;
 mod connection;
 mod dialer;
 mod download;
 mod hours;
+#[cfg(unix)]
+mod input_devices;
 mod main_loop;
 mod model_cache;
 mod model_thread;

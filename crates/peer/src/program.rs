@@ -118,7 +118,7 @@ pub fn main(commit: &str) -> ExitCode {
     cli::main(commit, cli::PEER_SERVICES, |flags: Flags| match &flags.command {
         #[cfg(unix)]
         Some(Command::WatchInput { activity, devices }) => {
-            watch(activity, user_activity::devices(devices))
+            watch(activity, crate::input_devices::watch(devices))
         }
         #[cfg(windows)]
         Some(Command::WatchInput { activity }) => watch(activity, crate::windows::session_input()),

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
@@ -15,6 +15,9 @@ use std::{env, io, thread};
 use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// On Linux one watcher sees the input of all users, and its files have this name.
+const ONLY_USER: &str = "input";
+const LOCK_EXTENSION: &str = "watching";
 
 /// Touches a file in `folder` whenever `has_new_input` says so.
 pub(crate) fn record(
@@ -22,7 +25,10 @@ pub(crate) fn record(
     mut has_new_input: impl FnMut() -> bool,
 ) -> io::Result<Infallible> {
     // On Windows each user runs a watcher, and may write only files of their own.
-    let file = folder.join(env::var_os("USERNAME").unwrap_or("input".into()));
+    let user = env::var("USERNAME").ok().filter(|_| cfg!(windows)).unwrap_or(ONLY_USER.into());
+    let (file, lock) = (folder.join(&user), lock_file(folder, &user));
+    let lock = File::options().read(true).append(true).create(true).open(lock)?;
+    lock.lock_shared()?;
     loop {
         if has_new_input() {
             File::create(&file)?.set_modified(SystemTime::now())?;
@@ -69,57 +75,33 @@ impl Activity {
             Some((file, earlier.filter(|it| it.modified == modified).unwrap_or(new)))
         };
         let files = self.folder.read_dir()?.flatten().map(|entry| entry.path());
+        let files = files.filter(|file| file.extension().is_none_or(|it| it != LOCK_EXTENSION));
         let touches = files.filter_map(touch).collect();
-        Ok(seen.insert(touches).values().any(|it| it.age + it.noticed.elapsed() < self.idle_after))
+        let touches = seen.insert(touches);
+        check_watchers(&self.folder)?;
+        Ok(touches.values().any(|it| it.age + it.noticed.elapsed() < self.idle_after))
     }
 }
 
-/// Says whether any of the event devices in `folder` has had an event since it was last asked. If it
-/// may read none of them, it cannot tell, and so says yes.
-#[cfg(unix)]
-pub(crate) fn devices(folder: &Path) -> impl FnMut() -> bool {
-    use std::io::Read;
-
-    use rustix::fs::{Mode, OFlags};
-
-    let (mut open, mut was_blind) = (BTreeMap::new(), false);
-    move || {
-        // Look for new devices each time, since a keyboard may be plugged in at any moment.
-        let is_denial = |error: &io::Error| error.kind() == io::ErrorKind::PermissionDenied;
-        let entries = folder.read_dir();
-        let mut is_denied = entries.as_ref().is_err_and(is_denial);
-        for entry in entries.into_iter().flatten().flatten() {
-            if entry.file_name().as_encoded_bytes().starts_with(b"event")
-                && !open.contains_key(&entry.path())
-            {
-                match rustix::fs::open(
-                    entry.path(),
-                    OFlags::RDONLY | OFlags::NONBLOCK,
-                    Mode::empty(),
-                ) {
-                    Ok(device) => _ = open.insert(entry.path(), File::from(device)),
-                    Err(error) => is_denied |= is_denial(&error.into()),
-                }
-            }
+/// Fails if a watcher that should be running in `folder` is not. Any patron can end one on Windows.
+fn check_watchers(folder: &Path) -> io::Result<()> {
+    #[cfg(windows)]
+    let users = crate::windows::sessions::active_users()?;
+    // A program other than `watch-input` may be what touches the folder.
+    #[cfg(unix)]
+    let users = Some(ONLY_USER).filter(|user| lock_file(folder, user).exists());
+    for user in users.iter() {
+        let is_held = |file: File| matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        if !File::open(lock_file(folder, user)).is_ok_and(is_held) {
+            return Err(io::Error::other("`draftmesh-peer watch-input` is not running"));
         }
-        let is_blind = is_denied && open.is_empty();
-        if !std::mem::replace(&mut was_blind, is_blind) && is_blind {
-            tracing::error!(
-                "cannot read any device in {}, so the peer stays paused; add this account to the \
-                 group `input`",
-                folder.display()
-            );
-        }
-        let mut any = is_blind;
-        open.retain(|_, device| match device.read(&mut [0; 16 * 1024]) {
-            Ok(bytes) => {
-                any |= bytes > 0;
-                true
-            }
-            Err(error) => error.kind() == io::ErrorKind::WouldBlock,
-        });
-        any
     }
+    Ok(())
+}
+
+/// The file on which a user's watcher holds a lock for as long as it runs.
+fn lock_file(folder: &Path, user: &str) -> PathBuf {
+    folder.join(format!("{user}.{LOCK_EXTENSION}"))
 }
 
 #[cfg(test)]
@@ -128,6 +110,18 @@ mod tests {
 
     const IDLE_AFTER: Duration = Duration::from_secs(300);
     const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    #[cfg(unix)]
+    fn nothing_can_be_told_once_the_watcher_has_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let activity = Activity::new(folder.path().into(), IDLE_AFTER);
+        let lock = File::create(lock_file(folder.path(), ONLY_USER)).unwrap();
+        lock.lock_shared().unwrap();
+        assert!(!activity.was_recent().unwrap());
+        lock.unlock().unwrap();
+        assert!(activity.was_recent().unwrap_err().to_string().contains("is not running"));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn input_pauses_a_peer_for_the_whole_time_however_the_date_is_set() {

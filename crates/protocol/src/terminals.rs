@@ -47,7 +47,7 @@ pub enum Notice {
     InUse,
     /// Its `--pause-file` exists.
     PauseFile,
-    /// It is outside its `--hours`.
+    /// It is outside its `--hours`, or on its battery.
     OutsideHours,
     /// It cannot tell whether the machine is in use.
     CannotWatch,

@@ -158,13 +158,15 @@ async fn a_peer_leaves_at_a_key_press_and_returns_once_the_machine_is_idle() {
     let library = Library::open(1).await;
     let (devices, activity) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let keyboard = devices.path().join("event0");
+    // The kernel's event is a time of two words, and then its type, which is 1 for a key.
+    let key = [&[0; 2 * size_of::<usize>()][..], &1_u16.to_ne_bytes(), &[0; 6]].concat();
     fs::write(&keyboard, "").unwrap();
     let mut watcher = library.command(env!("CARGO_BIN_EXE_draftmesh-peer"));
     watcher.arg("watch-input").arg(activity.path()).arg("--devices").arg(devices.path());
-    let _watcher = watcher.spawn().unwrap();
+    let mut watcher = watcher.spawn().unwrap();
     let _usual = library.peer().arg("--activity").arg(activity.path()).spawn().unwrap();
     library.until("it join", |seen| seen.sum("draftmesh_peers") == 1.0).await;
-    fs::write(&keyboard, "a key").unwrap();
+    fs::write(&keyboard, &key).unwrap();
     library.until("it leave at one press", |seen| seen.sum("draftmesh_peers") == 0.0).await;
 
     // That peer stays away for five minutes, so another shows the return.
@@ -180,7 +182,7 @@ async fn a_peer_leaves_at_a_key_press_and_returns_once_the_machine_is_idle() {
         (fs::File::options().append(true).open(&keyboard).unwrap(), Cell::new(Instant::now()));
     let type_until_gone = |seen: &Metrics| {
         last_key.set(Instant::now());
-        write!(&keys, "a key").unwrap();
+        (&keys).write_all(&key).unwrap();
         seen.sum("draftmesh_peers") == 0.0
     };
     library.until("it leave", type_until_gone).await;
@@ -188,7 +190,7 @@ async fn a_peer_leaves_at_a_key_press_and_returns_once_the_machine_is_idle() {
     assert_eq!(record.metadata().unwrap().len(), 0);
     library.until("it return", |seen| seen.sum("draftmesh_peers") == 1.0).await;
     assert!(last_key.get().elapsed() >= Duration::from_secs(5));
-    drop(activity);
+    watcher.kill().await.unwrap();
     library.until("it leave unwatched", |seen| seen.sum("draftmesh_peers") == 0.0).await;
 }
 

@@ -33,7 +33,7 @@ fn explain_absence(absence: Absence) -> (State, &'static str) {
             Notice::Stopped => (Missing, "The peer was stopped, or its machine was shut down"),
             Notice::InUse => (Paused, "Someone is using it"),
             Notice::PauseFile => (Paused, "Its --pause-file exists"),
-            Notice::OutsideHours => (Paused, "It is outside its --hours"),
+            Notice::OutsideHours => (Paused, "It is outside its --hours, or on its battery"),
             Notice::CannotWatch => (Blocked, "It cannot tell whether someone is using it"),
             Notice::Downloading => (Starting, "Still downloading a draft model"),
             Notice::Loading => (Starting, "Getting a draft model ready"),
