@@ -194,9 +194,10 @@ impl Upstream {
             // The ledger may have opened the streams although no answer came.
             Err(Refusal::Unavailable) => true,
             // One anchor has refused, but another may yet admit the request. A tombstone bars that.
-            Err(_) if attempts.into_inner() > 1 => {
-                self.erase(opening.stream, opening.caller, opening.routing).await.is_err()
-            }
+            Err(_) if attempts.into_inner() > 1 => self
+                .erase(opening.stream, StreamAction::Erase, opening.caller, opening.routing)
+                .await
+                .is_err(),
             Err(_) => false,
         };
         if may_run_unread {
@@ -265,10 +266,11 @@ impl Upstream {
     pub(crate) async fn erase(
         &self,
         stream: StreamId,
+        erasure: StreamAction,
         caller: CallerId,
         routing: Option<Routing>,
     ) -> Result<(), Refusal> {
-        match self.act(stream, StreamAction::Erase, caller, None, routing).await {
+        match self.act(stream, erasure, caller, None, routing).await {
             Ok(_) | Err(Refusal::Erased) => Ok(()),
             Err(refusal) => Err(refusal),
         }

@@ -267,11 +267,16 @@ impl Parts {
 
     /// Ends a stream that is running, or drops its request if that is pending.
     fn end(&mut self, id: StreamId, end: End) {
+        self.end_as(id, end, true);
+    }
+
+    /// Unless it `is_a_chat`, only its reply's tokens go into the daily totals.
+    fn end_as(&mut self, id: StreamId, end: End, is_a_chat: bool) {
         match self.streams.running().get(&id) {
             Some(stream) => {
                 self.anchors.unassign(stream.placement.owner, id);
                 let running = id.choices().filter(|it| self.streams.running().contains_key(it));
-                self.daily_totals.add([stream.usage(running.count() == 1)]);
+                self.daily_totals.add([stream.usage(is_a_chat && running.count() == 1)]);
             }
             None => self.streams.drop_pending(|it| it.completion() == id.completion()),
         }

@@ -261,6 +261,16 @@ pub enum StreamAction {
     /// Bar its claim for ever, unless the cell has a record of it. Only the answer [`Refusal::Fenced`] means
     /// that this was done.
     Fence,
+    /// As `Erase`, for a reply that its caller asks for again in another stream. Only that one then counts as a
+    /// chat in the daily totals. From link version 16 and ledger version 22.
+    Supersede,
+}
+
+impl StreamAction {
+    /// The nearest action that release 0.3 has.
+    pub fn for_previous_release(self) -> Self {
+        if self == Self::Supersede { Self::Erase } else { self }
+    }
 }
 
 /// A secret that a sealed reply cannot be read without.

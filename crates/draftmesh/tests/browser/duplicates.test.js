@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, launch, stopAll, until } from "./rig.js";
+import { Cluster, draftmesh, launch, stopAll, until } from "./rig.js";
 
 const IDLE_MS = 300_000;
 
@@ -142,6 +142,9 @@ test("Private starts a reply again if the system prompt has changed since it beg
   await awaitPeers(patron);
   await patron.ask("What is new?");
   await patron.hasBegun();
+  const usage = ["usage", "--data", cluster.data, "--json"];
+  const chats = () => JSON.parse(draftmesh(usage)).total.chats;
+  const before = chats();
   const opening = { role: "system", content: "The library closes at eight." };
   await cluster.setPage({ system_prompt: opening.content });
   t.after(() => cluster.setPage({ system_prompt: "" }));
@@ -149,6 +152,7 @@ test("Private starts a reply again if the system prompt has changed since it beg
   await patron.sees("this reply has started again");
   await patron.getsExactlyTheRightReply([opening]);
   assert.equal(patron.asked.at(-1).body.privacy, "private");
+  assert.equal(chats(), before + 1, "one question is one chat");
 });
 
 test("Stop erases a closed duplicate's own stream of that reply", async (t) => {

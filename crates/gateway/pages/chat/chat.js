@@ -284,7 +284,7 @@ function makePrivate() {
   // private stream with the same seed repeats the reply and goes on.
   if (turn && turn.privacy !== "private") {
     writing.abort();
-    eraser.add(chat.credential, [turn]);
+    eraser.add(chat.credential, [turn], { isSuperseded: true });
     turn.wasMadePrivate = true;
     chat.newKey(turn);
     write(turn, { isNew: true });

@@ -11,7 +11,9 @@ import { streams } from "./streams.js";
  * request twice. It is erased all the same. That needs the directory if no cell has such a stream, so
  * the patron waits for only one attempt, and the rest are made in the background.
  * A stream that `waitsForLease` is not erased while another tab may be reading it.
- * @typedef {{ credential: string, key: string, wasRefused?: boolean, waitsForLease?: boolean }} Stream
+ * One that `isSuperseded` by a private stream is not counted as a chat in the daily totals.
+ * @typedef {{ waitsForLease?: boolean, isSuperseded?: boolean }} Options
+ * @typedef {Options & { credential: string, key: string, wasRefused?: boolean }} Stream
  */
 
 /** @type {import("./storage.js").Stored<Stream[]>} */
@@ -27,7 +29,7 @@ export const eraser = {
    * Begins to erase the streams of `turns`. Only the credential that opened them can.
    * @param {string} credential
    * @param {{ keys: string[], refusedKeys?: string[] }[]} turns
-   * @param {{ waitsForLease?: boolean }} [options]
+   * @param {Options} [options]
    */
   add(credential, turns, options) {
     const added = turns.flatMap(({ keys, refusedKeys = [] }) => [
@@ -70,7 +72,7 @@ export const eraser = {
   async persist(stream, report) {
     while (stream.waitsForLease && streams.isLeased(stream.key)) await sleep(1000);
     let status;
-    while ((status = await erase(stream.credential, stream.key)) !== 204 && status !== 401) {
+    while ((status = await erase(stream)) !== 204 && status !== 401) {
       if (stream.wasRefused && status === 503) report(false);
       await sleep(1000);
     }

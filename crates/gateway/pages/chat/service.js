@@ -54,8 +54,9 @@ async function mayReconnect() {
 }
 
 /** Ends a stream and erases it. Returns the HTTP status, or 0 if there was no answer. */
-export async function erase(credential, key) {
+export async function erase({ credential, key, isSuperseded }) {
   const headers = { ...bearer(credential), "Idempotency-Key": key };
+  if (isSuperseded) headers["X-Draftmesh-Superseded"] = "1";
   const signal = AbortSignal.timeout(SILENCE_MS);
   const request = { method: "DELETE", headers, signal, keepalive: true };
   const answer = await fetch(COMPLETIONS, request).catch(() => null);

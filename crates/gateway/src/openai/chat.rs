@@ -11,6 +11,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use protocol::serving::StreamAction;
 
 use self::choices::Choices;
 use self::request::{ChatCompletionRequest, CompletionRequest};
@@ -94,7 +95,12 @@ pub(crate) async fn erase(
     Caller { id: caller, .. }: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
-    gateway.service.erase(StreamName::keyed(caller, key_to_erase(&headers)?), caller).await?;
+    let stream = StreamName::keyed(caller, key_to_erase(&headers)?);
+    // The chat page sends this when Private starts a reply again.
+    match headers.contains_key("x-draftmesh-superseded") {
+        true => gateway.service.erase_by(StreamAction::Supersede, stream, caller).await?,
+        false => gateway.service.erase(stream, caller).await?,
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -145,11 +145,26 @@ impl Service {
         stream: StreamName,
         caller: CallerId,
     ) -> Result<(), Refusal> {
-        if let Some(outcome) = self.try_alone(self.home.erase(stream.id, caller, None)).await {
+        self.erase_by(StreamAction::Erase, stream, caller).await
+    }
+
+    /// The same, by either of the actions that erase.
+    pub(crate) async fn erase_by(
+        &self,
+        erasure: StreamAction,
+        stream: StreamName,
+        caller: CallerId,
+    ) -> Result<(), Refusal> {
+        if let Some(outcome) =
+            self.try_alone(self.home.erase(stream.id, erasure, caller, None)).await
+        {
             return outcome;
         }
         if let Location::Cell(cell) = stream.location {
-            return match self.erase_at(cell, Some(Routing::default()), stream.id, caller).await {
+            return match self
+                .erase_at(cell, Some(Routing::default()), stream.id, erasure, caller)
+                .await
+            {
                 // The cell is leaving, and will never start the stream.
                 Err(Refusal::Fenced) => Ok(()),
                 outcome => outcome,
@@ -168,7 +183,7 @@ impl Service {
                 route => route?,
             };
             let (cell, routing) = route.destination().ok_or(Refusal::Unavailable)?;
-            match self.erase_at(cell, routing, stream.id, caller).await {
+            match self.erase_at(cell, routing, stream.id, erasure, caller).await {
                 Err(Refusal::Fenced) => fenced = routing.and_then(|it| it.claim),
                 outcome => return outcome,
             }
@@ -181,11 +196,12 @@ impl Service {
         cell: CellId,
         routing: Option<Routing>,
         stream: StreamId,
+        erasure: StreamAction,
         caller: CallerId,
     ) -> Result<(), Refusal> {
         match self.holder_for_key(cell).await {
             Err(Refusal::Erased) => Ok(()),
-            holder => holder?.upstream.erase(stream, caller, routing).await,
+            holder => holder?.upstream.erase(stream, erasure, caller, routing).await,
         }
     }
 

@@ -133,8 +133,9 @@ impl Ledger {
         seal: Option<SealKey>,
         routing: Option<Routing>,
     ) -> Result<Opened, Refusal> {
+        let action = if self.version() < 22 { action.for_previous_release() } else { action };
         self.while_serving(async {
-            if action == StreamAction::Erase {
+            if matches!(action, StreamAction::Erase | StreamAction::Supersede) {
                 Tombstones::of(&self.local.state(), &self.settings)
                     .check_erasure(stream, account)?;
             }

@@ -252,8 +252,9 @@ impl Parts {
         routing: Option<Routing>,
     ) -> Result<Opened, Refusal> {
         self.settings.check_key(account)?;
-        let is_new = matches!(action, StreamAction::Erase | StreamAction::Fence)
-            && !self.streams.has_record_of(stream);
+        let is_new =
+            matches!(action, StreamAction::Erase | StreamAction::Supersede | StreamAction::Fence)
+                && !self.streams.has_record_of(stream);
         if is_new {
             self.check_routing(routing)?;
         }
@@ -267,8 +268,9 @@ impl Parts {
                 }
             }
             StreamAction::Cancel => self.end(stream, End::Cancelled),
-            StreamAction::Erase => {
-                stream.choices().for_each(|choice| self.end(choice, End::Cancelled));
+            StreamAction::Erase | StreamAction::Supersede => {
+                let is_a_chat = action == StreamAction::Erase;
+                stream.choices().for_each(|choice| self.end_as(choice, End::Cancelled, is_a_chat));
                 self.streams.erase(stream, account, self.clocks.expiry(), self.version());
             }
         }

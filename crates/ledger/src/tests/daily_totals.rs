@@ -112,6 +112,18 @@ fn several_choices_are_one_chat_and_those_that_are_cut_short_count_the_tokens_th
 }
 
 #[test]
+fn a_reply_that_is_superseded_by_another_stream_counts_as_one_chat_with_the_tokens_of_both() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.append(append(1, 0, 0..3));
+    assert_eq!(cluster.act(1, StreamAction::Supersede), Err(Refusal::Erased));
+    cluster.open(&OpenStream { privacy: Privacy::Private, ..opening(2) }).unwrap();
+    cluster.append(append(2, 0, 0..4));
+    cluster.finish(2);
+    assert_eq!(chats_and_tokens(&cluster), (1, PROMPT_TOKENS, 3 + 5));
+}
+
+#[test]
 fn speed_leaves_out_the_wait_for_the_first_token() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();

@@ -128,9 +128,12 @@ fn history() -> Vec<Command> {
     cluster.append(Append { from: Position(0), ..append(1, 0, 5..6) });
     cluster.append(ending(Finish::Length, append(3, 0, 1..MAX_TOKENS)));
     cluster.finish(4);
-    for (stream, action) in
-        [(4, StreamAction::Find), (6, StreamAction::Cancel), (7, StreamAction::Erase)]
-    {
+    for (stream, action) in [
+        (4, StreamAction::Find),
+        (6, StreamAction::Cancel),
+        (7, StreamAction::Erase),
+        (8, StreamAction::Supersede),
+    ] {
         _ = cluster.act(stream, action);
     }
     [24, 25].into_iter().for_each(|stream| cluster.finish(stream));
