@@ -22,9 +22,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
 use crate::membership::hearing::Heard;
-use crate::membership::policy::{Health, Member, is_locked};
+use crate::membership::policy::{Health, Member, any_quorum_resumes};
 use crate::node::Node;
-use crate::raft::{HEARTBEAT, LEASE};
+use crate::raft::{HEARTBEAT, LEASE, TICK};
 use crate::rpc::messages::{Reply, Request, Silence};
 use crate::{Settings, lock};
 
@@ -115,6 +115,15 @@ fn may_have_ended(node: &Node, id: AnchorId) -> bool {
     would_await_all(node) && (3..5).contains(&voters) && node.connections.has_hung_up(id)
 }
 
+/// Returns once a voter whose process has ended has had its time to come back. That counts from its last call, so
+/// a slow election does not put off the demotion which makes the others' restarts safe.
+async fn time_to_restart(node: &Node, id: AnchorId) {
+    sleep(LEASE).await;
+    while node.callers.called_within(id, LEASE + attempt_time(&node.settings)) {
+        sleep(TICK).await;
+    }
+}
+
 /// What this replica can say of a voter's silence. `None` if it hears that voter.
 ///
 /// It always tries once more, since the silence may have been its own pause, or a partition that has
@@ -129,7 +138,13 @@ pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
         return None;
     }
     let port = links.is_listening(address, time);
-    let stays_silent = async { if answers(node, id, &member).await { Err(()) } else { Ok(()) } };
+    let stays_silent = async {
+        tokio::select! {
+            biased;
+            answers = answers(node, id, &member) => if answers { Err(()) } else { Ok(()) },
+            () = time_to_restart(node, id), if did_refuse => Ok(()),
+        }
+    };
     let ((), is_listening) = try_join(stays_silent, port.map(Ok)).await.ok()?;
     let has_ended = did_refuse && refuses().await && !node.callers.called_within(id, time);
     let time = lock(&node.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());

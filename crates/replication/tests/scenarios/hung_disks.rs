@@ -96,11 +96,11 @@ fn restart_2_s_after_an_exit(sync_ms: u64) {
 
 #[test]
 fn a_restart_2_s_after_an_exit_is_safe_although_syncs_are_slow() {
-    restart_2_s_after_an_exit(120);
+    [120, 150].into_iter().for_each(restart_2_s_after_an_exit);
 }
 
 #[test]
 #[should_panic(expected = "stuck at")]
-fn a_restart_2_s_after_an_exit_is_safe_although_syncs_take_150_ms_or_more() {
-    [150, 300].into_iter().for_each(restart_2_s_after_an_exit);
+fn a_restart_2_s_after_an_exit_is_safe_although_syncs_take_300_ms() {
+    restart_2_s_after_an_exit(300);
 }
