@@ -13,7 +13,7 @@ Voters are locked only beside a witness, as in release 0.2. Any others wait for 
 The search of every layout then found voters that stayed locked after their witness had left, since their sites allowed no other change. Those are now unlocked too.
 
 ## Cost
-Bug 947 is open again.
+Bug 947 was open again, until its second fix locked such voters under a stricter rule.
 
 ## Tests
-`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`. The search of every layout also requires that no voter stays locked without a witness.
+`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`. The search of every layout also requires that no voter stays locked without a witness once all are up.

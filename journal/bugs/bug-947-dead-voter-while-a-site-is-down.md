@@ -12,9 +12,15 @@ The change was undone, since a wait loses nothing.
 
 Taking two votes at once was not built, since it would leave two voters, and would need a double promotion to undo.
 
-## What is still open
-The restarted voter waits until the dead one returns, or a recovery is forced. A cluster with a witness does not wait.
+## Fix
+Such voters are locked again, but with a stricter rule than a witness's. A restarted voter leaves one out only if each voter that it hears is *sound*: it has rejoined, has reached its floor, and has seen any commit that it needed.
+Any quorum shares a member with those, so the rule checks what a witness's cluster only assumes, that one disk at a time is old. Two disks that come back together are both in doubt, and wait for all.
+
+Release 0.3 would apply the witness's rule to any lock. So with no witness the voters are locked only once the ledger has this release's version.
+
+## Cost
+If two voters restart together beside the dead one, they still wait for it, as in bug 601. A change of the voters in such a cluster takes one more commit, to unlock them.
 
 ## Test
-`a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down` is expected to fail. With a witness, the search of every layout requires that no dead voter is awaited.
-`a_voter_that_restarted_while_a_site_and_a_voter_were_down_serves_once_they_return` shows that the wait ends, with nothing lost, when the dead return.
+`a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down`. The search of every layout again requires that no dead voter is awaited, with or without a witness.
+`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`, `nor_do_two_that_are_put_back_one_after_the_other_lose_a_commit` and the model `it_loses_nothing_if_only_sound_voters_count` check that bug 1083 stays fixed.

@@ -115,6 +115,9 @@ impl Node {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
         self.log.commits().add_to(&mut extensions);
+        if self.is_sound() {
+            extensions.0.insert(Report::SOUND, Vec::new());
+        }
         Report {
             id: self.settings.id,
             site: self.settings.site.clone(),
@@ -133,6 +136,13 @@ impl Node {
             former: lock(&self.former).clone(),
             extensions,
         }
+    }
+
+    /// See [`Report::is_sound`].
+    fn is_sound(&self) -> bool {
+        self.raft.get().is_some()
+            && self.floor.admits(self.log.last())
+            && !self.needs_commit.load(Ordering::Relaxed)
     }
 
     /// Returns once the log would not count as lost after a restart.

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::applier::Raft;
-use crate::membership::policy::is_locked;
+use crate::membership::policy::any_quorum_resumes;
 use crate::membership::{handover, removals, silence};
 use crate::node::Node;
 use crate::raft::Command;
@@ -173,7 +173,7 @@ impl<M: Machine> Replica<M> {
         let is_present = |id| id == settings.id || self.node.is_followed_by(&metrics, id);
         metrics.state.is_leader()
             && (settings.trust_disk
-                || is_locked(metrics.membership_config.membership())
+                || any_quorum_resumes(metrics.membership_config.membership())
                 || consulted.all(|(id, _)| is_present(*id)))
     }
 

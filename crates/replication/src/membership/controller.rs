@@ -17,11 +17,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
 use crate::membership::handover;
-use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
+use crate::membership::policy::{Change, Health, Member, MemberState, has_witness, next_change};
 use crate::membership::removals::unlist;
 use crate::membership::silence::absent_voters;
 use crate::node::Node;
 use crate::raft::{LEASE, Members, TICK, Types, last_held};
+use crate::versions;
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// How long a demotion waits for the disks of the remaining voters, before the next change is chosen afresh.
@@ -123,6 +124,13 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
             if !can_commit_without(node, raft, &voters, id).await {
                 return false;
             }
+        }
+        // Release 0.3 takes any lock for a witness's, and would let two old disks resume together.
+        Change::Lock
+            if !has_witness(nodes.values())
+                && versions::in_force(members.membership()) < *node.machine_versions.end() =>
+        {
+            return false;
         }
         Change::Lock | Change::Unlock => {
             for (id, member) in &mut nodes {

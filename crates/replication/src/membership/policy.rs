@@ -9,6 +9,9 @@
 //! voters are *locked*, which lets one that restarts go on without hearing from all. That is not safe
 //! beside a quorum of any other list of voters. So they are locked only once their list is committed,
 //! and an entry that unlocks them is committed before the list changes again.
+//!
+//! With no witness, an even number of voters is locked only while the sites may keep a dead one from losing
+//! its vote. Those make do with a quorum only if the rest of it has no disk in doubt.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +29,12 @@ pub(crate) fn has_witness<'a>(mut members: impl Iterator<Item = &'a Member>) -> 
 
 pub(crate) fn is_locked(members: &Membership<AnchorId, Member>) -> bool {
     members.nodes().any(|(_, member)| member.locked)
+}
+
+/// Whether any quorum of the voters may restart together. That is safe against only one old disk, which an
+/// operator accepts by adding a witness.
+pub(crate) fn any_quorum_resumes(members: &Membership<AnchorId, Member>) -> bool {
+    is_locked(members) && has_witness(members.nodes().map(|(_, member)| member))
 }
 
 /// Whether the cluster has too few voters and the replica `id` could be another. A witness also waits
@@ -131,8 +140,12 @@ pub(crate) enum Change {
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
     let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
     let is_locked = replicas.values().any(|it| it.locked);
-    // Locked voters are safe against only one old disk, which an operator accepts by adding a witness.
-    let may_lock = has_witness && can_be_locked(replicas.values().filter(|it| it.voter).count());
+    let voters = || replicas.values().filter(|it| it.voter);
+    let spread = Spread::new(replicas.values().map(|it| &it.site), has_witness);
+    // A dead voter that must keep its vote, as in a tie between two sites, would block every restart.
+    let may_keep_the_dead =
+        spread.is_tied(voters().map(|it| &it.site)) || voters().any(|it| it.health <= Health::Lost);
+    let may_lock = (has_witness || may_keep_the_dead) && can_be_locked(voters().count());
     match change_of_members(replicas, has_witness) {
         Some(Change::Consult(_) | Change::Promote(_) | Change::Demote(_)) if is_locked => {
             Some(Change::Unlock)

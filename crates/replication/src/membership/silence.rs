@@ -103,9 +103,9 @@ fn was_heard_lately(node: &Node, id: AnchorId) -> bool {
     was_heard_within(node, id, node.settings.replace_after - attempt_time(&node.settings))
 }
 
-/// Whether this replica would wait for every other voter after a restart.
+/// Whether this replica might wait for every other voter after a restart.
 fn would_await_all(node: &Node) -> bool {
-    !node.settings.trust_disk && !is_locked(&node.members.borrow())
+    !node.settings.trust_disk && !any_quorum_resumes(&node.members.borrow())
 }
 
 /// Whether a voter's process may have ended, so that a restart of this replica would stop the service.

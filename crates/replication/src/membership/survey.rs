@@ -14,7 +14,7 @@ use crate::founding::meeting::{successor, unsettled_sources};
 use crate::founding::plan::founders;
 use crate::founding::precedence::Rivalry;
 use crate::membership::lost_disks::LostDisks;
-use crate::membership::policy::{Member, is_locked};
+use crate::membership::policy::{Member, any_quorum_resumes, is_locked};
 use crate::membership::rollbacks::{Writes, have_parted};
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
@@ -346,7 +346,9 @@ impl<'a> Survey<'a> {
             lost_disks.reports.iter().filter_map(|it| it.last_membership.as_ref());
         let is_replaced =
             memberships.any(|it| self.best.ledger().is_some_and(|own| it.replaces(own)));
-        is_locked(self.best.members.membership())
+        let members = self.best.members.membership();
+        is_locked(members)
+            && (any_quorum_resumes(members) || self.reports().all(Report::is_sound))
             && lost_disks.empty_voters() <= 1
             && (self.is_served || !is_replaced)
     }

@@ -193,6 +193,14 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// The number of an empty extension, which only the report of a sound replica has.
+    pub(crate) const SOUND: u32 = 40;
+
+    /// Whether it has rejoined and made up for all that its disk may have lacked when it started.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.extensions.0.contains_key(&Self::SOUND)
+    }
+
     pub(crate) fn address(&self) -> &Address {
         &self.anchors[&self.id]
     }

@@ -91,6 +91,13 @@ fn leaving_one_out_while_two_disks_are_old_loses_a_commit() {
 }
 
 #[test]
+fn it_loses_nothing_if_only_sound_voters_count() {
+    for rule in [STEADY, REMOVAL] {
+        is_safe(Rule { most_damaged: 2, hears_only_sound: true, ..with_two_restarts(rule) });
+    }
+}
+
+#[test]
 fn locking_the_voters_with_the_promotion_of_the_fourth_loses_a_commit() {
     is_caught(Rule { locked: &[2, 3], ..ADDITION });
 }

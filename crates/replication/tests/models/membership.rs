@@ -123,6 +123,8 @@ pub(crate) struct Rule {
     pub(crate) most_unheard: u32,
     /// Whether a disk that such a survey admits counts as damaged until it holds a later commit.
     pub(crate) awaits_commit: bool,
+    /// Whether such a survey counts only replicas whose disks no longer count as damaged.
+    pub(crate) hears_only_sound: bool,
     /// How many disks may be damaged at one time.
     pub(crate) most_damaged: u32,
     /// Whether a learner needs a leader to confirm that it is one, or believes any replica's
@@ -151,6 +153,7 @@ pub(crate) const PROMOTION: Rule = Rule {
     locked: &[],
     most_unheard: 1,
     awaits_commit: true,
+    hears_only_sound: false,
     most_damaged: 1,
     learners_register: true,
     leaders_resign: true,
@@ -275,8 +278,10 @@ impl Rule {
                 let reports = asked.map(|id| cluster.replicas[id]);
                 let ballot = reports.clone().map(|it| it.ballot).max().unwrap();
                 let floor = reports.map(|it| it.log.last()).max().unwrap();
-                if floor <= best.log.last() {
-                    let is_partial = heard != others;
+                let is_partial = heard != others;
+                let in_doubt = those(cluster, |it| it.role == Role::Starting || it.damaged);
+                let is_enough = !(is_partial && self.hears_only_sound) || heard & in_doubt == 0;
+                if floor <= best.log.last() && is_enough {
                     events.push(Event::TakePart { replica: me, ballot, floor, is_partial });
                 }
             }
@@ -285,15 +290,15 @@ impl Rule {
 
     /// Lets the replicas that have caught up campaign, and another disk be damaged.
     fn heal(&self, cluster: &mut Cluster) {
-        let may_damage_more = cluster.restarts < self.restarts;
+        let damage_matters = cluster.restarts < self.restarts || self.hears_only_sound;
         for it in cluster.replicas.iter_mut().filter(|it| it.role != Role::Starting) {
-            it.needs_commit &= may_damage_more && it.log.0 & cluster.committed & cluster.fresh == 0;
+            it.needs_commit &= damage_matters && it.log.0 & cluster.committed & cluster.fresh == 0;
             if it.log.last() >= it.floor {
                 (it.floor, it.damaged) = (0, it.needs_commit);
             }
         }
         // Forgetting what no later event depends on keeps the search small.
-        if those(cluster, |it| it.damaged) == 0 || !may_damage_more || self.locked.is_empty() {
+        if those(cluster, |it| it.damaged) == 0 || !damage_matters || self.locked.is_empty() {
             cluster.fresh = 0;
         }
     }

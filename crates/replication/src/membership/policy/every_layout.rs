@@ -158,12 +158,12 @@ fn check_the_end(start: &Replicas) {
             assert_eq!(is_locked, !crate::sites_defeat_witness(&sites), "{start:#?}");
         }
     }
-    if replicas.values().any(|it| it.witness && !it.leaving) {
-        let blocks_restarts =
-            |it: &MemberState| it.consulted && !it.locked && it.health == Health::Lost;
-        assert!(!replicas.values().any(blocks_restarts), "a dead voter is awaited: {replicas:#?}");
-    } else {
-        assert!(replicas.values().all(|it| !it.locked), "locked with no witness: {replicas:#?}");
+    let blocks_restarts =
+        |it: &MemberState| it.consulted && !it.locked && it.health == Health::Lost;
+    assert!(!replicas.values().any(blocks_restarts), "a dead voter is awaited: {replicas:#?}");
+    if replicas.values().all(|it| !it.witness && it.health >= Health::Following) && layout.len() > 2
+    {
+        assert!(replicas.values().all(|it| !it.locked), "locked with no need: {replicas:#?}");
     }
     let members = replicas.iter().map(|(id, it)| {
         let MemberState { leaving, witness, locked, .. } = *it;
