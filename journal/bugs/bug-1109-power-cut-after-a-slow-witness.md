@@ -13,7 +13,22 @@ That leaves three voters, and after a power cut each of them waits to hear the o
 The wait protects real data. The two fast anchors have committed without the witness. If one of them is missing and the other's disk is an old copy, none of the three that return need have those commits.
 
 ## What is still open
-No cure has been built or tried. The three wait until the fourth machine returns, or a recovery is forced.
+The three wait until the fourth machine returns, or a recovery is forced. No rule can have all three of these:
+
+1. Commits are prompt while one anchor is down and the witness is slow (bug 918).
+2. Any three of the four serve after a power cut.
+3. Nothing is lost although one of those three has an old disk.
+
+By the first, a commit is on just two disks until the witness has synced it. Copy one of those disks just before such a commit, cut the power just after it, and bring that anchor back on the copy without the other.
+The three machines then hold exactly what they would if the power had failed as the copy was made. The second rule has them serve in that case, and the third forbids it in this one.
+
+| what was considered | why it was not built |
+|---|---|
+| Serve if the anchor's log has all that the witness has stored. | A copy from the last second or two passes that check, and commits are then lost unnoticed. |
+| Have the witness acknowledge entries from its memory. | A power cut takes those too. |
+| Give the absent anchor its vote back once the witness is fast again. | It shortens the exposure, but does not help while the witness is slow, which is this case. |
+
+With `--trust-disk` an operator gives up the third rule.
 
 ## Undoing the fix of 918 would be worse
 Neither bug loses data, and both need a slow witness while an anchor is down.
@@ -28,3 +43,4 @@ The second outage is complete, but it takes more faults, and one command ends it
 ## Test
 `three_of_four_return_from_a_power_cut_although_one_was_down_beside_a_slow_witness` is expected to fail. Two passing tests share its set-up.
 One has a fast witness. The other shows that all serve, and nothing is lost, once the fourth machine returns.
+`three_of_four_wait_for_a_commit_that_only_the_fourth_still_has_after_a_slow_witness` is the history in which the wait saves a commit.

@@ -247,6 +247,26 @@ fn three_of_four_return_from_a_power_cut_although_one_was_down_beside_a_slow_wit
     assert_serves_without(&mut cluster, 1);
 }
 
+/// The copy has all that the witness has stored, so none of the three that return can tell that it is old.
+#[test]
+fn three_of_four_wait_for_a_commit_that_only_the_fourth_still_has_after_a_slow_witness() {
+    let mut cluster = serving(9);
+    cluster.disk(WITNESS).set_delay(ms(1_000));
+    cluster.kill(2);
+    cluster.run(ms(20_000));
+    let copy = cluster.disk(0).copy();
+    cluster.commits_through(&[0, 1]);
+    cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+    cluster.disk(0).roll_back(&copy);
+    let [old, latest, witnessed] = [0, 1, WITNESS].map(|it| cluster.stored(it).notes.len());
+    assert!(witnessed <= old && old < latest);
+    cluster.disk(WITNESS).set_delay(ms(2));
+    cluster.others(1).for_each(|anchor| cluster.start(anchor));
+    cluster.always(ms(20_000), none_serves);
+    cluster.start(1);
+    cluster.recovers();
+}
+
 #[test]
 fn three_of_four_return_from_a_power_cut_although_one_was_down_beside_a_fast_witness() {
     assert_serves_without(&mut return_from_a_power_cut_after_a_crash(ms(2)), 1);
