@@ -13,7 +13,7 @@ Nothing was built. Three cures were considered:
 - Encrypting each stream under a key that only the other anchors hold would make a stopped disk useless by itself. A recovery from the one disk that
   is left would then be impossible.
 - An anchor with no quorum could erase by its own clock. Clients could then not resume after a long outage, which is promised, and a wrong clock would lose replies.
-- A removed anchor could empty its disk as it exits. That would not help one that is already off, and a mistaken removal, as in [bug 6](bug-06-restored-pilot.md), would destroy a good copy.
+- A removed anchor could empty its disk as it exits. That does not help one that is already off. It [has since been built](bug-1370-removed-anchor-keeps-its-text.md), with a check that the others have all its writes.
 
 The anchor that waits in a split was looked at again, and nothing was built for it either. It keeps its disk because that holds commands which clients were told of and the other side lacks. The old text is in the same log and snapshot.
 
@@ -24,4 +24,4 @@ The anchor that waits in a split was looked at again, and nothing was built for 
 Until there is a cure, wipe the disk of an anchor that will not run again soon.
 
 ## Test
-`erased_text_cannot_be_read_from_the_disk_of_a_stopped_anchor` and `erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator` are expected to fail.
+`erased_text_cannot_be_read_from_the_disk_of_a_stopped_anchor` is expected to fail. `an_anchor_that_awaits_the_operator_keeps_what_the_others_erase_until_their_ledger_is_chosen` shows why the anchor in a split keeps its text.

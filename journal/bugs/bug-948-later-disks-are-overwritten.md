@@ -13,9 +13,17 @@ It gives that up only once an operator has accepted the loss, and `anchors choos
 That left three cases: a write in a disk's last 100 ms, an anchor with `--trust-disk` that started out of the others' reach, and a disk that release 0.2 wrote.
 Now [every replica checks each leader](../checking-leaders.md), every write to the log records what has been applied, and a disk with no history is compared by its entries' terms.
 
+## A write that the disk had yet to record as committed
+It was argued that such a disk looks like one with an entry that was never committed. That is true of the entry, but seldom of the disk. A running ledger writes at least every 75 ms, so the disk has nearly always applied
+other entries that the images lack, and so knows that the others were rolled back. It then compared only the writes that it had applied, found none missing, and discarded itself.
+
+A replica that is about to give way after a rollback now first takes its whole log as committed, and compares again. If its last entries hold a write, it keeps its disk until an operator chooses.
+The price is a needless choice if that write was in fact never committed, and only after a rollback.
+
 ## What is left
-- **A disk that stopped between a commit and its next write.** A running ledger writes at least every 75 ms, and far more often under load. Until then the disk is just like that of a leader which crashed before anyone else had the entry, and
-  that one must rejoin by itself. A second sync would tell the two apart, [at a price](#why-there-is-no-second-sync).
+- **Images that are one write older than the later disk.** If the images have every entry that the disk has applied, the disk shows no rollback. It is then just like one that stored an entry which a power cut kept from all the others, and
+  that one must rejoin by itself: `a_replica_that_alone_stored_a_write_before_a_power_cut_rejoins_by_itself_and_drops_it`. A second sync would tell some of these apart, [at a price](#why-there-is-no-second-sync).
+  So would a record of where each voter's log ended at each start, if that anchor had run from its own image in between. That was not built, since it cannot help an anchor that stayed off. [The promises](../../docs/promises.md#what-no-system-could-tell) list the fault.
 - **Rollbacks in the middle of an upgrade.** A leader that runs release 0.2 says nothing of its log, so a replica follows it unless its own ledger has been raised to a later version. And until the voters' ledger has been raised, up to 255 of the
   last entries that release 0.2 wrote do not count. That release did not record whether they were committed, and a healthy replica may have such entries that were not.
 - **A disk of release 0.2 whose terms prove nothing.** The voters may have gone on under that release and compacted their logs, or have used the same terms again. It then looks like an old copy.
@@ -23,7 +31,7 @@ Now [every replica checks each leader](../checking-leaders.md), every write to t
 ## Why there is no second sync
 A replica could record that an entry is committed, and sync that, before it shows the entry to any client. This was worked out from the code and from earlier measurements, and was not built.
 
-**It would close the case only for the disks that made that sync.** The expected failure puts back the disk of the anchor that confirmed the write, so that test would pass. One more write is known to be enough there: see
+**It would close the case only for the disks that made that sync.** One more write is known to be enough for the anchor that confirmed the write: see
 `a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stopped`. But a follower can store an entry and stop, while the others commit and confirm it. No further sync reaches that disk.
 In a simulated run of this, the leader went on for 300 ms, which is several more syncs. After the rollback its later disk was kept, and the follower's was overwritten.
 
@@ -47,8 +55,8 @@ No number of rounds protects every disk that has the entry, unless each commit w
 Fast disks on one site could afford that. The promises on pauses probably could not elsewhere. Across sites the limit of 1 s [has little margin](../release-check.md#what-the-test-suite-found), and a second round would add three round trips between sites.
 The limit of 2.5 s for disks that stall again and again would have to cover two stalls in each commit. The extra syncs would also queue with those that demote a dead leader, which [already take too long on slow disks](bug-1060-demotion-is-late-on-slow-disks.md).
 
-So the choice is between longer pauses after ordinary faults, and a loss that needs all of these: a quorum is restored from images, which the manual forbids; the later disk stopped within 75 ms of its only later write;
-and it is put back while the old copies run. The case stays open for that reason, and not because it cannot be narrowed.
+So the choice is between longer pauses after ordinary faults, and a loss that needs all of these: a quorum is restored from images, which the manual forbids; the images were taken and the later disk stopped within 75 ms of its only later write;
+and it is put back while the old copies run. So there is no second sync.
 
 ## Cost
 See [the design](../checking-leaders.md#the-price).
@@ -56,4 +64,5 @@ See [the design](../checking-leaders.md#the-price).
 ## Test
 `later_disks_that_are_put_back_one_at_a_time_are_kept_and_serve_once_all_are_back`, `a_later_disk_is_kept_although_its_only_later_write_came_just_before_it_stopped`, `a_later_disk_is_kept_although_its_release_recorded_no_history`,
 and the generated cases in `random_rollbacks.rs`. A later disk that the real 0.2.0 wrote was kept too.
-Two tests are expected to fail: `a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit` and `a_later_disk_is_kept_during_the_upgrade_although_its_release_had_not_recorded_the_commit`.
+`a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit` was expected to fail, and passes unchanged.
+One test is expected to fail: `a_later_disk_is_kept_during_the_upgrade_although_its_release_had_not_recorded_the_commit`.

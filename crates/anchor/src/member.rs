@@ -81,9 +81,13 @@ pub(crate) async fn keep_folder(
 /// error only to start one that has already been removed.
 pub(crate) async fn until_removed(ledger: &Ledger) -> Result<(), replication::Error> {
     let error = ledger.failed().await;
-    if error != replication::Error::Removed || !ledger.has_been_member() {
-        return Err(error);
+    match error {
+        _ if !ledger.has_been_member() => return Err(error),
+        replication::Error::Removed => {
+            tracing::info!("removed from the cluster, so this anchor has erased its ledger");
+        }
+        replication::Error::RemovedWithWrites => tracing::warn!("{error}"),
+        _ => return Err(error),
     }
-    tracing::info!("removed from the cluster");
     Ok(())
 }

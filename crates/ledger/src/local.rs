@@ -300,6 +300,10 @@ impl replication::Machine for Replay {
         self.0.set_version(version);
     }
 
+    fn history(&self) -> Option<protocol::history::History> {
+        Some(self.0.history().clone())
+    }
+
     fn snapshot(&self) -> State {
         self.0.clone()
     }

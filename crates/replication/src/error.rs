@@ -31,11 +31,17 @@ pub enum Error {
         "the disk belongs to another cluster; point --data at the right folder, or at a new one"
     )]
     OtherCluster,
-    /// The operator has removed this replica.
+    /// The operator has removed this replica. Its disk has been erased.
     #[error(
         "this anchor has been removed; to bring it back, invite it again, or start it with --join, a new --id and a new --data folder"
     )]
     Removed,
+    /// The operator has removed this replica. Its disk is kept, since it may have the last copy of a write.
+    #[error(
+        "this anchor has been removed, but keeps its ledger, since the other anchors may lack some of its \
+         last writes; unless they were restored from old copies, erase its --data folder"
+    )]
+    RemovedWithWrites,
     /// A replica at another address has this one's id.
     #[error("the anchor at {0} has this --id already; choose another, or remove that anchor first")]
     Taken(Address),

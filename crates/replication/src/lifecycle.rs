@@ -30,7 +30,7 @@ use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
 use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
-use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine};
+use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine, removed};
 use crate::{
     Disk, Error, Settings, Status, divergence, elections, health, operator, purging, versions,
 };
@@ -151,10 +151,11 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
     node.stop.cancel();
     node.change_status(|old| Status { term: old.term, ..Status::default() });
     if let Some(error) = error {
-        let discarded = if error.voids_disk() {
-            on_disk(&node.disk, quarantine::replace).await
-        } else {
-            Ok(())
+        let has_entries = node.log.last().is_some();
+        let discarded = match error {
+            Error::Removed => on_disk(&node.disk, move |it| removed::erase(it, has_entries)).await,
+            _ if error.voids_disk() => on_disk(&node.disk, quarantine::replace).await,
+            _ => Ok(()),
         };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
     }

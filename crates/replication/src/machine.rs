@@ -92,7 +92,8 @@ pub trait Machine: Send + 'static {
     }
 
     /// A machine in the first state, which shares nothing with this one and has no effect outside
-    /// itself. A lone replica replays its log into it, to check this one's state.
+    /// itself. A lone replica replays its log into it, to check this one's state. It must keep a
+    /// [history](Self::history) if this one does.
     fn twin(&self) -> impl Machine<Command = Self::Command, Snapshot = Self::Snapshot>;
 }
 

@@ -5,6 +5,7 @@
 //! keeps it from serving again after it was retired and erased. `requests` answers those who ask to
 //! join or to leave, `removals` remembers who has left, and `silence` decides when a voter is gone. `handover` passes the leadership on,
 //! `deputy` covers for a witness that cannot, and `description` has the log record what a replica says of itself.
+//! `last_copies` says whether a replica may give up its disk.
 
 pub(crate) mod controller;
 pub(crate) mod deputy;
@@ -12,6 +13,7 @@ pub(crate) mod description;
 pub(crate) mod floor;
 pub(crate) mod handover;
 pub(crate) mod hearing;
+mod last_copies;
 pub(crate) mod lost_disks;
 pub(crate) mod policy;
 pub(crate) mod rejoin;

@@ -17,6 +17,7 @@ mod log_file;
 pub(crate) mod memory_disk;
 pub(crate) mod pledges;
 pub(crate) mod quarantine;
+pub(crate) mod removed;
 mod secure;
 mod snapshot_file;
 mod snapshots;
@@ -63,6 +64,10 @@ pub(crate) async fn recover(
     is_lone: bool,
 ) -> Result<Recovered, Error> {
     let (file, contents, data, inherited) = on_disk(&disk, move |disk| {
+        if removed::is_marked(disk)? {
+            removed::erase(disk, true)?;
+            return Err(Error::Removed);
+        }
         take_back_if_unfinished(disk)?;
         incoming::remove_all(disk)?;
         if let Some(inheritance) = old_formats.map_or(Ok(None), |it| it.read(disk))? {
@@ -101,7 +106,7 @@ fn read_or_empty(disk: &dyn Disk, is_lone: bool) -> Result<Found, Error> {
 pub fn has_no_ledger(disk: &dyn Disk) -> Result<bool, Error> {
     take_back_if_unfinished(disk)?;
     match open_log(disk) {
-        Ok(None) => Ok(true),
+        Ok(None) => Ok(!removed::is_marked(disk)?),
         Ok(Some((_, Contents { header, .. }))) => {
             Ok(header.ancestry.is_none() && header.lead.is_none())
         }

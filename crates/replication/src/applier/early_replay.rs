@@ -7,16 +7,18 @@
 
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
+use protocol::history::History;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::Applier;
-use crate::Error;
 use crate::checkpoints::{Checkpoint, Digested};
 use crate::machine::Encoded;
 use crate::preview::Stored;
 use crate::storage::StoredSnapshot;
+use crate::{Error, lock};
 
 /// A replica that restarts beside a quorum has rejoined by then, and applies its log while it votes.
 const USUAL_WAIT: Duration = Duration::from_millis(250);
@@ -55,6 +57,23 @@ impl Applier {
             stored.send_replace(Some(Stored { state: ahead.state.clone(), entries: rest }));
         }
         Ok(Rebuilt { snapshot, ahead })
+    }
+
+    /// What the disk holds, once this replica has rejoined.
+    pub(crate) fn stored(&self) -> Stored {
+        let Checkpoint { meta, state, .. } = lock(&self.applied).checkpoint();
+        Stored { state, entries: self.log.entries_from(meta.last_log_id.next_index()) }
+    }
+
+    /// The history that a disk would give if all its entries were committed.
+    pub(crate) async fn history_after(&self, stored: Stored) -> Result<Option<History>, Error> {
+        let mut twin = self.twin();
+        let replay = move || {
+            twin.machine.thaw(&stored.state);
+            stored.entries.iter().try_for_each(|entry| twin.apply(entry).map(drop))?;
+            Ok(twin.machine.history())
+        };
+        self.io_mode.run(replay).await
     }
 
     /// The bytes are freed as soon as they have been decoded.

@@ -79,7 +79,7 @@ pub(crate) async fn await_restart(node: &Node, orders: &mut Orders) -> Result<In
 }
 
 /// Returns whether this replica must give up its ledger.
-async fn choose(node: &Node, ledger: LedgerId, address: Address) -> Result<bool, Error> {
+pub(crate) async fn choose(node: &Node, ledger: LedgerId, address: Address) -> Result<bool, Error> {
     let has_lost = node.log.summary().ledger() != Some(ledger);
     if !has_lost {
         node.log.change_rivalry(Rivalry::overrule);

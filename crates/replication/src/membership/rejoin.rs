@@ -33,15 +33,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
-use protocol::cluster::Awaited;
+use protocol::Address;
+use protocol::cluster::{Awaited, LedgerId};
 use tokio::time::{Instant, sleep};
 
 use crate::ancestry::Ancestry;
 use crate::founding::orders::{self, Orders};
 use crate::founding::plan;
-use crate::membership::description;
 use crate::membership::rollbacks::Writes;
 use crate::membership::survey::{Admission, Survey};
+use crate::membership::{description, last_copies};
 use crate::node::Node;
 use crate::rpc::dispatch::through_leader;
 use crate::rpc::messages::{Founding, Order, Registered, Registration, Reply, Request};
@@ -71,6 +72,8 @@ const AWAIT_ORDER_FOR: Duration = Duration::from_secs(2);
 enum Step {
     TakePart(Admission),
     MoveTo(Ancestry),
+    /// Give up its own ledger for the one that is served at this address, as on an operator's order.
+    Choose(LedgerId, Address),
     /// Found a ledger from the log that it has inherited.
     Found(Box<Founding>),
     FoundAlone,
@@ -88,6 +91,10 @@ pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Err
         let has_founded = match step {
             Ok(Step::TakePart(admission)) => break admission,
             Ok(Step::MoveTo(next)) => orders::move_to(node, next).await.map(|()| false)?,
+            Ok(Step::Choose(ledger, address)) => {
+                survey = Survey::new(node);
+                orders::choose(node, ledger, address).await.map(|_| false)?
+            }
             Ok(Step::Found(founding)) => orders::found(node, *founding).await?,
             Ok(Step::FoundAlone) => orders::found_alone(node).await.map(|()| true)?,
             Err((order, obeyed)) => {
@@ -243,6 +250,13 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
             Some(next) => node.log.set_ancestry(next),
             None => {}
         }
+        if let Some((ledger, address)) = last_copies::superseding_ledger(node, survey).await? {
+            return Ok(Step::Choose(ledger, address));
+        }
+        let is_superseded = matches!(survey.writes, Writes::Superseded);
+        if is_superseded && last_copies::presume_all_committed(node).await? {
+            continue;
+        }
         let is_new = !settings.join.is_empty() && node.log.summary().last.is_none();
         let members = &survey.best().members;
         if is_new && members.get_node(&settings.id).is_some() && !survey.is_outdated() {
@@ -255,7 +269,7 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
         node.keeps_lost_writes.store(is_stopped && is_lost, Ordering::Relaxed);
         let step = match () {
             () if matches!(survey.writes, Writes::GivenUp) => return Err(Error::GivenUp),
-            () if matches!(survey.writes, Writes::Superseded) => return Err(Error::Superseded),
+            () if is_superseded => return Err(Error::Superseded),
             () if !survey.may_go_on() => None,
             () if survey.is_alone() && survey.best().last.is_none() => Some(Step::FoundAlone),
             () if survey.best().is_inherited => {
@@ -344,7 +358,7 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
                 record_joining(node, Some(as_of)).await;
                 Ok(None)
             }
-            Registered::Removed => Err(Error::Removed),
+            Registered::Removed => Err(last_copies::after_removal(node).await?),
             Registered::Closed => Err(Error::Closed),
         };
     }

@@ -45,7 +45,9 @@ pub(super) struct Survey<'a> {
     best: LogSummary,
     /// The replicas whose last answer had a log that is a rival of `best`.
     rivals: BTreeSet<AnchorId>,
-    /// Whether a replica that answered the latest round serves the ledger of `best`.
+    /// The answers to the latest round of those that serve any ledger of this cluster.
+    serving: Vec<Report>,
+    /// Whether one of them serves the ledger of `best`.
     is_served: bool,
     /// What that round showed of the writes on this disk.
     pub(super) writes: Writes,
@@ -70,6 +72,7 @@ impl<'a> Survey<'a> {
             started: Instant::now(),
             best,
             rivals: BTreeSet::new(),
+            serving: Vec::new(),
             is_served: false,
             writes: Writes::default(),
             unsettled: BTreeSet::new(),
@@ -87,6 +90,10 @@ impl<'a> Survey<'a> {
     /// The reports of the voters that answered the latest round.
     pub(super) fn reports(&self) -> impl Iterator<Item = &Report> {
         self.reports.values()
+    }
+
+    pub(super) fn serving(&self) -> impl Iterator<Item = &Report> {
+        self.serving.iter()
     }
 
     /// The replicas that must be heard from, as the newest log lists them.
@@ -229,8 +236,8 @@ impl<'a> Survey<'a> {
             node.log.set_lead(grown.address().clone());
         }
         node.metrics.rivals.set(self.rivals.len() as i64);
-        self.is_served =
-            answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
+        self.serving = answers.iter().copied().filter(|it| it.serving).cloned().collect();
+        self.is_served = self.serving.iter().any(|it| it.summary.ledger() == self.best.ledger());
         self.writes = Writes::of(&own, answers);
         node.served_elsewhere.send_replace(self.is_served);
         node.log.change_rivalry(|rivalry| {

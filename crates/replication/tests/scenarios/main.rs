@@ -26,6 +26,7 @@ mod random_rollbacks;
 mod reads;
 mod recovery;
 mod removals;
+mod removed_disks;
 mod replays;
 mod restored_pilots;
 mod returning_voters;

@@ -9,7 +9,7 @@ use crate::sockets::Firewall;
 
 const TEXT: &str = "saved just now";
 
-fn spoil_snapshot(disk: &MemoryDisk) {
+pub(crate) fn spoil_snapshot(disk: &MemoryDisk) {
     let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("snapshot-"));
     let file = disk.open(&name.unwrap()).unwrap();
     file.write(0, b"rot").unwrap();

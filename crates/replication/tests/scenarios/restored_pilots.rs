@@ -16,7 +16,11 @@ use crate::recovery::{choose, plan};
 
 /// A cluster of `size` that has grown from anchor 0, and an image from several of its runs before.
 fn grown(size: usize, seed: u64) -> (Cluster, DiskCopy) {
-    let mut cluster = founded(1, size - 1, seed);
+    grow(founded(1, size - 1, seed))
+}
+
+fn grow(mut cluster: Cluster) -> (Cluster, DiskCopy) {
+    let size = cluster.anchors().len();
     cluster.record_memberships();
     cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
     keep(&mut cluster, 0, "in the image");
@@ -43,6 +47,24 @@ fn confirm_while_cut_off(cluster: &mut Cluster, image: &DiskCopy) {
     cluster.isolate(0);
     restore(cluster, image);
     keep(cluster, 0, "confirmed");
+}
+
+fn begin_timeline(cluster: &mut Cluster, id: u64) {
+    let before = cluster.state(0).history;
+    cluster.tell(0, Action::Propose(Command::BeginTimeline { id, accepts_loss: false }));
+    cluster.until(|it| it.state(0).history != before);
+}
+
+/// A cluster of three that counts its writes, as a server's does. Anchor 0 serves alone from its image.
+fn restored_with_counted_writes(seed: u64) -> Cluster {
+    let mut cluster = founded(1, 2, seed);
+    begin_timeline(&mut cluster, 1);
+    let (mut cluster, image) = grow(cluster);
+    cluster.isolate(0);
+    restore(&mut cluster, &image);
+    cluster.until(|cluster| cluster.status(0).serving);
+    begin_timeline(&mut cluster, 2);
+    cluster
 }
 
 fn has_stored(cluster: &Cluster, anchor: usize, text: &str) -> bool {
@@ -132,17 +154,27 @@ fn a_restored_first_anchor_that_has_run_alone_stops_and_rejoins_on_one_order() {
 }
 
 #[test]
-#[should_panic(expected = "it needs an operator")]
 fn a_restored_first_anchor_that_has_run_alone_for_no_client_rejoins_by_itself() {
-    let (mut cluster, image) = grown(3, 4);
-    cluster.isolate(0);
-    restore(&mut cluster, &image);
-    cluster.until(|cluster| cluster.status(0).serving);
+    let mut cluster = restored_with_counted_writes(4);
     cluster.heal();
     cluster.until(|it| awaits_a_choice(it) || it.state(0).kept.contains(&"since it grew".into()));
     cluster.take_restarts();
     assert!(!awaits_a_choice(&cluster), "it needs an operator");
     all_follow_the_grown_cluster(&mut cluster);
+}
+
+#[test]
+fn one_that_crashed_before_it_could_count_its_only_write_keeps_it() {
+    let mut cluster = restored_with_counted_writes(4);
+    cluster.set_idle(true);
+    cluster.run(ms(100));
+    keep(&mut cluster, 0, "confirmed");
+    cluster.restart_after(0, |_| {});
+    cluster.heal();
+    cluster.until(awaits_a_choice);
+    cluster.always(3 * COMPACT_EVERY, awaits_a_choice);
+    assert!(has_stored(&cluster, 0, "confirmed"));
+    cluster.take_restarts();
 }
 
 #[test]
@@ -219,19 +251,24 @@ fn a_restored_first_anchor_that_is_cut_off_does_not_answer_from_its_image() {
     assert!(!cluster.status(0).serving, "it answered from its old image");
 }
 
-/// Bug 166.
+/// The operator may yet keep this anchor's ledger, and decline the others' erasures.
 #[test]
-#[should_panic(expected = "erased text is still on the disk")]
-fn erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator() {
-    let (mut cluster, image) = grown(3, 8);
-    confirm_while_cut_off(&mut cluster, &image);
-    cluster.heal();
-    cluster.until(awaits_a_choice);
-    cluster.tell(1, Action::Propose(Command::EraseKept));
-    cluster.until(|cluster| cluster.state(1).kept.is_empty());
-    cluster.run(3 * COMPACT_EVERY);
-    cluster.take_restarts();
-    assert!(!cluster.disk(0).contains(b"in the image"), "erased text is still on the disk");
+fn an_anchor_that_awaits_the_operator_keeps_what_the_others_erase_until_their_ledger_is_chosen() {
+    for keeper in [0, 1] {
+        let (mut cluster, image) = grown(3, 8);
+        confirm_while_cut_off(&mut cluster, &image);
+        cluster.heal();
+        cluster.until(awaits_a_choice);
+        cluster.tell(1, Action::Propose(Command::EraseKept));
+        cluster.until(|cluster| cluster.state(1).kept.is_empty());
+        cluster.run(3 * COMPACT_EVERY);
+        assert_eq!(cluster.stored(0).kept, ["in the image", "confirmed"]);
+        choose(&mut cluster, keeper);
+        cluster.run(COMPACT_EVERY);
+        let has_text = |anchor| cluster.disk(anchor).contains(b"in the image");
+        assert!(cluster.anchors().all(|anchor| has_text(anchor) == (keeper == 0)));
+        cluster.take_restarts();
+    }
 }
 
 #[test]

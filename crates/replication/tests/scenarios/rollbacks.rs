@@ -212,9 +212,7 @@ fn a_voter_can_restart_beside_a_later_disk_that_is_many_terms_ahead() {
     keeps_its_disk(&mut cluster, 0);
 }
 
-/// The disk is just like that of a leader which crashed before anyone else had the entry.
 #[test]
-#[should_panic(expected = "the later disk was overwritten")]
 fn a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit() {
     let mut cluster = Cluster::serving(3, 0);
     begin_timeline(&mut cluster, 1, false);
@@ -227,6 +225,26 @@ fn a_later_disk_is_kept_although_it_stopped_before_it_could_record_the_commit() 
     });
     go_on(&mut cluster);
     put_back_and_check(&mut cluster, |disk| disk.roll_back(&later[0]));
+}
+
+/// Its disk is just like one that stored the next write after the others' images were taken, and then stopped.
+#[test]
+fn a_replica_that_alone_stored_a_write_before_a_power_cut_rejoins_by_itself_and_drops_it() {
+    let mut cluster = Cluster::serving(4, 9);
+    begin_timeline(&mut cluster, 1, false);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (0..3).for_each(|voter| cluster.disk(voter).set_delay(ms(200)));
+    cluster.tell(0, Action::Propose(Command::Keep("never confirmed".into())));
+    cluster.until(|it| !it.stored(3).kept.is_empty());
+    cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+    assert!((0..3).all(|voter| cluster.stored(voter).kept.is_empty()));
+    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.set_delay(ms(2))));
+    cluster.set_idle(false);
+    go_on(&mut cluster);
+    cluster.start(3);
+    cluster.recovers();
+    assert_eq!(cluster.stored(3).kept, ["since the rollback"]);
 }
 
 /// The later disk of a learner meets voters that have yet to count a write, since it holds their version back.

@@ -54,6 +54,8 @@ async fn a_removed_server_is_told_to_give_up_its_ledger_before_it_joins_again() 
     let [first, _second, mut third] = cluster("--stand-in").await;
     until(async || third.secrets().membership().is_some()).await;
     first.run("anchors remove 2").await;
+    let has = |name: &str| third.path("/var/lib/draftmesh").join(name).exists();
+    until(async || has("removed") && !has("log")).await;
     third.stop().await;
     let (inviting, join) = invite(&first, &third).await;
     let refusal = third.join(&join).await.unwrap_err();

@@ -63,6 +63,10 @@ impl Log {
         self.flush().await;
     }
 
+    pub(crate) fn set_commits(&self, commits: Commits) {
+        self.change(|memory| (memory.commits, memory.unwritten.header) = (commits, true));
+    }
+
     /// This causes no commit of its own, but is written with the next one.
     pub(crate) fn note_applied(&self, entries: impl Iterator<Item = LogId>, history: History) {
         let mut memory = lock(&self.0.memory);

@@ -1,0 +1,160 @@
+//! A removed replica erases its disk, unless that may hold the last copy of a write.
+
+use draftmesh_replication::{Disk, Error, MemoryDisk};
+use protocol::cluster::Awaited;
+
+use crate::branches::{force_recovery, keep};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
+use crate::notes::Command;
+use crate::quarantine::spoil_snapshot;
+use crate::rollbacks::begin_timeline;
+
+const TEXT: &str = "what a patron asked";
+const LATER: &str = "only on the later disks";
+const LEARNER: usize = 3;
+
+/// Three voters and a learner, each with the text in its snapshot.
+fn keeping_a_text(seed: u64) -> Cluster {
+    let mut cluster = Cluster::serving(4, seed);
+    begin_timeline(&mut cluster, 1, false);
+    keep(&mut cluster, 1, TEXT);
+    cluster.run(COMPACT_EVERY + ms(500));
+    assert!(cluster.anchors().all(|anchor| has(&cluster, anchor, TEXT)));
+    cluster
+}
+
+fn has(cluster: &Cluster, anchor: usize, text: &str) -> bool {
+    cluster.disk(anchor).contains(text.as_bytes())
+}
+
+fn remove(cluster: &mut Cluster, leaver: usize, through: usize) {
+    cluster.tell(through, Action::Remove(leaver));
+    cluster.until(|cluster| !cluster.members(through).concat().contains(&leaver));
+}
+
+#[track_caller]
+fn erases_its_disk(cluster: &mut Cluster, anchor: usize) {
+    cluster.until(|cluster| cluster.failure(anchor).is_some());
+    assert_eq!(cluster.failure(anchor), Some(Error::Removed));
+    assert_eq!(cluster.disk(anchor).list().unwrap(), ["removed"]);
+}
+
+#[test]
+fn a_leader_a_follower_or_a_learner_erases_its_disk_when_it_is_removed() {
+    for role in 0..4 {
+        let mut cluster = keeping_a_text(role as u64);
+        let leaver = cluster.roles::<4>()[role];
+        let other = (leaver + 1) % 4;
+        remove(&mut cluster, leaver, other);
+        erases_its_disk(&mut cluster, leaver);
+        cluster.recovers_on(&Vec::from_iter(cluster.others(leaver)));
+        assert_eq!(cluster.stored(other).kept, [TEXT]);
+    }
+}
+
+#[test]
+fn one_that_was_removed_while_it_was_off_erases_its_disk_at_its_next_start_even_if_that_is_corrupt()
+{
+    for harm in [|_: &MemoryDisk| {}, spoil_snapshot] {
+        let mut cluster = keeping_a_text(4);
+        cluster.cut_power(2);
+        remove(&mut cluster, 2, 1);
+        cluster.restart_after(2, harm);
+        erases_its_disk(&mut cluster, 2);
+    }
+}
+
+#[test]
+fn so_does_one_that_a_recovery_left_out() {
+    let mut cluster = keeping_a_text(5);
+    cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+    cluster.others(2).for_each(|anchor| cluster.start(anchor));
+    force_recovery(&mut cluster);
+    remove(&mut cluster, 2, 1);
+    cluster.start(2);
+    erases_its_disk(&mut cluster, 2);
+    cluster.take_restarts();
+}
+
+#[test]
+fn an_erasure_that_is_interrupted_is_finished_at_the_next_start_and_the_replica_stays_out() {
+    for changes in 1..3 {
+        let mut cluster = keeping_a_text(6);
+        cluster.cut_power(LEARNER);
+        let whole = cluster.disk(LEARNER).copy();
+        cluster.start(LEARNER);
+        remove(&mut cluster, LEARNER, 1);
+        erases_its_disk(&mut cluster, LEARNER);
+        cluster.isolate(LEARNER);
+        cluster.restart_after(LEARNER, |disk| {
+            disk.roll_back(&whole);
+            disk.open("removed").unwrap();
+            disk.fail_after(changes);
+        });
+        cluster.until(|cluster| cluster.failure(LEARNER).is_some());
+        cluster.restart_after(LEARNER, MemoryDisk::repair);
+        erases_its_disk(&mut cluster, LEARNER);
+    }
+}
+
+#[test]
+fn a_removed_replica_keeps_what_the_voters_lost_in_a_rollback_until_the_loss_is_accepted() {
+    let mut cluster = keeping_a_text(7);
+    cluster.allow_splits();
+    let images = [0, 1, 2].map(|voter| cluster.disk(voter).copy());
+    keep(&mut cluster, LEARNER, LATER);
+    cluster.run(ms(300));
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
+    cluster.commits_through(&[0, 1, 2]);
+    begin_timeline(&mut cluster, 2, false);
+    remove(&mut cluster, LEARNER, 1);
+    cluster.start(LEARNER);
+    cluster.always(ms(5_000), |cluster| cluster.failure(LEARNER).is_none());
+    assert_eq!(cluster.stored(LEARNER).kept, [TEXT, LATER]);
+
+    begin_timeline(&mut cluster, 3, true);
+    erases_its_disk(&mut cluster, LEARNER);
+    assert_eq!(cluster.take_restarts(), [(LEARNER, Error::GivenUp)]);
+}
+
+/// The learner stores a write and stops, so its disk does not show that the write was committed.
+#[test]
+fn a_removed_replica_keeps_a_last_write_that_it_had_yet_to_record_as_committed() {
+    let mut cluster = keeping_a_text(8);
+    cluster.allow_splits();
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    let images = [0, 1, 2].map(|voter| cluster.disk(voter).copy());
+    cluster.tell(0, Action::Propose(Command::Keep(LATER.into())));
+    cluster.until(|cluster| cluster.stored(LEARNER).kept == [TEXT, LATER]);
+    cluster.kill(LEARNER);
+    cluster.until(|cluster| cluster.state(0).kept == [TEXT, LATER]);
+    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
+    cluster.set_idle(false);
+    cluster.commits_through(&[0, 1, 2]);
+    remove(&mut cluster, LEARNER, 1);
+    cluster.start(LEARNER);
+    cluster.until(|cluster| cluster.failure(LEARNER).is_some());
+    assert_eq!(cluster.failure(LEARNER), Some(Error::RemovedWithWrites));
+    assert_eq!(cluster.stored(LEARNER).kept, [TEXT, LATER]);
+}
+
+#[test]
+fn a_replica_that_a_rival_ledger_has_removed_keeps_its_disk() {
+    let mut cluster = keeping_a_text(9);
+    cluster.allow_splits();
+    cluster.kill(LEARNER);
+    keep(&mut cluster, 0, LATER);
+    cluster.run(ms(300));
+    (0..3).for_each(|voter| cluster.kill(voter));
+    cluster.start(LEARNER);
+    force_recovery(&mut cluster);
+    remove(&mut cluster, 0, LEARNER);
+    cluster.restart_after(1, MemoryDisk::wipe);
+    [0, 2].into_iter().for_each(|voter| cluster.start(voter));
+    cluster.until(|cluster| matches!(cluster.awaited(0), Some(Awaited::Choice(_))));
+    cluster.run(ms(5_000));
+    assert_eq!(cluster.stored(0).kept, [TEXT, LATER]);
+    cluster.take_restarts();
+}
