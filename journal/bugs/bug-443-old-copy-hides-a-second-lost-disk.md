@@ -1,4 +1,4 @@
-# Bug 443 (open): an old copy of one disk hides the loss of a second
+# Bug 443: an old copy of one disk hides the loss of a second
 
 An independent check found this as a remark under [bug 145](bug-145-two-lost-disks-need-an-operator.md), which is an outage. This case loses confirmed data, so it is listed by itself.
 
@@ -17,7 +17,7 @@ Every disk holds the same in both histories, and the third anchor has heard the 
 Waiting for all three disks before each commit would not help, since a cluster must go on while one anchor is cut off (A12).
 
 ## Test
-`an_old_disk_and_an_empty_one_do_not_serve_without_what_only_they_had_committed` is expected to fail.
+`an_old_disk_and_an_empty_one_serve_all_that_the_copy_has_under_a_history_that_shows_the_loss` checks what still holds: nothing older is lost, and whoever saw the write can tell.
 `a_disk_that_has_missed_nothing_serves_beside_an_empty_one_and_one_that_was_cut_off` has the same steps without the text, and passes.
 
 ## Independent check
@@ -36,3 +36,15 @@ The tests are `a_gateway_serves_nothing_from_servers_that_were_rolled_back_until
 A gateway now writes what it has seen to its secrets folder, at most ten times a second, and uses that after a restart. A restore from a backup founds another cluster, and so needs no further command.
 The tests are `a_gateway_that_has_restarted_refuses_a_rollback_and_nothing_else` and `a_gateway_that_has_restarted_notices_that_the_data_folders_were_rolled_back`.
 The argument above still holds where every gateway's folder was rolled back too, since no node then has a trace of the writes.
+
+## A last attempt to refute the argument
+Someone who had not written it went through every node that might hold evidence.
+
+| node | what it has |
+|---|---|
+| the anchor that was cut off, and kept running | Nothing later than the partition. The copy is later than that, so it looks like a disk that is ahead. |
+| the emptied anchor's secrets folder | The last membership and the keys, both of which are already compared. Recording every write there would be a second log, which a server's image rolls back too. |
+| a learner or a witness | If it has the write, it keeps its disk and asks for a choice ([bug 948](bug-948-later-disks-are-overwritten.md)). With a witness a commit is on three disks, so these two lose nothing. |
+| a gateway | The history that it has seen, which it uses unless its own folder was rolled back. |
+
+So evidence is used wherever it survives, and the argument stands where none does. The fault is listed in [the promises](../../docs/promises.md#what-no-system-could-tell).

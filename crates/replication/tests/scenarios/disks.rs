@@ -1,10 +1,12 @@
 //! Slow, failing, lost, old and corrupt disks.
 
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
+use protocol::history::Comparison;
 
 use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::{Command, Notes};
+use crate::rollbacks::begin_timeline;
 
 #[test]
 fn one_slow_disk_slows_no_proposal_on_any_replica() {
@@ -209,12 +211,14 @@ fn an_old_disk_does_not_help_elect_a_replica_that_is_behind() {
 }
 
 /// Anchor 0 is cut off and the disk of 1 is copied. Later 1 starts from that copy, and 2 loses its disk.
-fn with_an_old_disk_and_an_empty_one(meanwhile: fn(&mut Cluster)) -> Cluster {
+fn with_an_old_disk_and_an_empty_one(meanwhile: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::serving(3, 16);
     cluster.record_memberships();
     cluster.run(ms(100));
     cluster.isolate(0);
     cluster.commits_through(&[1, 2]);
+    begin_timeline(&mut cluster, 1, false);
+    keep(&mut cluster, 1, "in the copy");
     cluster.set_idle(true);
     cluster.run(ms(100));
     let old = cluster.disk(1).copy();
@@ -232,15 +236,22 @@ fn a_disk_that_has_missed_nothing_serves_beside_an_empty_one_and_one_that_was_cu
     with_an_old_disk_and_an_empty_one(|_| {}).recovers();
 }
 
-/// See `journal/bugs/bug-443-old-copy-hides-a-second-lost-disk.md`.
+/// No anchor has a trace of the write, so all serve from the copy. A gateway that saw the write has the means to tell.
 #[test]
-#[should_panic(expected = "they serve without a commit")]
-fn an_old_disk_and_an_empty_one_do_not_serve_without_what_only_they_had_committed() {
-    let mut cluster = with_an_old_disk_and_an_empty_one(|it| keep(it, 1, "on two disks"));
-    cluster.allow_splits();
-    cluster.run(ms(5_000));
-    let is_wrong = |it| cluster.status(it).serving && cluster.state(it).kept.is_empty();
-    assert!(!cluster.anchors().any(is_wrong), "they serve without a commit");
+fn an_old_disk_and_an_empty_one_serve_all_that_the_copy_has_under_a_history_that_shows_the_loss() {
+    let mut seen = None;
+    let mut cluster = with_an_old_disk_and_an_empty_one(|cluster| {
+        keep(cluster, 1, "on two disks");
+        seen = cluster.state(1).history;
+    });
+    cluster.recovers();
+    begin_timeline(&mut cluster, 2, false);
+    keep(&mut cluster, 1, "since");
+    cluster.recovers();
+    for state in cluster.anchors().map(|anchor| cluster.state(anchor)) {
+        assert_eq!(state.kept, ["in the copy", "since"]);
+        assert_eq!(state.history.unwrap().compare_with(seen.as_ref().unwrap()), Comparison::Lost);
+    }
 }
 
 #[test]

@@ -102,9 +102,9 @@ fn erased_text_leaves_the_damaged_files_of_a_replica_that_cannot_follow_but_hear
     assert!(!cluster.disk(damaged).contains(TEXT.as_bytes()));
 }
 
+/// It hears just what it would if the others had been destroyed, and its files were the last copy.
 #[test]
-#[should_panic(expected = "its damaged files still have the text")]
-fn erased_text_leaves_the_damaged_files_of_a_replica_that_has_no_leader() {
+fn a_replica_that_is_cut_off_keeps_its_damaged_files_until_it_hears_the_others_again() {
     let mut cluster = Cluster::serving(3, 0);
     let [leader, cut_off] = cluster.roles();
     keep(&mut cluster, cut_off, TEXT);
@@ -116,6 +116,8 @@ fn erased_text_leaves_the_damaged_files_of_a_replica_that_has_no_leader() {
     cluster.run(4 * COMPACT_EVERY);
     let has_text = |anchor| cluster.disk(anchor).contains(TEXT.as_bytes());
     assert!(!cluster.others(cut_off).any(has_text));
-    let is_kept = has_quarantine(&cluster, cut_off) && has_text(cut_off);
-    assert!(!is_kept, "its damaged files still have the text");
+    assert!(has_quarantine(&cluster, cut_off) && has_text(cut_off));
+    cluster.heal();
+    let took = cluster.until(|it| !has_quarantine(it, cut_off));
+    assert!(took < COMPACT_EVERY && !cluster.disk(cut_off).contains(TEXT.as_bytes()));
 }
