@@ -17,7 +17,7 @@ A trace in simulated time showed five steps in a row, which took 2.17 s:
 ## Fix
 The voters are now asked during the new leader's wait. They are still not asked within 0.3 s of the last leader's loss, so on fast disks an anchor has as long to come back as before.
 
-Their second also counts from the dead voter's last call, and no longer from the question. It ends 1.3 s after that call, as it always did on fast disks, and each voter still tries for at least 0.3 s.
+Their second also counts from the dead voter's last call, and no longer from the question. It ends at most 1.4 s after that call, as it always did on fast disks, and each voter still tries for at least 0.3 s.
 So a slow election no longer adds to it, no vote is taken sooner than on fast disks, and the check of the remaining disks is unchanged.
 
 At first an entry that had reached neither the leader's disk nor a quorum also counted as new, which saved one sync under load. That was undone, because a disk may have stored such an entry before it hung ([bug 1084](bug-1084-slow-leader-demotes-beside-a-hung-disk.md)).
@@ -33,7 +33,7 @@ At first an entry that had reached neither the leader's disk nor a quorum also c
 685824be had let any entry of the last 0.6 s count, and changed nothing. It noted the log's end before the voters were asked, so that note had always expired a second later.
 
 ## What is left
-The election and the demotion each need syncs, and a restart is safe only once the demotion is committed. So no design meets 2 s on every disk. With syncs of 300 ms, the new entry and the demotion do not fit in the 0.7 s that remain, and the wait of bug 601 lasts longer than 2 s.
+The election and the demotion each need syncs, and a restart is safe only once the demotion is committed. So no design meets 2 s on every disk. With syncs of 300 ms, the new entry and the demotion do not fit in the 0.6 s that remain, and the wait of bug 601 lasts longer than 2 s.
 Dropping the new entry would bring back bug 1048, and a shorter second would expose more restarts to bug 603. A cluster with a witness does not wait.
 
 ## Cost

@@ -32,6 +32,9 @@ use crate::{Settings, lock};
 /// long.
 const LONGEST_STOP: Duration = Duration::from_secs(300);
 
+/// On fast disks, the leader begins to ask about a voter within this time of its end.
+const NOTICED_WITHIN: Duration = Duration::from_millis(400);
+
 /// How long a voter goes on calling another before it gives up.
 fn attempt_time(settings: &Settings) -> Duration {
     settings.replace_after / 10
@@ -119,7 +122,7 @@ fn may_have_ended(node: &Node, id: AnchorId) -> bool {
 /// a slow election does not put off the demotion which makes the others' restarts safe.
 async fn time_to_restart(node: &Node, id: AnchorId) {
     sleep(LEASE).await;
-    while node.callers.called_within(id, LEASE + attempt_time(&node.settings)) {
+    while node.callers.called_within(id, NOTICED_WITHIN + attempt_time(&node.settings)) {
         sleep(TICK).await;
     }
 }
