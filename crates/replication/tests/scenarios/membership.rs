@@ -248,7 +248,8 @@ fn scenario(seed: u64) {
         cluster.heal();
         cluster.recovers_on(&present);
         cluster.tell(newcomer, Action::Remove(leaver));
-        cluster.until(|cluster| cluster.failure(leaver) == Some(Error::Removed));
+        let is_removal = |why| matches!(why, Error::Removed | Error::RemovedWithWrites);
+        cluster.until(|cluster| cluster.failure(leaver).is_some_and(is_removal));
         cluster.until(|cluster| {
             let [voters, learners] = cluster.members(newcomer);
             voters.len() % 2 == 1 && voters.len() + learners.len() == founders

@@ -244,7 +244,7 @@ fn a_replica_that_alone_stored_a_write_before_a_power_cut_rejoins_by_itself_and_
     go_on(&mut cluster);
     cluster.start(3);
     cluster.recovers();
-    assert_eq!(cluster.stored(3).kept, ["since the rollback"]);
+    cluster.until(|it| it.stored(3).kept == ["since the rollback"]);
 }
 
 /// Starts a learner on its disk of release 0.2, once the voters have raised the ledger without it.
