@@ -16,4 +16,4 @@ The search of every layout then found voters that stayed locked after their witn
 Bug 947 was open again, until its second fix locked such voters under a stricter rule.
 
 ## Tests
-`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`. The search of every layout also requires that no voter stays locked without a witness once all are up.
+`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`. The search of every layout also requires that without a witness no restart goes on without a voter that is alive.

@@ -13,8 +13,10 @@ The change was undone, since a wait loses nothing.
 Taking two votes at once was not built, since it would leave two voters, and would need a double promotion to undo.
 
 ## Fix
-Such voters are locked again, but with a stricter rule than a witness's. A restarted voter leaves one out only if each voter that it hears is *sound*: it has rejoined, has reached its floor, and has seen any commit that it needed.
-Any quorum shares a member with those, so the rule checks what a witness's cluster only assumes, that one disk at a time is old. Two disks that come back together are both in doubt, and wait for all.
+Such voters are locked again, but under a stricter rule than a witness's. The lock names the dead voter, and a restarted voter may go on without only that one.
+It does so only if every other voter is *sound*: it has rejoined, has reached its floor, and has seen any commit that it needed. So the rule checks what a witness's cluster only assumes, that one disk at a time is old.
+
+The first version let any one voter be left out, if the rest were sound. The model found a loss in 13 steps: the second old disk left out the first, and so did not learn that it was in doubt. Naming the dead voter closed that.
 
 Release 0.3 would apply the witness's rule to any lock. So with no witness the voters are locked only once the ledger has this release's version.
 
@@ -23,4 +25,4 @@ If two voters restart together beside the dead one, they still wait for it, as i
 
 ## Test
 `a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down`. The search of every layout again requires that no dead voter is awaited, with or without a witness.
-`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`, `nor_do_two_that_are_put_back_one_after_the_other_lose_a_commit` and the model `it_loses_nothing_if_only_sound_voters_count` check that bug 1083 stays fixed.
+`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`, `two_old_disks_wait_for_a_dead_voter_that_one_would_not_wait_for` and the model `it_loses_nothing_if_the_lock_names_that_one_and_the_rest_are_sound` check that bug 1083 stays fixed.

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
 use crate::membership::handover;
-use crate::membership::policy::{Change, Health, Member, MemberState, has_witness, next_change};
+use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::membership::removals::unlist;
 use crate::membership::silence::absent_voters;
 use crate::node::Node;
@@ -126,15 +126,14 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
             }
         }
         // Release 0.3 takes any lock for a witness's, and would let two old disks resume together.
-        Change::Lock
-            if !has_witness(nodes.values())
-                && versions::in_force(members.membership()) < *node.machine_versions.end() =>
+        Change::LockWithout(_)
+            if versions::in_force(members.membership()) < *node.machine_versions.end() =>
         {
             return false;
         }
-        Change::Lock | Change::Unlock => {
+        Change::Lock | Change::LockWithout(_) | Change::Unlock => {
             for (id, member) in &mut nodes {
-                member.locked = change == Change::Lock && voters.contains(id);
+                member.locked = change.locks(*id) && voters.contains(id);
             }
             let change = ChangeMembers::SetNodes(nodes);
             return raft.change_membership_if(change, true, unchanged(members)).await.is_ok();

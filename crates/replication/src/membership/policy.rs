@@ -10,8 +10,8 @@
 //! beside a quorum of any other list of voters. So they are locked only once their list is committed,
 //! and an entry that unlocks them is committed before the list changes again.
 //!
-//! With no witness, an even number of voters is locked only while the sites may keep a dead one from losing
-//! its vote. Those make do with a quorum only if the rest of it has no disk in doubt.
+//! With no witness, an even number of voters is locked only while the sites keep a dead one from losing its
+//! vote. That one alone has the mark, and is the only one that a restarted voter may go on without.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,7 +68,8 @@ pub struct Member {
     pub leaving: bool,
     /// It has no model, and only keeps the log and votes.
     pub witness: bool,
-    /// It votes, and the voters cannot change until this mark has been taken away.
+    /// It votes, and a voter that restarts may go on without it. The voters cannot change until this mark has
+    /// been taken away.
     pub locked: bool,
     /// Replicas that have been removed, each with an index after the last membership that listed it.
     /// Raft stores nothing beside its members, so each leader keeps the removals that it made.
@@ -128,7 +129,10 @@ pub(crate) enum Change {
     Demote(AnchorId),
     StopConsulting(AnchorId),
     Remove(AnchorId),
+    /// Marks every voter.
     Lock,
+    /// Marks only this voter, which is dead.
+    LockWithout(AnchorId),
     Unlock,
     /// The leader is itself to be demoted, so it hands over and lets its successor do that. If it
     /// demoted itself, it would no longer be consulted, yet could still count an old
@@ -136,22 +140,35 @@ pub(crate) enum Change {
     TransferLeadership,
 }
 
+impl Change {
+    /// Whether this change, which sets the marks of a lock, leaves one on the voter `id`.
+    pub(crate) fn locks(self, id: AnchorId) -> bool {
+        self == Self::Lock || self == Self::LockWithout(id)
+    }
+}
+
 /// The next step towards the right number of healthy voters on each site, and no one leaving.
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
     let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
     let is_locked = replicas.values().any(|it| it.locked);
-    let voters = || replicas.values().filter(|it| it.voter);
-    let spread = Spread::new(replicas.values().map(|it| &it.site), has_witness);
-    // A dead voter that must keep its vote, as in a tie between two sites, would block every restart.
-    let may_keep_the_dead =
-        spread.is_tied(voters().map(|it| &it.site)) || voters().any(|it| it.health <= Health::Lost);
-    let may_lock = (has_witness || may_keep_the_dead) && can_be_locked(voters().count());
+    let voters = || replicas.iter().filter(|(_, it)| it.voter);
+    let may_lock = can_be_locked(voters().count());
+    let is_lock_needed = match has_witness {
+        true => voters().all(|(_, it)| it.locked),
+        false => {
+            let locked = Vec::from_iter(voters().filter(|(_, it)| it.locked));
+            matches!(locked[..], [(_, only)] if only.health < Health::Following)
+        }
+    };
     match change_of_members(replicas, has_witness) {
         Some(Change::Consult(_) | Change::Promote(_) | Change::Demote(_)) if is_locked => {
             Some(Change::Unlock)
         }
-        None if may_lock && !is_locked => Some(Change::Lock),
-        None if !may_lock && is_locked => Some(Change::Unlock),
+        None if is_locked => (!may_lock || !is_lock_needed).then_some(Change::Unlock),
+        None if may_lock && has_witness => Some(Change::Lock),
+        None if may_lock => voters()
+            .find(|(_, it)| it.health <= Health::Lost)
+            .map(|(id, _)| Change::LockWithout(*id)),
         change => change,
     }
 }

@@ -14,7 +14,7 @@ use crate::founding::meeting::{successor, unsettled_sources};
 use crate::founding::plan::founders;
 use crate::founding::precedence::Rivalry;
 use crate::membership::lost_disks::LostDisks;
-use crate::membership::policy::{Member, any_quorum_resumes, is_locked};
+use crate::membership::policy::{Member, any_quorum_resumes};
 use crate::membership::rollbacks::{Writes, have_parted};
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
@@ -353,11 +353,16 @@ impl<'a> Survey<'a> {
             lost_disks.reports.iter().filter_map(|it| it.last_membership.as_ref());
         let is_replaced =
             memberships.any(|it| self.best.ledger().is_some_and(|own| it.replaces(own)));
-        let members = self.best.members.membership();
-        is_locked(members)
-            && (any_quorum_resumes(members) || self.reports().all(Report::is_sound))
+        (any_quorum_resumes(self.best.members.membership()) || self.lacks_only_the_dead())
             && lost_disks.empty_voters() <= 1
             && (self.is_served || !is_replaced)
+    }
+
+    /// Whether the one voter that is missing is the one for which the voters were locked, and the rest are sound.
+    fn lacks_only_the_dead(&self) -> bool {
+        let locked = self.best.members.nodes().filter(|(_, it)| it.locked).map(|(id, _)| *id);
+        let missing = self.missing();
+        missing.len() == 1 && locked.eq(missing) && self.reports().all(Report::is_sound)
     }
 
     /// The reason why this replica is refused, if a majority agrees on one. Requiring a majority
@@ -420,7 +425,9 @@ impl<'a> Survey<'a> {
     /// The floor of an [`Admission`], had only a quorum answered, and those with the longest logs been
     /// silent. `None` if such a quorum would not have been enough.
     pub(super) fn floor_of_a_quorum(&self) -> Option<LogId> {
-        self.admission().filter(|_| self.is_voter() && self.is_quorum_enough())?;
+        let may_leave_out_any = any_quorum_resumes(self.best.members.membership());
+        self.admission()
+            .filter(|_| self.is_voter() && may_leave_out_any && self.is_quorum_enough())?;
         let logs = self.logs().filter(|it| !self.best.is_rival_of(it));
         let last = |log: &LogSummary| log.last.filter(|_| log.ledger() == self.best.ledger());
         let mut lasts = Vec::from_iter(logs.map(last));

@@ -90,11 +90,24 @@ fn leaving_one_out_while_two_disks_are_old_loses_a_commit() {
     is_caught(Rule { most_damaged: 2, ..with_two_restarts(STEADY) });
 }
 
+/// The rule of a cluster with no witness, with two old disks. Every stage has four voters, since
+/// two are a quorum of three, which no rule survives.
+const fn without(excused: &'static [u8], rule: Rule) -> Rule {
+    Rule { excused, most_damaged: 2, hears_only_sound: true, ..with_two_restarts(rule) }
+}
+
 #[test]
-fn it_loses_nothing_if_only_sound_voters_count() {
-    for rule in [STEADY, REMOVAL] {
-        is_safe(Rule { most_damaged: 2, hears_only_sound: true, ..with_two_restarts(rule) });
-    }
+fn it_loses_nothing_if_the_lock_names_that_one_and_the_rest_are_sound() {
+    is_safe(without(&[0b0001; 2], STEADY));
+    is_safe(without(&[0b1000; 2], STEADY));
+    let another_dies = Rule { stages: &[FOUR; 3], locked: &[0, 2], ..STEADY };
+    is_safe(without(&[0b1000, 0, 0b0100], another_dies));
+}
+
+#[test]
+fn without_either_condition_it_loses_a_commit() {
+    is_caught(without(&[], STEADY));
+    is_caught(Rule { hears_only_sound: false, ..without(&[0b0001; 2], STEADY) });
 }
 
 #[test]

@@ -123,6 +123,8 @@ pub(crate) struct Rule {
     pub(crate) most_unheard: u32,
     /// Whether a disk that such a survey admits counts as damaged until it holds a later commit.
     pub(crate) awaits_commit: bool,
+    /// For each stage, those that it may leave out. Any may be if this is empty.
+    pub(crate) excused: &'static [Replicas],
     /// Whether such a survey counts only replicas whose disks no longer count as damaged.
     pub(crate) hears_only_sound: bool,
     /// How many disks may be damaged at one time.
@@ -153,6 +155,7 @@ pub(crate) const PROMOTION: Rule = Rule {
     locked: &[],
     most_unheard: 1,
     awaits_commit: true,
+    excused: &[],
     hears_only_sound: false,
     most_damaged: 1,
     learners_register: true,
@@ -281,7 +284,8 @@ impl Rule {
                 let is_partial = heard != others;
                 let in_doubt = those(cluster, |it| it.role == Role::Starting || it.damaged);
                 let is_enough = !(is_partial && self.hears_only_sound) || heard & in_doubt == 0;
-                if floor <= best.log.last() && is_enough {
+                let excused = self.excused.get(usize::from(best.log.stage())).unwrap_or(&others);
+                if floor <= best.log.last() && is_enough && others & !heard & !excused == 0 {
                     events.push(Event::TakePart { replica: me, ballot, floor, is_partial });
                 }
             }

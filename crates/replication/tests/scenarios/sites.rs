@@ -182,28 +182,22 @@ fn two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down() {
     assert!((0..4).all(|anchor| cluster.state(anchor).kept == ["on three disks"]));
 }
 
-/// The first old disk is admitted on the word of two sound voters, and the second comes at each moment around that.
 #[test]
-fn nor_do_two_that_are_put_back_one_after_the_other_lose_a_commit() {
-    for gap in [0, 1_400, 1_600, 1_800, 3_000] {
-        let mut cluster = on_sites(FIVE, gap);
-        settle(&mut cluster, FIVE);
-        cluster.kill(4);
-        cluster.run(BEFORE_A_RESTART);
-        cluster.isolate(3);
-        cluster.commits_through(&[0, 1, 2]);
-        let copies = [0, 1].map(|anchor| cluster.disk(anchor).copy());
-        keep(&mut cluster, 2, "on three disks");
-        cluster.kill(2);
-        cluster.restart_after(0, |disk| disk.roll_back(&copies[0]));
-        cluster.heal();
-        cluster.run(ms(gap));
-        cluster.restart_after(1, |disk| disk.roll_back(&copies[1]));
-        cluster.run(ms(5_000));
-        cluster.start(2);
-        cluster.recovers_on(&[0, 1, 2, 3]);
-        assert!((0..4).all(|anchor| cluster.state(anchor).kept == ["on three disks"]));
+fn two_old_disks_wait_for_a_dead_voter_that_one_would_not_wait_for() {
+    let mut cluster = without_a_site_and_a_voter();
+    let copies = [1, 2].map(|anchor| (anchor, cluster.disk(anchor).copy()));
+    keep(&mut cluster, 3, "on three disks");
+    for (anchor, copy) in &copies {
+        cluster.restart_after(*anchor, |disk| disk.roll_back(copy));
+        cluster.recovers_on(&[1, 2, 3]);
     }
+    for (anchor, copy) in &copies {
+        cluster.restart_after(*anchor, |disk| disk.roll_back(copy));
+    }
+    cluster.always(BEFORE_A_RESTART, |it| !it.status(1).serving && !it.status(2).serving);
+    cluster.start(0);
+    cluster.recovers_on(&[0, 1, 2, 3]);
+    assert!((0..4).all(|anchor| cluster.state(anchor).kept == ["on three disks"]));
 }
 
 #[test]

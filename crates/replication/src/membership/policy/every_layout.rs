@@ -87,8 +87,8 @@ fn apply(replicas: &mut Replicas, change: Change) {
             replicas.get_mut(&id).unwrap().voter ^= true;
         }
         Change::Remove(id) => drop(replicas.remove(&id)),
-        Change::Lock | Change::Unlock => {
-            replicas.values_mut().for_each(|it| it.locked = it.voter && change == Change::Lock);
+        Change::Lock | Change::LockWithout(_) | Change::Unlock => {
+            replicas.iter_mut().for_each(|(id, it)| it.locked = it.voter && change.locks(*id));
         }
         Change::TransferLeadership => {
             replicas.values_mut().for_each(|it| it.health = it.health.min(Health::Following));
@@ -161,9 +161,9 @@ fn check_the_end(start: &Replicas) {
     let blocks_restarts =
         |it: &MemberState| it.consulted && !it.locked && it.health == Health::Lost;
     assert!(!replicas.values().any(blocks_restarts), "a dead voter is awaited: {replicas:#?}");
-    if replicas.values().all(|it| !it.witness && it.health >= Health::Following) && layout.len() > 2
-    {
-        assert!(replicas.values().all(|it| !it.locked), "locked with no need: {replicas:#?}");
+    if replicas.values().all(|it| !it.witness || it.leaving) {
+        let is_excused = |it: &MemberState| it.locked && it.health >= Health::Following;
+        assert!(!replicas.values().any(is_excused), "a live voter is not awaited: {replicas:#?}");
     }
     let members = replicas.iter().map(|(id, it)| {
         let MemberState { leaving, witness, locked, .. } = *it;
