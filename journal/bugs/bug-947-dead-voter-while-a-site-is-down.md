@@ -17,6 +17,7 @@ Such voters are locked again, but under a stricter rule than a witness's. The lo
 It does so only if every other voter is *sound*: it has rejoined, has reached its floor, and has seen any commit that it needed. So the rule checks what a witness's cluster only assumes, that one disk at a time is old.
 
 The first version let any one voter be left out, if the rest were sound. The model found a loss in 13 steps: the second old disk left out the first, and so did not learn that it was in doubt. Naming the dead voter closed that.
+Six voters can have two that are dead. The lock then names both, and one that it names must itself hear from all. The model has only four replicas, so that case rests on the same argument.
 
 Release 0.3 would apply the witness's rule to any lock. So with no witness the voters are locked only once the ledger has this release's version.
 

@@ -55,9 +55,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
             let members = &metrics.membership_config;
             let since = |id| listed_since.get(id).copied().unwrap_or_else(Instant::now);
             listed_since = members.nodes().map(|(id, _)| (*id, since(id))).collect();
-            let replicas = inspect(node, &metrics, &listed_since, &absent);
-            let Some(change) = replicas.as_ref().and_then(next_change) else { break };
-            if !make(node, raft, members, change).await {
+            let Some(replicas) = inspect(node, &metrics, &listed_since, &absent) else { break };
+            let Some(change) = next_change(&replicas) else { break };
+            if !make(node, raft, members, &replicas, change).await {
                 break;
             }
             tracing::info!(?change, "changed the membership");
@@ -105,7 +105,13 @@ fn inspect(
 
 /// Proposes one change, and returns whether it was committed. Raft refuses a change until the one
 /// before it has been committed.
-async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bool {
+async fn make(
+    node: &Node,
+    raft: &Raft,
+    members: &Members,
+    replicas: &BTreeMap<AnchorId, MemberState>,
+    change: Change,
+) -> bool {
     let mut nodes: BTreeMap<_, _> = members.nodes().map(|(id, it)| (*id, it.clone())).collect();
     let mut voters: BTreeSet<_> = members.voter_ids().collect();
     match change {
@@ -126,14 +132,14 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
             }
         }
         // Release 0.3 takes any lock for a witness's, and would let two old disks resume together.
-        Change::LockWithout(_)
+        Change::LockWithoutTheDead
             if versions::in_force(members.membership()) < *node.machine_versions.end() =>
         {
             return false;
         }
-        Change::Lock | Change::LockWithout(_) | Change::Unlock => {
+        Change::Lock | Change::LockWithoutTheDead | Change::Unlock => {
             for (id, member) in &mut nodes {
-                member.locked = change.locks(*id) && voters.contains(id);
+                member.locked = change.locks(&replicas[id]);
             }
             let change = ChangeMembers::SetNodes(nodes);
             return raft.change_membership_if(change, true, unchanged(members)).await.is_ok();

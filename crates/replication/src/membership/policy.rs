@@ -11,7 +11,7 @@
 //! and an entry that unlocks them is committed before the list changes again.
 //!
 //! With no witness, an even number of voters is locked only while the sites keep a dead one from losing its
-//! vote. That one alone has the mark, and is the only one that a restarted voter may go on without.
+//! vote. Only the dead then have the mark, and a restarted voter must hear from all the rest.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -131,8 +131,8 @@ pub(crate) enum Change {
     Remove(AnchorId),
     /// Marks every voter.
     Lock,
-    /// Marks only this voter, which is dead.
-    LockWithout(AnchorId),
+    /// Marks only the voters that are dead.
+    LockWithoutTheDead,
     Unlock,
     /// The leader is itself to be demoted, so it hands over and lets its successor do that. If it
     /// demoted itself, it would no longer be consulted, yet could still count an old
@@ -141,9 +141,10 @@ pub(crate) enum Change {
 }
 
 impl Change {
-    /// Whether this change, which sets the marks of a lock, leaves one on the voter `id`.
-    pub(crate) fn locks(self, id: AnchorId) -> bool {
-        self == Self::Lock || self == Self::LockWithout(id)
+    /// Whether this change, which sets the marks of a lock, leaves one on `member`.
+    pub(crate) fn locks(self, member: &MemberState) -> bool {
+        let is_dead = member.health <= Health::Lost;
+        member.voter && (self == Self::Lock || (self == Self::LockWithoutTheDead && is_dead))
     }
 }
 
@@ -151,24 +152,19 @@ impl Change {
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
     let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
     let is_locked = replicas.values().any(|it| it.locked);
-    let voters = || replicas.iter().filter(|(_, it)| it.voter);
+    let voters = || replicas.values().filter(|it| it.voter);
+    let lock = if has_witness { Change::Lock } else { Change::LockWithoutTheDead };
     let may_lock = can_be_locked(voters().count());
-    let is_lock_needed = match has_witness {
-        true => voters().all(|(_, it)| it.locked),
-        false => {
-            let locked = Vec::from_iter(voters().filter(|(_, it)| it.locked));
-            matches!(locked[..], [(_, only)] if only.health < Health::Following)
-        }
+    // A new leader takes a dead voter for one that is only behind, so that does not end the lock.
+    let is_mark_right = |it: &MemberState| {
+        it.locked == lock.locks(it) || (it.locked && it.health < Health::Following)
     };
     match change_of_members(replicas, has_witness) {
         Some(Change::Consult(_) | Change::Promote(_) | Change::Demote(_)) if is_locked => {
             Some(Change::Unlock)
         }
-        None if is_locked => (!may_lock || !is_lock_needed).then_some(Change::Unlock),
-        None if may_lock && has_witness => Some(Change::Lock),
-        None if may_lock => voters()
-            .find(|(_, it)| it.health <= Health::Lost)
-            .map(|(id, _)| Change::LockWithout(*id)),
+        None if is_locked => (!may_lock || !voters().all(is_mark_right)).then_some(Change::Unlock),
+        None => (may_lock && voters().any(|it| lock.locks(it))).then_some(lock),
         change => change,
     }
 }

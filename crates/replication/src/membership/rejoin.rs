@@ -20,7 +20,7 @@
 //! forgotten a vote for a candidate that it did not hear. That candidate cannot win once a later entry
 //! is committed, so the voter does not serve, and its disk counts as old, until it has seen such a commit.
 //! A witness's cluster assumes that only one disk at a time is old. Any other checks it: a voter leaves out only
-//! the one that the lock names, and only if the rest are *sound*, which means that no disk of theirs counts as old.
+//! those that the lock names, and only if the rest are *sound*, which means that no disk of theirs counts as old.
 //!
 //! With [`Settings::trust_disk`], the operator promises that no disk is an old copy. A disk that
 //! has ever reached its floor then holds all its promises, so its voter does not wait for the

@@ -358,11 +358,12 @@ impl<'a> Survey<'a> {
             && (self.is_served || !is_replaced)
     }
 
-    /// Whether the one voter that is missing is the one for which the voters were locked, and the rest are sound.
+    /// Whether the voters were locked without those that are missing, but not without this one, and the rest are sound.
     fn lacks_only_the_dead(&self) -> bool {
-        let locked = self.best.members.nodes().filter(|(_, it)| it.locked).map(|(id, _)| *id);
-        let missing = self.missing();
-        missing.len() == 1 && locked.eq(missing) && self.reports().all(Report::is_sound)
+        let is_excused = |id| self.best.members.get_node(&id).is_some_and(|it| it.locked);
+        !is_excused(self.node.settings.id)
+            && self.missing().into_iter().all(is_excused)
+            && self.reports().all(Report::is_sound)
     }
 
     /// The reason why this replica is refused, if a majority agrees on one. Requiring a majority

@@ -87,8 +87,8 @@ fn apply(replicas: &mut Replicas, change: Change) {
             replicas.get_mut(&id).unwrap().voter ^= true;
         }
         Change::Remove(id) => drop(replicas.remove(&id)),
-        Change::Lock | Change::LockWithout(_) | Change::Unlock => {
-            replicas.iter_mut().for_each(|(id, it)| it.locked = it.voter && change.locks(*id));
+        Change::Lock | Change::LockWithoutTheDead | Change::Unlock => {
+            replicas.values_mut().for_each(|it| it.locked = change.locks(it));
         }
         Change::TransferLeadership => {
             replicas.values_mut().for_each(|it| it.health = it.health.min(Health::Following));

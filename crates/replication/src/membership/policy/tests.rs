@@ -37,8 +37,8 @@ fn settle(cluster: &str) -> (Vec<Change>, String) {
             Consult(id) | StopConsulting(id) => replicas.get_mut(&id).unwrap().consulted ^= true,
             Promote(id) | Demote(id) => replicas.get_mut(&id).unwrap().voter ^= true,
             Remove(id) => drop(replicas.remove(&id)),
-            Lock | LockWithout(_) | Unlock => {
-                replicas.iter_mut().for_each(|(id, it)| it.locked = it.voter && change.locks(*id))
+            Lock | LockWithoutTheDead | Unlock => {
+                replicas.values_mut().for_each(|it| it.locked = change.locks(it))
             }
             TransferLeadership => break,
         }
@@ -174,9 +174,8 @@ fn no_demotion_costs_the_quorum_or_leaves_a_lone_voter() {
 
 #[test]
 fn with_no_witness_voters_are_locked_only_while_a_dead_one_must_keep_its_vote() {
-    let [_, b, ..] = IDS;
     assert_eq!(changes("L1 V1 V2 V2 -3!"), []);
-    assert_eq!(changes("L1 V1! V2 V2 -3!"), [LockWithout(b)]);
+    assert_eq!(changes("L1 V1! V2 V2 -3!"), [LockWithoutTheDead]);
     assert_eq!(changes("L1 V1?# V2 V2 -3!"), []);
     assert_eq!(changes("L1 V1# V2 V2 -3!"), [Unlock]);
 }
