@@ -152,7 +152,7 @@ Of the 122 promises, 91 held, 31 are broken, and 0 were not checked. "Held" mean
 | P3 | A peer never learns the caller, its address or key, or the stream's id. | held | Trial: 82 peers recorded all that they were sent for 48 replies. It held no key, user, `Idempotency-Key` or stream id. Addresses were not searched for. |
 | P4 | A peer sees no chat before it passes a probe. Newcomers that deliver nothing read at most twice their share of the chats. | held | Trial: peers that failed the probe saw no chat. Newcomers that were a tenth of the pool, and kept reconnecting, saw 54 and 40 of 500 chats in two runs. |
 | P5 | No more than `peers_per_reply` peers ever see one reply. | held | Trial: with a limit of 2 and peers that kept leaving, none of 24 replies had more readers. With no limit, one had 12. |
-| P6 | Erased or expired text leaves every running anchor's files within 15 minutes, or `--retention` if shorter, not counting outages. | **broken** (bug [166]) | An anchor that waits in a split keeps its text, and `erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator` is expected to fail. The record held (3). The disks were searched for plain text. Tests of the fixed bugs [143] and [421]. |
+| P6 | Erased or expired text leaves every running anchor's files within 15 minutes, or `--retention` if shorter, not counting outages. | **broken** (bug [166]) | An anchor that waits in a split keeps its text, for [a reason that no rule can remove](bug-785-tests-that-were-looser-and-accepted.md#the-erased-text). The record held (3). The disks were searched for plain text. Tests of the fixed bugs [143] and [421]. |
 | P7 | KV blocks and their copies are freed 0.1 s and a pass after an erasure (2 s more in transit), or 5 minutes after the end. No copy reaches a disk, gateway or peer. | held | Record (2). |
 | P8 | At any log level, there is no text in logs, metrics or the dashboard. | held | Record (174). Only logs at the usual level were searched. |
 | P9 | A stream or response exists only for the key or patron that made it. | held | Record (4,744). |
