@@ -15,7 +15,7 @@ use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use protocol::AnchorId;
 use protocol::report::{Report, Supplement};
-use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway, TokenizerTask};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -61,6 +61,13 @@ pub struct GatewayService {
     pub status_client: StatusClient,
     /// The terminals that it has heard from.
     pub terminals: Arc<Terminals>,
+}
+
+impl GatewayService {
+    /// If this release cannot follow the cluster's settings, the gateway is to ask another anchor.
+    fn request_settings(&self) -> Result<model::RequestSettings, Refusal> {
+        self.ledger.request_settings().ok_or(Refusal::Unavailable)
+    }
 }
 
 /// Why a gateway's link ended.
@@ -214,12 +221,15 @@ impl Connection {
                     ToGateway::Opened { request_id, outcome }
                 });
             }
-            FromGateway::Open { request_id, opening } => {
+            FromGateway::Open { request_id, mut opening } => {
                 let service = self.begin_work(request_id);
                 self.preparing.spawn(async move {
                     let lookup = Lookup::of(&opening);
-                    let request = service.tokenizer.prepare(opening).await;
-                    (request_id, lookup, request.map(|it| it.with_twin(twin)))
+                    let request = async {
+                        opening.chat.settings = service.request_settings()?;
+                        service.tokenizer.prepare(opening).await
+                    };
+                    (request_id, lookup, request.await.map(|it| it.with_twin(twin)))
                 });
             }
             FromGateway::Act { request_id, stream, action, caller, seal, routing } => {
@@ -229,13 +239,16 @@ impl Connection {
                     ToGateway::Answer { request_id, outcome }
                 });
             }
-            FromGateway::Tokenize { request_id, account, task } => {
+            FromGateway::Tokenize { request_id, account, mut task } => {
                 let service = self.begin_work(request_id);
                 self.answers.spawn(async move {
-                    ToGateway::Tokenized {
-                        request_id,
-                        outcome: service.tokenizer.run(account, task).await,
-                    }
+                    let outcome = async {
+                        if let TokenizerTask::Encode(chat) = &mut task {
+                            chat.settings = service.request_settings()?;
+                        }
+                        service.tokenizer.run(account, task).await
+                    };
+                    ToGateway::Tokenized { request_id, outcome: outcome.await }
                 });
             }
             FromGateway::Follow { .. } | FromGateway::Backup { .. }

@@ -127,7 +127,6 @@ impl KvCacheSettings {
 /// A running anchor. Dropping it stops it as a crash would.
 pub struct Anchor {
     ledger: Ledger,
-    model: Fingerprint,
     /// The anchor's tasks. Each should run for ever, and returns an error if it stops.
     parts: JoinSet<Error>,
     supply: Arc<SupplyReporter>,
@@ -152,7 +151,7 @@ impl Anchor {
             policy,
             ..
         } = settings;
-        let (id, model, fingerprint) = (settings.ledger.id, &models.target, models.fingerprint);
+        let (id, model, fingerprint) = (settings.ledger.id, &models.target, models.id);
         let link_listener = member::listen(&*network, "--listen", settings.listen).await?;
         let peer_listener =
             member::listen(&*network, "--peer-listen", settings.peer_listen).await?;
@@ -173,6 +172,7 @@ impl Anchor {
         let configured = settings.ledger.anchors.values().cloned().collect();
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
+            model_record: Some(models.record.clone()),
             vocabulary: model.tokenizer().fingerprint(),
             token_table: TokenTable::of(&*model.tokenizer()),
             block_tokens,
@@ -214,7 +214,6 @@ impl Anchor {
         let maintenance = Arc::new(Maintenance {
             id,
             ledger: ledger.clone(),
-            model: fingerprint,
             vocabulary: model.tokenizer().fingerprint(),
             secrets: settings.secrets.clone(),
             server_certificate,
@@ -293,7 +292,7 @@ impl Anchor {
             status,
             registry,
         ));
-        Ok(Self { ledger, model: fingerprint, parts, supply })
+        Ok(Self { ledger, parts, supply })
     }
 
     /// Its replica of the ledger.
@@ -306,7 +305,7 @@ impl Anchor {
         tokio::select! {
             biased;
             ended = member::until_removed(&self.ledger) => return Ok(ended?),
-            refusal = self.ledger.other_model() => return Err(exit_with(self.model, &self.ledger, refusal).await),
+            refusal = self.ledger.other_model() => return Err(exit_with(&self.ledger, refusal).await),
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
         }
@@ -316,8 +315,9 @@ impl Anchor {
     }
 }
 
-/// The error with which an anchor exits when the ledger has refused its model, `own`.
-async fn exit_with(own: Fingerprint, ledger: &Ledger, refusal: ModelRefusal) -> Error {
+/// The error with which an anchor exits when the ledger has refused its model.
+async fn exit_with(ledger: &Ledger, refusal: ModelRefusal) -> Error {
+    let own = ledger.model_id();
     match refusal {
         ModelRefusal::Serves(served) => {
             // Wait before restarting, since the other anchors may not have heard yet that the

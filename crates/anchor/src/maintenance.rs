@@ -37,7 +37,6 @@ pub struct ModelChanges {
 pub(crate) struct Maintenance {
     pub id: AnchorId,
     pub ledger: Ledger,
-    pub model: Fingerprint,
     pub vocabulary: Fingerprint,
     pub secrets: Option<Folder>,
     pub server_certificate: Option<Vec<u8>>,
@@ -117,7 +116,7 @@ impl Maintenance {
                 let preparation = self.preparations.clone();
                 let (model, vocabulary) =
                     spawn_blocking(move || this.try_model(staged, draft)).await??;
-                upload.preparation = (model != self.model).then_some(preparation);
+                upload.preparation = (model != self.ledger.model_id()).then_some(preparation);
                 Ok(Some(Inspection { model, vocabulary, ..self.inspect().await }))
             }
             _ => {
@@ -172,7 +171,7 @@ impl Maintenance {
             survivors_in_folder,
             peer_address: own.map(|member| member.peer_address),
             unfinished_streams: self.ledger.unfinished_streams(),
-            model: self.model,
+            model: self.ledger.model_id(),
             intended_model: self.ledger.intended_model(),
             vocabulary: self.vocabulary,
             draft_models: offered.catalog(self.vocabulary),
@@ -261,7 +260,8 @@ impl Maintenance {
     /// Fails from the trial of another model until this anchor runs it. That model's folder already has
     /// its draft models, so any that were installed now would be deleted with the old model.
     fn check_no_change(&self) -> Outcome<()> {
-        let is_ordered = self.ledger.intended_model().is_some_and(|it| it != self.model);
+        let is_ordered =
+            self.ledger.intended_model().is_some_and(|it| it != self.ledger.model_id());
         if is_ordered || Arc::strong_count(&self.preparations) > 1 {
             return Err("the model is being changed; run this again once that has finished".into());
         }
@@ -290,8 +290,8 @@ impl Maintenance {
             );
         }
         let (model, vocabulary) = protocol::decode(&tried.stdout)?;
-        if model != self.model {
-            folder.keep_settings(self.model, settings)?;
+        if model != self.ledger.model_id() {
+            folder.keep_settings(self.ledger.model_id(), settings)?;
             folder.keep_trial(staged, model, draft, vocabulary == self.vocabulary)?;
         }
         Ok((model, vocabulary))

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use model::{BatchDraftModel, Clock, Fingerprint, Model, Unservable};
+use ledger::ModelRecord;
+use model::{BatchDraftModel, Clock, Fingerprint, Model, SettingValues, Unservable};
 use speculation::ProbeText;
 use tokio::sync::mpsc;
 
@@ -15,8 +16,10 @@ pub struct Models {
     pub(crate) target: Box<dyn Model>,
     /// The draft model that the anchor runs itself, and any that replace it later.
     pub(crate) draft_models: mpsc::Receiver<Box<dyn BatchDraftModel>>,
-    /// The target's fingerprint. Anchors serve together only if their fingerprints are equal.
-    pub(crate) fingerprint: Fingerprint,
+    /// See [`model::model_id`].
+    pub(crate) id: Fingerprint,
+    /// The target's fingerprint and settings. Anchors serve together only if these are equal.
+    pub(crate) record: ModelRecord,
     pub(crate) probe_text: ProbeText,
     /// The tokens and the time of each pass that was run to calibrate the scheduler.
     pub(crate) timed_passes: Vec<(usize, Duration)>,
@@ -29,18 +32,26 @@ impl Models {
         ProbeText::request(target).map(drop)
     }
 
-    /// Runs `target` to compute its fingerprint, and the text on which new peers are probed. `seed`
+    /// Runs `target` to compute its id, its fingerprint and the text on which new peers are probed. `seed`
     /// fixes the probes.
     pub fn new(mut target: Box<dyn Model>, seed: u64) -> Self {
-        let fingerprint = model::fingerprint(&mut *target);
+        let id = model::model_id(&mut *target);
+        let settings = [("context-tokens".into(), target.context_tokens().to_string())].into();
+        let record = ModelRecord { fingerprint: model::fingerprint(&mut *target), settings };
         let probe_text = ProbeText::new(&mut *target, seed);
         let (_, draft_models) = mpsc::channel(1);
-        Self { target, draft_models, fingerprint, probe_text, timed_passes: Vec::new() }
+        Self { target, draft_models, id, record, probe_text, timed_passes: Vec::new() }
     }
 
-    /// The fingerprints of the target model and of its vocabulary.
+    /// Adds to the record the settings, other than its context, with which the target was loaded.
+    pub fn loaded_with(mut self, settings: SettingValues) -> Self {
+        self.record.settings.extend(settings);
+        self
+    }
+
+    /// The id of the target model, and the fingerprint of its vocabulary.
     pub fn fingerprints(&self) -> (Fingerprint, Fingerprint) {
-        (self.fingerprint, self.target.tokenizer().fingerprint())
+        (self.id, self.target.tokenizer().fingerprint())
     }
 
     /// Times some passes, so that the scheduler starts with an estimate of their cost. Without

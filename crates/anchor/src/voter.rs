@@ -60,7 +60,6 @@ impl Voter {
         let maintenance = Maintenance {
             id: settings.id,
             ledger: ledger.clone(),
-            model: NO_MODEL,
             vocabulary: NO_MODEL,
             secrets: secrets.clone(),
             server_certificate,

@@ -27,7 +27,7 @@ const ROLES: [&str; 4] = ["system", "user", "assistant", "tool"];
 pub struct ControlTokens {
     /// The variables that spell a token, such as `bos_token`, and their values.
     pub named: Vec<(String, String)>,
-    /// Those that a fingerprint's samples get. See [`model::PromptOptions::is_sample`].
+    /// Those that the samples of a model's id get. See [`model::PromptOptions::is_sample`].
     pub named_in_samples: Vec<(String, String)>,
     /// Every control token. No spelling is empty.
     pub all: Vec<(Token, String)>,

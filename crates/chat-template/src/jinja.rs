@@ -18,7 +18,7 @@ use crate::long_numbers::LongNumbers;
 use crate::{Error, python};
 
 const NAME: &str = "chat";
-/// The template without the corrections of [`python::rewrite`], for a fingerprint's samples.
+/// The template without the corrections of [`python::rewrite`], for the samples of a model's id.
 const AS_WRITTEN: &str = "chat, as written";
 /// The most that parsing a template, or rendering one chat, may cost. An ordinary chat takes under a
 /// millisecond.
@@ -137,7 +137,7 @@ impl Service for Renderer {
         });
         let variables: Value = serde_json::from_str(&variables).map_err(invalid)?;
         let render = |name| environment.get_template(name)?.render(variables.clone());
-        // A template that fails as it is written has no fingerprint from an earlier release to keep.
+        // A template that fails as it is written has no id from an earlier release to keep.
         let as_written = is_sample.then(|| render(AS_WRITTEN).ok()).flatten();
         let prompt = numbers.restore(as_written.map_or_else(|| render(NAME), Ok)?);
         if prompt.len() > MAX_PROMPT_BYTES {

@@ -190,13 +190,13 @@ impl ChatTemplate {
         if let Some(prompt) = self.try_render(&messages, &options, true)? {
             return Ok(prompt);
         }
-        let mut turns = join_turns(&messages, options.is_sample);
+        let mut turns = join_turns(&messages, options.is_sample());
         if let Some(prompt) = self.try_render(&turns, &options, true)? {
             return Ok(prompt);
         }
         // Many templates want the user to speak first, and some refuse an empty reply.
         turns.retain(|turn| turn.role == Role::User || !turn.content.trim().is_empty());
-        let mut turns = join_turns(&turns, options.is_sample);
+        let mut turns = join_turns(&turns, options.is_sample());
         if turns.first().is_none_or(|first| first.role != Role::User) {
             turns.insert(0, Message::new(Role::User, ""));
         }
@@ -238,7 +238,7 @@ impl ChatTemplate {
         let has_replies = messages.iter().any(|message| message.role == Role::Assistant);
         match render(false) {
             // Earlier reasoning is dropped from every chat, but some templates insist on the field.
-            refusal @ Err(Error::Refused(_)) if has_replies && !options.is_sample => {
+            refusal @ Err(Error::Refused(_)) if has_replies && !options.is_sample() => {
                 match render(true) {
                     Err(Error::Refused(_) | Error::Broken(_)) => refusal,
                     rendered => rendered,

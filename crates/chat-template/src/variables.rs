@@ -46,7 +46,7 @@ impl ChatTemplate {
                 turn["reasoning_content"] = "".into();
             }
         }
-        let named = if options.is_sample { &self.named_in_samples } else { &self.named_tokens };
+        let named = if options.is_sample() { &self.named_in_samples } else { &self.named_tokens };
         for (name, spelling) in named {
             if variables.get(name).is_none() {
                 variables[name] = marked(spelling).into();
@@ -57,7 +57,7 @@ impl ChatTemplate {
             numbers,
             spare_marks,
             date: options.date.0,
-            is_sample: options.is_sample,
+            is_sample: options.is_sample(),
         })
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use chat_template::NoCallFormat;
 use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
-use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model};
+use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model, SettingValues};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 /// A draft model is small, and more threads would mostly wait for each other.
@@ -26,6 +26,9 @@ pub struct Choice {
     /// The most tokens in one chat with --model, reply included [default: 8192]
     #[arg(long, value_name = "N")]
     pub context_tokens: Option<usize>,
+    /// The format to which --model's safetensors are converted. A GGUF file keeps its own
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
+    pub weights_format: WeightsFormat,
     /// A Jinja chat template for --model, instead of the one in its file
     #[arg(long, value_name = "FILE", requires = "model")]
     pub chat_template: Option<PathBuf>,
@@ -39,6 +42,15 @@ pub struct Choice {
     /// The text of the chat template. If this is set, --chat-template is not read.
     #[arg(skip)]
     pub template_text: Option<String>,
+}
+
+/// The formats to which a checkpoint can be converted.
+#[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum WeightsFormat {
+    /// Rotated, and rounded to 8 bits
+    #[default]
+    #[value(name = "8-bit")]
+    EightBit,
 }
 
 /// The flags that size a real model's KV cache.
@@ -166,6 +178,18 @@ impl Choice {
         };
         let known = self.template_text.clone().map(Ok);
         known.or_else(|| self.chat_template.as_ref().map(read)).transpose()
+    }
+
+    /// The settings that a cluster records with this model, besides its context. Any that has the value
+    /// which release 0.3.0 implied is left out, so adding a setting changes no existing record.
+    pub fn recorded_settings(&self) -> SettingValues {
+        let format = match self.weights_format {
+            WeightsFormat::EightBit => None,
+        };
+        let template =
+            self.template_text.as_ref().map(|it| blake3::hash(it.as_bytes()).to_string());
+        let values = [("weights-format", format), ("chat-template", template)].into_iter();
+        values.filter_map(|(name, value)| Some((name.into(), value?))).collect()
     }
 
     fn settings(&self) -> Result<cpu::Settings> {

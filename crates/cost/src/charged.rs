@@ -151,6 +151,10 @@ impl Model for Charged {
         self.model.weights_fingerprint()
     }
 
+    fn weights_and_settings(&self) -> Fingerprint {
+        self.model.weights_and_settings()
+    }
+
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
         self.model.logits(segment, after)
     }

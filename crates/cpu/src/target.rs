@@ -25,7 +25,7 @@ use tokenizer::{ChatTokenizer, read_template};
 /// The default length of the context, unless the model was trained on less.
 const USUAL_CONTEXT_TOKENS: usize = 8192;
 /// The shortest context that is allowed. It has room for the fixed chats from which a model's
-/// fingerprint is made.
+/// id is made.
 const LEAST_CONTEXT_TOKENS: usize = 256;
 
 /// The settings of a target model: the length of its context, and its chat template.
@@ -44,6 +44,7 @@ pub struct CpuTarget {
     tokenizer: Arc<ChatTokenizer>,
     context_tokens: usize,
     fingerprint: Fingerprint,
+    weights_and_settings: Fingerprint,
     /// One for each segment of the last pass.
     outputs: Vec<Output>,
     logits: Logits,
@@ -89,9 +90,8 @@ impl CpuTarget {
                 digest.join().expect("hashing does not panic"),
             )
         });
-        // Include the context's length in the digest, since a stream can move only to an anchor
-        // whose context is as long.
         let mut digest = digest?;
+        let fingerprint = digest.finalize().into();
         digest
             .update(&(context_tokens as u64).to_le_bytes())
             .update(template.unwrap_or("").as_bytes());
@@ -104,7 +104,8 @@ impl CpuTarget {
             vocabulary,
             tokenizer,
             context_tokens,
-            fingerprint: digest.finalize().into(),
+            fingerprint,
+            weights_and_settings: digest.finalize().into(),
             outputs: Vec::new(),
             logits: Logits::new(),
             spare_lists: SpareLists::default(),
@@ -149,6 +150,10 @@ impl Model for CpuTarget {
 
     fn weights_fingerprint(&self) -> Fingerprint {
         self.fingerprint
+    }
+
+    fn weights_and_settings(&self) -> Fingerprint {
+        self.weights_and_settings
     }
 
     fn forward(&mut self, batch: &[Segment]) {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use model::Fingerprint;
+use model::{Fingerprint, SettingValues};
 use protocol::cells::enrolment::{CellUpdate, CopyStatus, ModelReport, NamedModel, Records};
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::decision::Decisions;
 use crate::state::{AccessNews, Departed};
-use crate::{StreamRequest, TokenTable};
+use crate::{ModelRecord, StreamRequest, TokenTable};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -103,6 +103,10 @@ pub(crate) enum Command {
     KeepPrivate(PrivateChats),
     /// Records that an operator has chosen not to repeat these keys' revocations. From version 21.
     DeclineRevocations(BTreeSet<CallerId>),
+    /// Records what the id of the cluster's model stands for, unless that is on record. From version 22.
+    RecordModel(Fingerprint, ModelRecord),
+    /// Notes the settings that an anchor prefers for new requests. From version 22.
+    PreferSettings(AnchorId, SettingValues),
 }
 
 impl Command {

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::command::{
-    Command, DirectoryCommand, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session,
+    Command, DirectoryCommand, Heartbeat, Intent, Join, LoadedModel, ModelRefusal, Outcome, Session,
 };
 use crate::local::{Local, Replica, announce};
 use crate::{Role, Settings, lost_chats, peer_access, timelines};
@@ -149,6 +149,10 @@ impl Heartbeater {
 
     async fn join(&mut self) -> Result<Outcome, Unavailable> {
         self.catch_up().await?;
+        if self.local.contradicts(self.local.state().settings().target()) {
+            return Ok(Outcome::OtherModel(ModelRefusal::Serves(self.local.model.fingerprint)));
+        }
+        self.record_settings().await?;
         if let Some(old_keys) = self.settings.old_keys.clone() {
             self.replica.propose(Command::Import(old_keys)).await?;
         }
@@ -203,6 +207,10 @@ impl Heartbeater {
         }
     }
 
+    async fn record_settings(&self) -> Result<(), Unavailable> {
+        crate::recorded_settings::record(&self.settings, &self.local, &self.replica).await
+    }
+
     async fn record_peer_access(&self) -> Result<(), Unavailable> {
         peer_access::record(&self.settings, &self.local, &self.replica).await
     }
@@ -211,6 +219,7 @@ impl Heartbeater {
         let Settings { id: anchor, ref peer_address, cache_tokens, .. } = self.settings;
         let after_eviction = self.local.session().is_some();
         let kept_copies = after_eviction || self.settings.kept_copies;
+        let fingerprint = self.local.model_id(self.local.state().settings().target());
         Join {
             anchor,
             site: self.settings.site.clone(),
@@ -219,7 +228,7 @@ impl Heartbeater {
             cache_tokens,
             after_eviction,
             kept_copies,
-            model: Some(self.local.model.clone()),
+            model: Some(LoadedModel { fingerprint, ..self.local.model.clone() }),
             cancel_replies_of: self.settings.cancel_replies_of,
             table: None,
         }
@@ -228,6 +237,7 @@ impl Heartbeater {
     async fn heartbeat(&mut self, session: Session) -> Result<Outcome, Unavailable> {
         // The version that records this may have come into force since the anchor joined.
         self.record_peer_access().await?;
+        self.record_settings().await?;
         let renewal = lost_chats::renewal(&self.local.state());
         if let Some(renewal) = renewal {
             self.replica.propose(renewal).await?;

@@ -28,6 +28,7 @@ mod outbox;
 mod ownership_changes;
 mod peer_access;
 mod placement;
+mod recorded_settings;
 mod request;
 mod settings;
 mod state;
@@ -51,6 +52,7 @@ pub use placement::Policy;
 pub use placement::expiry::TOMBSTONE_LIFE;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
+pub use state::ModelRecord;
 pub use state::{
     Lease, LeaseTable, Member, NO_LEASE, TerminalList, began_in_one_ledger, inherited,
 };

@@ -29,6 +29,7 @@ pub(crate) type Replica = replication::Replica<Applier>;
 pub(crate) struct Local {
     pub anchor: AnchorId,
     pub model: LoadedModel,
+    pub model_record: Option<crate::ModelRecord>,
     /// The reason, once the ledger has refused this anchor for having another model.
     pub other_model: watch::Sender<Option<ModelRefusal>>,
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
@@ -88,6 +89,7 @@ impl Local {
                 tried: settings.tried_models.clone(),
                 is_fallback: settings.gave_up_new_model,
             },
+            model_record: settings.model_record.clone(),
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
             has_slow_commits: AtomicBool::new(false),
@@ -239,7 +241,9 @@ impl replication::Machine for Applier {
     }
 
     fn has_own_model(&self) -> bool {
-        self.0.state().settings().target().model == Some(self.0.model.fingerprint)
+        let state = self.0.state();
+        let target = state.settings().target();
+        target.model == Some(self.0.model_id(target))
     }
 
     fn history(&self) -> Option<protocol::history::History> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use model::Fingerprint;
+use model::{Fingerprint, RequestSettings, SettingValues};
 use protocol::cluster::MembershipId;
 use protocol::export::{EmbeddingDigests, Export};
 use protocol::usage::Today;
@@ -67,6 +67,10 @@ pub struct Settings {
     pub gave_up_new_model: bool,
     /// The operator has said that this model is gone, so its unfinished streams need not be kept for it.
     pub cancel_replies_of: Option<Fingerprint>,
+    /// The fingerprint of this anchor's model, and the settings with which it was loaded.
+    pub model_record: Option<crate::ModelRecord>,
+    /// The settings that this anchor prefers for new requests. It follows those that the cluster has agreed.
+    pub preferred_settings: SettingValues,
     /// What clients call this anchor's model.
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
@@ -139,6 +143,8 @@ impl Settings {
             tried_models: Vec::new(),
             gave_up_new_model: false,
             cancel_replies_of: None,
+            model_record: None,
+            preferred_settings: RequestSettings::default().values(),
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
             token_table: TokenTable::default(),

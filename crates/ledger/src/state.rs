@@ -55,7 +55,9 @@ use self::embedding_models::EmbeddingModels;
 use self::enrolment::Enrolment;
 pub(crate) use self::expiring::ENTRY_BYTES;
 pub use self::leases::NO_LEASE;
+pub use self::settings::ModelRecord;
 use self::settings::Settings;
+pub(crate) use self::settings::Target;
 pub(crate) use self::streams::{
     Alarm, BYTES_PER_TOMBSTONE, Cause, Loss, Owned, Running, Stream, Streams, Sum,
 };

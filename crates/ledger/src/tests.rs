@@ -24,6 +24,7 @@ mod operator;
 mod preemption;
 mod private_chats;
 mod recorded_log;
+mod recorded_settings;
 mod records;
 mod revocation;
 mod routing;

@@ -3,12 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, Role, Sampler, Sampling,
-    Token, Tokenizer, ToolChoice, Tools, noise,
+    LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, RequestSettings, Role,
+    Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
 };
-
-/// The longest reply to a chat that sets no limit of its own.
-pub const DEFAULT_MAX_TOKENS: u32 = 1024;
 
 /// A conversation and how to continue it, as the caller put it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,9 +48,10 @@ pub struct Chat {
     /// See [`PromptOptions::must_be_quick`]. This too is set by whoever tokenizes the chat.
     #[serde(skip)]
     pub must_be_quick: bool,
-    /// See [`PromptOptions::is_sample`].
+    /// The cluster's settings, which are also set by whoever tokenizes the chat. So a request that is
+    /// repeated after they have changed still finds its reply.
     #[serde(skip)]
-    pub is_sample: bool,
+    pub settings: RequestSettings,
 }
 
 /// How a [`Chat`]'s prompt is made.
@@ -88,7 +86,7 @@ impl Chat {
             reasoning_effort: None,
             date: PromptDate::default(),
             must_be_quick: false,
-            is_sample: false,
+            settings: RequestSettings::default(),
         }
     }
 
@@ -157,7 +155,7 @@ impl Chat {
                     reasoning_effort: self.reasoning_effort.as_deref(),
                     date: self.date,
                     must_be_quick: self.must_be_quick,
-                    is_sample: self.is_sample,
+                    version: self.settings.prompt_version,
                 };
                 let (prompt, mut format) = tokenizer.encode_prompt(&self.messages, &options)?;
                 format.json |= options.must_call && format.calls.is_some();
@@ -204,7 +202,7 @@ impl Chat {
     ) -> Result<u32, Unservable> {
         let room = u32::try_from(context_tokens.saturating_sub(prompt_tokens)).unwrap_or(u32::MAX);
         if room > 0 {
-            return Ok(room.min(self.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)));
+            return Ok(room.min(self.max_tokens.unwrap_or(self.settings.default_max_tokens)));
         }
         let advice = match self.system_prompt_tokens(tokenizer) >= Some(context_tokens) {
             true => "The system prompt alone leaves no room for a reply.",
@@ -223,8 +221,8 @@ impl Chat {
     fn system_prompt_tokens(&self, tokenizer: &dyn Tokenizer) -> Option<usize> {
         let system = self.messages.first().filter(|it| it.role == Role::System)?;
         let messages = vec![system.clone(), Message::new(Role::User, "?")];
-        let shortest =
-            Self { must_be_quick: self.must_be_quick, date: self.date, ..Self::new(messages) };
+        let Self { must_be_quick, date, settings, .. } = *self;
+        let shortest = Self { must_be_quick, date, settings, ..Self::new(messages) };
         Some(shortest.prompt(tokenizer).ok()?.0.len())
     }
 }

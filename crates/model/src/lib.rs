@@ -10,11 +10,13 @@ mod clock;
 mod draft;
 mod embedding;
 mod ending;
+mod fingerprint;
 mod grammars;
 pub mod json_text;
 mod logit_processors;
 mod logprobs;
 mod message;
+mod model_id;
 pub mod noise;
 mod oracle;
 mod pass;
@@ -22,6 +24,7 @@ mod reply_format;
 mod reply_reader;
 mod sampler;
 mod scans;
+mod settings;
 mod tokenizer;
 pub mod tool_parameters;
 mod tools;
@@ -31,16 +34,18 @@ pub use batch_draft::{
 };
 pub use calibration::time_passes;
 pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
-pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, PromptForm, Request, Unservable};
+pub use chat::{Chat, Finish, PromptForm, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use embedding::Embedding;
 pub use ending::Ending;
+pub use fingerprint::fingerprint;
 pub use grammars::{Grammar, Grammars, NextTokens, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};
-pub use oracle::{Reply, check_fixed_chats, fingerprint, generate};
+pub use model_id::{check_fixed_chats, model_id};
+pub use oracle::{Reply, generate};
 pub use pass::{
     BlockId, DraftNode, Logits, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
 };
@@ -49,6 +54,7 @@ pub use reply_format::{
 };
 pub use reply_reader::ReplyReader;
 pub use sampler::{Sampling, best_first, keep_best};
+pub use settings::{DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues};
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{Tool, ToolChoice, Tools, tools_as_text, with_strict_tools};
 

@@ -88,6 +88,11 @@ pub trait Model: Send {
     /// A digest of its weights.
     fn weights_fingerprint(&self) -> crate::Fingerprint;
 
+    /// A digest of its weights together with its context and template, for its [`model_id`](crate::model_id).
+    fn weights_and_settings(&self) -> crate::Fingerprint {
+        self.weights_fingerprint()
+    }
+
     /// Runs one pass. Each segment has at least one token.
     fn forward(&mut self, batch: &[Segment]);
 

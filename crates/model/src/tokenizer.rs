@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Grammars, Message, ReplyFormat, Tool, Unservable};
+use crate::{Grammars, Message, PromptVersion, ReplyFormat, Tool, Unservable};
 
 /// An entry of the vocabulary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,10 +60,15 @@ pub struct PromptOptions<'a> {
     pub date: PromptDate,
     /// Give up, with [`Unservable::is_slow`], as soon as the template costs more than an ordinary one.
     pub must_be_quick: bool,
-    /// The chat is one of the fixed ones from which a fingerprint is made, and no caller's. Anchors of
-    /// different releases must get the same tokens for it, so later corrections of how prompts are made,
-    /// and later reasons to refuse a chat, do not apply to it.
-    pub is_sample: bool,
+    /// The rules by which the prompt is made.
+    pub version: PromptVersion,
+}
+
+impl PromptOptions<'_> {
+    /// Whether the chat is one of the fixed ones in a [`model_id`](crate::model_id), and no caller's.
+    pub fn is_sample(&self) -> bool {
+        self.version == PromptVersion::V0
+    }
 }
 
 /// The day on which a prompt is rendered.
@@ -77,7 +82,7 @@ impl PromptDate {
     }
 }
 
-/// A fixed day, for prompts that must always be the same, such as those of a model's fingerprint.
+/// A fixed day, for prompts that must always be the same, such as those of a model's id.
 impl Default for PromptDate {
     fn default() -> Self {
         Self(jiff::civil::date(2025, 1, 1))

@@ -188,7 +188,7 @@ fn check_models(
         (Some(running), _) => Ok(running),
         (None, _) => flags.choice.load(None).and_then(|mut loaded| {
             crate::models::check_room_for_chats(&*loaded.model)?;
-            Ok((model::fingerprint(&mut *loaded.model), loaded.model.tokenizer().fingerprint()))
+            Ok((model::model_id(&mut *loaded.model), loaded.model.tokenizer().fingerprint()))
         }),
     };
     let (model, vocabulary) = match loaded {

@@ -4,7 +4,7 @@
 use std::io::{self, BufRead, Write};
 
 use gateway::{ApiError, describe_reply, parse_chat};
-use model::{Chat, Model, PromptDate};
+use model::{Chat, DEFAULT_MAX_TOKENS, Model, PromptDate, PromptVersion, RequestSettings};
 use serde_json::{Value, json};
 
 use cli::models::Choice;
@@ -17,6 +17,12 @@ pub(crate) struct Flags {
     /// The day to give a chat template that mentions it, to repeat an earlier reply [default: today]
     #[arg(long, value_name = "YYYY-MM-DD")]
     date: Option<jiff::civil::Date>,
+    /// The rules by which a chat becomes a prompt. Give 1 to repeat a reply of release 0.3.0
+    #[arg(long, value_name = "N", default_value_t)]
+    prompt_version: PromptVersion,
+    /// The longest reply to a request that sets no limit
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_TOKENS, value_parser = clap::value_parser!(u32).range(1..))]
+    default_max_tokens: u32,
 }
 
 /// Answers each request's body on standard input with one line: its reply, or an error. Blank lines
@@ -24,6 +30,8 @@ pub(crate) struct Flags {
 pub(crate) fn run(mut flags: Flags) -> anyhow::Result<()> {
     flags.choice.resolve()?;
     let mut model = flags.choice.load(None)?.model;
+    let Flags { prompt_version, default_max_tokens, .. } = flags;
+    let settings = RequestSettings { prompt_version, default_max_tokens };
     let mut output = io::stdout().lock();
     for body in text_file::decode(io::stdin().lock())?.split(b'\n') {
         let body = body?;
@@ -31,7 +39,8 @@ pub(crate) fn run(mut flags: Flags) -> anyhow::Result<()> {
             continue;
         }
         let date = flags.date.map_or_else(PromptDate::today, PromptDate);
-        let line = answer(&mut *model, &body, date).unwrap_or_else(|error| json!(error.body()));
+        let line =
+            answer(&mut *model, &body, date, settings).unwrap_or_else(|error| json!(error.body()));
         writeln!(output, "{line}")?;
         output.flush()?;
     }
@@ -40,12 +49,17 @@ pub(crate) fn run(mut flags: Flags) -> anyhow::Result<()> {
 
 /// Answers one request. If it asks for `n` choices, the answer's own fields are the first choice's,
 /// and `choices` lists them all.
-fn answer(model: &mut dyn Model, body: &[u8], date: PromptDate) -> Result<Value, ApiError> {
+fn answer(
+    model: &mut dyn Model,
+    body: &[u8],
+    date: PromptDate,
+    settings: RequestSettings,
+) -> Result<Value, ApiError> {
     let (chat, names, n) = parse_chat(body)?;
     let seed = chat.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut choices = Vec::new();
     for index in 0..n.into() {
-        let request = Chat { seed: Some(seed.wrapping_add(index)), date, ..chat.clone() }
+        let request = Chat { seed: Some(seed.wrapping_add(index)), date, settings, ..chat.clone() }
             .prepare(&*model.tokenizer(), model.context_tokens(), 0)
             .map_err(|error| names.error_for(error.field, &error.message, error.exceeds_context))?;
         choices.push(describe_reply(&model::generate(model, &request), &*model.tokenizer()));

@@ -243,9 +243,9 @@ fn a_stop_string_cuts_the_reply_short() {
 /// If this fails on one machine only, that machine computes differently. If it fails everywhere,
 /// this release cannot serve beside the last one, and its notes must say so.
 #[test]
-fn the_fingerprint_is_the_same_on_every_machine() {
-    let digest = u128::from_be_bytes(fingerprint(&mut target()).0);
-    assert_eq!(format!("{digest:x}"), "757a07410a6768e058e388fd95038c62");
+fn the_id_and_the_fingerprint_are_the_same_on_every_machine() {
+    assert_eq!(model::model_id(&mut target()).to_string(), "757a07410a6768e058e388fd95038c62");
+    assert_eq!(fingerprint(&mut target()).to_string(), "3400924be68760ca57aa13e71247c9b1");
 }
 
 #[test]

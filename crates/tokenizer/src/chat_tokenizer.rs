@@ -34,7 +34,7 @@ const STANDARD_NAMED_TOKENS: [(&str, &str); 7] = [
 pub struct ChatTokenizer {
     vocabulary: Arc<Vocabulary>,
     merges: Merges,
-    /// Those for a fingerprint's samples, if they differ.
+    /// Those for the samples of a model's id, if they differ.
     sample_merges: Option<Merges>,
     alphabet: Alphabet,
     /// The tokens that are matched whole in a text before any merging.
@@ -170,12 +170,12 @@ impl Tokenizer for ChatTokenizer {
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         let (pieces, format) = self.template.render(messages, options)?;
         for piece in &pieces {
-            if let (Piece::Text(text), false) = (piece, options.is_sample) {
+            if let (Piece::Text(text), false) = (piece, options.is_sample()) {
                 self.check_characters(text)?;
             }
         }
         let merges =
-            self.sample_merges.as_ref().filter(|_| options.is_sample).unwrap_or(&self.merges);
+            self.sample_merges.as_ref().filter(|_| options.is_sample()).unwrap_or(&self.merges);
         Ok((self.encode(&pieces, &self.user_defined, merges, self.adds_bos_to_chats), format))
     }
 

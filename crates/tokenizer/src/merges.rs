@@ -32,8 +32,8 @@ pub(crate) enum Merges {
 }
 
 impl Merges {
-    /// `pre` is the name of the file's pre-tokenizer. Also returns the merges for a fingerprint's
-    /// samples, if those need others. See [`model::PromptOptions::is_sample`].
+    /// `pre` is the name of the file's pre-tokenizer. Also returns the merges for the samples of
+    /// a model's id, if those need others. See [`model::PromptOptions::is_sample`].
     pub(crate) fn read(
         file: &Gguf,
         vocabulary: &Vocabulary,

@@ -38,7 +38,7 @@ pub struct LoadedModel<'a> {
 /// Makes `loaded` the state's model, and cancels the unfinished replies of any other. Fails if the ledger
 /// served another, unless the operator has given that one up.
 pub(crate) fn bind_to_model(state: &mut State, loaded: LoadedModel<'_>) -> Result<(), Error> {
-    let own = model::fingerprint(loaded.model).0;
+    let own = model::model_id(loaded.model).0;
     let vocabulary = loaded.model.tokenizer().fingerprint().0;
     let mut running = Vec::from_iter(state.running.values());
     running.sort_by_key(|stream| Reverse(stream.text.tokens.len()));

@@ -241,7 +241,8 @@ fn common_tokens(opening: &OpenStream, prompt: &[Token], tokenizer: &dyn Tokeniz
     let shares = opening.operator_prompt && is_patron && opening.cache_salt.is_none();
     let Some(system) = opening.chat.messages.first().filter(|_| shares) else { return 0 };
     let messages = vec![system.clone(), Message::new(Role::User, "")];
-    let bare = Chat { date: opening.chat.date, ..Chat::new(messages) }.prompt(tokenizer);
+    let Chat { date, settings, .. } = opening.chat;
+    let bare = Chat { date, settings, ..Chat::new(messages) }.prompt(tokenizer);
     let (bare, _) = bare.unwrap_or_default();
     bare.iter().zip(prompt).take_while(|(bare, token)| bare == token).count() as u32
 }

@@ -35,7 +35,7 @@ async fn run_stand_in<const NEWEST: u32>(
     disk: MemoryDisk,
 ) -> Result<(), Error> {
     let ledger = settings(id, seed, SimulatedClock::default()).ledger;
-    let model = model::fingerprint(&mut Target::new(Weights::built_in()));
+    let model = model::model_id(&mut Target::new(Weights::built_in()));
     earlier_release::run::<NEWEST>(ledger, model, links(), disk).await.map_err(Error::Ledger)
 }
 

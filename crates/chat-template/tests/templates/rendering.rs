@@ -105,7 +105,7 @@ fn the_assistants_turns_are_never_joined_to_the_users_except_in_a_sample() {
         prompt(&template, &chat[2..], &Default::default()),
         "<s>user:</s><s>assistant:c</s><s>user:d</s><s>assistant:"
     );
-    let sample = PromptOptions { is_sample: true, ..Default::default() };
+    let sample = PromptOptions { version: model::PromptVersion::V0, ..Default::default() };
     assert_eq!(prompt(&template, &chat, &sample), "<s>user:a\n\nb\n\nc\n\nd</s><s>assistant:");
 }
 
@@ -157,7 +157,7 @@ fn a_chat_that_is_refused_in_every_shape_gets_the_templates_reason() {
 #[test]
 fn a_sample_is_rendered_without_the_corrections_of_the_source() {
     let template = template("{{ messages[0].content ~ 1e-5 }}");
-    let sample = PromptOptions { is_sample: true, ..Default::default() };
+    let sample = PromptOptions { version: model::PromptVersion::V0, ..Default::default() };
     assert_eq!(prompt(&template, &question("a"), &sample), "a0.00001");
     assert_eq!(prompt(&template, &question("a"), &Default::default()), "a1e-05");
 }

@@ -93,8 +93,23 @@ fn a_file_with_no_chat_template_drafts_as_it_is_and_serves_with_one_that_is_give
     let (tokenizer, chat) = (model.tokenizer(), Chat::new(vec![Message::new(Role::User, "the")]));
     assert_eq!(tokenizer.encode_chat(&chat.messages), tokenizer.encode_text("Q: the"));
     assert_ne!(
-        model.weights_fingerprint(),
-        with("A: {{ messages[0].content }}").unwrap().weights_fingerprint()
+        model.weights_and_settings(),
+        with("A: {{ messages[0].content }}").unwrap().weights_and_settings()
+    );
+}
+
+#[test]
+fn the_fingerprint_depends_on_the_weights_but_not_on_the_template_or_the_context() {
+    let fingerprint = |family, settings| {
+        let file = Recipe::new(family, &[Q4_0]).write();
+        model::fingerprint(&mut CpuTarget::load(file.path(), &settings, one_thread()).unwrap())
+    };
+    let chat_template = Some("Q: {{ messages[0].content }}".into());
+    let other = Settings { chat_template, context_tokens: Some(512), ..Settings::default() };
+    assert_eq!(fingerprint("llama", other), fingerprint("llama", Settings::default()));
+    assert_ne!(
+        fingerprint("qwen2", Settings::default()),
+        fingerprint("llama", Settings::default())
     );
 }
 

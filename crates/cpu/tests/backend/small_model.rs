@@ -52,13 +52,12 @@ fn json_that_it_would_write_anyway_is_unchanged_by_a_grammar() {
     assert_eq!(constrained, free);
 }
 
-/// A ledger is tied to this value, so a release that changed it could not open older ones.
+/// A ledger is tied to these values, so a release that changed either could not open older ones.
 #[test]
-fn its_fingerprint_stays_the_same() {
-    assert_eq!(
-        model::fingerprint(&mut load(&FILE)).to_string(),
-        "0b68b2a859cf90ec89894909810736dd"
-    );
+fn its_id_and_its_fingerprint_stay_the_same() {
+    let mut model = load(&FILE);
+    assert_eq!(model::model_id(&mut model).to_string(), "0b68b2a859cf90ec89894909810736dd");
+    assert_eq!(model::fingerprint(&mut model).to_string(), "c2ae795634a6eb81c1d3465972115b8e");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::Fingerprint;
+use model::{Fingerprint, RequestSettings};
 use protocol::AnchorId;
 use protocol::integrity::Checked;
 use protocol::maintenance::ModelChange;
@@ -95,6 +95,16 @@ impl Ledger {
         self.local.state().settings().target().intended()
     }
 
+    /// The id under which the ledger knows this anchor's model.
+    pub fn model_id(&self) -> Fingerprint {
+        self.local.model_id(self.local.state().settings().target())
+    }
+
+    /// The cluster's settings for new requests, or `None` if only a later release can follow them.
+    pub fn request_settings(&self) -> Option<RequestSettings> {
+        RequestSettings::read(self.local.state().settings().target().request_settings.in_force())
+    }
+
     /// The digest of the draft model that was ordered with the model which the cluster serves.
     pub fn ordered_draft(&self) -> Option<[u8; 32]> {
         self.local.state().settings().target().draft
@@ -112,7 +122,8 @@ impl Ledger {
 
     /// Whether the cluster serves this anchor's model, and can no longer go back to the one before.
     pub fn is_model_settled(&self) -> bool {
-        self.local.state().settings().target().has_settled_on(self.local.model.fingerprint)
+        let model = self.model_id();
+        self.local.state().settings().target().has_settled_on(model)
     }
 
     /// Watches the chat page's settings.

@@ -59,7 +59,7 @@ impl Ledger {
         let date = self.settings.date(self.started.elapsed());
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let is_for_default = request.routing.is_some() && request.model_name.is_none();
-        request.bind_to(self.local.model.fingerprint, &self.local.model.name);
+        request.bind_to(self.model_id(), &self.local.model.name);
         self.local.state().settings().allow_for_third_id(&mut request);
         crate::lost_chats::allow_for(&self.local.state(), &mut request);
         request.ticket_key =

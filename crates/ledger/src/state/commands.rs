@@ -63,6 +63,15 @@ impl Parts {
                 self.history.decline_revocations(keys);
                 Outcome::Recorded
             }
+            Command::RecordModel(id, record) => {
+                self.settings.target_mut().record_model(id, record);
+                Outcome::Recorded
+            }
+            Command::PreferSettings(anchor, values) => {
+                let members = self.anchors.members().map(|member| member.id);
+                self.settings.target_mut().request_settings.prefer(anchor, values, members);
+                Outcome::Recorded
+            }
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request, false),

@@ -1,6 +1,7 @@
 //! What operators and callers have chosen: the keys, the chat page, the private chats and the model.
 
 mod changes;
+mod recorded;
 mod target;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use protocol::{AccountId, ChatId, ChatTurn, Privacy};
 use serde::{Deserialize, Serialize};
 
 use self::changes::ChangeHistory;
+pub use self::recorded::ModelRecord;
 pub(crate) use self::target::Target;
 use super::checksums::Checksummed;
 use super::expiring::{Entry, Expiring};

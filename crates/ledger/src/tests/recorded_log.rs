@@ -222,6 +222,7 @@ fn history() -> Vec<Command> {
     for table in [None, Some([&b"a"[..], b"bc"].into_iter().collect())] {
         cluster.apply(Command::Join(Join { model: Some(loaded(OLD)), table, ..join(2) }));
     }
+    cluster.record_some_settings();
     cluster.join_with(1, NEW);
     cluster.apply(Command::CheckModel(Join { model: Some(loaded(OLD)), ..join(3) }));
     cluster.restart_with(1, loaded(NEW), Some(NEW));

@@ -68,7 +68,8 @@ impl Flags {
     /// A model is charged only for what it serves, and not for the passes that it runs at start-up.
     pub(super) fn models(&self, target: Box<dyn Model>, cost: Cost, settings: &Settings) -> Models {
         let vocabulary = target.tokenizer().fingerprint();
-        let mut models = Models::new(target, settings.ledger.seed);
+        let mut models =
+            Models::new(target, settings.ledger.seed).loaded_with(self.choice.recorded_settings());
         if settings.policy.self_draft {
             let (choice, files) = (self.choice.clone(), settings.draft_models.clone());
             let source =

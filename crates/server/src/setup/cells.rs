@@ -148,7 +148,7 @@ impl NewCell {
                 .await?;
         let wanted = if self.model.is_some() || self.stand_in {
             let choice = cli::models::Choice { model: self.model.clone(), ..Default::default() };
-            model::fingerprint(&mut *choice.load(None)?.model)
+            model::model_id(&mut *choice.load(None)?.model)
         } else {
             let own = self.founders.inviting.installation.secrets().anchors();
             Session::find_serving(links, &own).await?.model

@@ -13,7 +13,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Chat, Logits, Message, Model, Request, Role, Sampling, Segment, Token, Unservable};
+use model::{
+    Chat, Logits, Message, Model, PromptVersion, Request, RequestSettings, Role, Sampling, Segment,
+    Token, Unservable,
+};
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
@@ -52,7 +55,9 @@ impl ProbeText {
     /// The probe's question. Fails if the model's template and context leave no room for it.
     pub fn request(model: &dyn Model) -> Result<Request, Unservable> {
         let question = Chat::new(vec![Message::new(Role::User, QUESTION)]);
-        let chat = Chat { temperature: 0.7, top_k: TOP_K as u32, is_sample: true, ..question };
+        // These rules refuse no character, so any model whose id can be made can be probed.
+        let settings = RequestSettings { prompt_version: PromptVersion::V0, ..Default::default() };
+        let chat = Chat { temperature: 0.7, top_k: TOP_K as u32, settings, ..question };
         chat.prepare(&*model.tokenizer(), model.context_tokens(), 0)
     }
 

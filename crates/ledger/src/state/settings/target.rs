@@ -6,14 +6,16 @@ use model::Fingerprint;
 use protocol::AnchorId;
 use protocol::maintenance::ModelChange;
 use protocol::serving::Refusal;
+use protocol::versioned::Since;
 use serde::{Deserialize, Serialize};
 
+use super::recorded::{AgreedSettings, ModelRecord};
 use crate::StreamRequest;
 use crate::command::LoadedModel;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Target {
-    /// `None` until the first anchor has joined.
+    /// The [id](model::model_id) with which the first anchor joined, or `None` until one has.
     pub model: Option<Fingerprint>,
     /// The draft model that was ordered with it, for an anchor that has yet to make that change.
     pub draft: Option<[u8; 32]>,
@@ -30,6 +32,10 @@ pub(crate) struct Target {
     pub change: Option<ModelChange>,
     /// The leader has found that the anchors cannot restart for that change, because one is away.
     pub is_postponed: bool,
+    /// What the model's id stands for, once an anchor that has the model has said so.
+    pub record: Since<22, Option<ModelRecord>>,
+    /// These outlast a change of model.
+    pub request_settings: Since<22, AgreedSettings>,
 }
 
 impl Target {
@@ -71,7 +77,20 @@ impl Target {
     pub(in crate::state) fn switch_to(&mut self, model: Fingerprint) {
         let Self { model: previous, vocabulary, .. } = *self;
         let draft = self.change.filter(|change| change.to == model).and_then(|it| it.draft);
-        *self = Self { model: Some(model), draft, previous, vocabulary, ..Self::default() };
+        let request_settings = std::mem::take(&mut self.request_settings);
+        let model = Some(model);
+        *self = Self { model, draft, previous, vocabulary, request_settings, ..Self::default() };
+    }
+
+    /// Whether the cluster serves the model with this `id`, and has yet to record what that stands for.
+    pub(crate) fn lacks_record_of(&self, id: Fingerprint) -> bool {
+        self.model == Some(id) && self.record.is_none()
+    }
+
+    pub(in crate::state) fn record_model(&mut self, id: Fingerprint, record: ModelRecord) {
+        if self.lacks_record_of(id) {
+            *self.record = Some(record);
+        }
     }
 
     /// Notes that `anchor` has the cluster's model. Once most of the `members` do, the latest change is

@@ -1,0 +1,108 @@
+//! The settings that decide a reply, besides the model and the request. A cluster records them in its
+//! ledger, so that no reply depends on which machine was asked.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+/// The longest reply to a chat that sets no limit of its own, unless another limit is recorded.
+pub const DEFAULT_MAX_TOKENS: u32 = 1024;
+
+const PROMPT_VERSION: &str = "prompt-version";
+const MAX_TOKENS: &str = "default-max-tokens";
+
+/// Settings as the ledger keeps them: each has the name of the flag that gives it to `draftmesh generate`,
+/// and its value as text. The ledger never interprets them, so a release can add one with no new ledger
+/// version. A setting that is absent means what release 0.3.0 did.
+pub type SettingValues = BTreeMap<String, String>;
+
+/// The rules by which a chat becomes a prompt. A version never changes once it has been released, so
+/// any correction that alters a prompt begins a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PromptVersion {
+    /// The rules of release 0.2.0, for the fixed chats in a [`model_id`](crate::model_id). No caller's
+    /// chat gets them.
+    V0,
+    /// The rules of release 0.3.0.
+    V1,
+    /// A template is given names and reasoning, a last turn of the assistant's can be continued, users'
+    /// text cannot spell a marker, and the fallback format for tools says when to answer.
+    #[default]
+    V2,
+}
+
+impl fmt::Display for PromptVersion {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (*self as u8).fmt(out)
+    }
+}
+
+impl FromStr for PromptVersion {
+    type Err = String;
+
+    fn from_str(number: &str) -> Result<Self, String> {
+        let version = [Self::V1, Self::V2].into_iter().find(|it| it.to_string() == number);
+        version.ok_or_else(|| format!("this release has the versions 1 to {}", Self::default()))
+    }
+}
+
+/// The settings that apply as a chat becomes a [`Request`](crate::Request). The ledger stores each
+/// request, so these may change while replies are running. The default is what this release prefers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestSettings {
+    /// How the prompt is made.
+    pub prompt_version: PromptVersion,
+    /// The longest reply to a chat that sets no limit of its own.
+    pub default_max_tokens: u32,
+}
+
+impl Default for RequestSettings {
+    fn default() -> Self {
+        Self { prompt_version: PromptVersion::default(), default_max_tokens: DEFAULT_MAX_TOKENS }
+    }
+}
+
+impl RequestSettings {
+    /// Reads a cluster's record. Returns `None` if only a later release could follow it.
+    pub fn read(values: &SettingValues) -> Option<Self> {
+        let mut settings =
+            Self { prompt_version: PromptVersion::V1, default_max_tokens: DEFAULT_MAX_TOKENS };
+        for (name, value) in values {
+            match name.as_str() {
+                PROMPT_VERSION => settings.prompt_version = value.parse().ok()?,
+                MAX_TOKENS => settings.default_max_tokens = value.parse().ok()?,
+                _ => return None,
+            }
+        }
+        Some(settings)
+    }
+
+    /// What [`Self::read`] reads.
+    pub fn values(self) -> SettingValues {
+        SettingValues::from([
+            (PROMPT_VERSION.into(), self.prompt_version.to_string()),
+            (MAX_TOKENS.into(), self.default_max_tokens.to_string()),
+        ])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn absent_settings_mean_those_of_release_0_3_0() {
+        let earlier =
+            RequestSettings { prompt_version: PromptVersion::V1, default_max_tokens: 1024 };
+        assert_eq!(RequestSettings::read(&SettingValues::new()), Some(earlier));
+    }
+
+    #[test]
+    fn a_record_is_read_whole_or_not_at_all() {
+        let settings = RequestSettings { default_max_tokens: 7, ..RequestSettings::default() };
+        assert_eq!(RequestSettings::read(&settings.values()), Some(settings));
+        for (name, value) in [(PROMPT_VERSION, "99"), (PROMPT_VERSION, "0"), ("unknown", "1")] {
+            assert_eq!(RequestSettings::read(&[(name.into(), value.into())].into()), None);
+        }
+    }
+}
