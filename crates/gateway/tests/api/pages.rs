@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use protocol::page::Page;
 use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
-use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::serving::{FromGateway, Refusal, ToGateway, Tokenized};
 use protocol::{AnchorId, Privacy};
 use regex::Regex;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, opened};
+use crate::rig::{Rig, opened, settle};
 
 const ALICE: &str = "Bearer patron-000102030405060708090a0b0c0d0e0f";
 const BOB: &str = "Bearer patron-f00102030405060708090a0b0c0d0e0f";
@@ -46,6 +46,25 @@ async fn patrons_cannot_name_each_others_streams_and_share_no_account_with_a_key
     assert!(alice.account == bob.account && alice.account.is_address());
     assert!(!holder.account.is_patrons());
     assert_eq!(alice.at_once, 128.try_into().ok(), "the ledger counts streams that are hung up on");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patrons_eraser_can_do_nothing_but_erase_and_a_key_has_none() {
+    let rig = Rig::with(|settings| settings.patrons = true).await;
+    let eraser_of = async |credential| {
+        let headers = [("authorization", credential)];
+        let answer = rig.send("GET /v1/models", &headers, Vec::new()).await.unwrap();
+        answer
+            .headers
+            .get("x-draftmesh-eraser")
+            .map(|it| format!("Bearer {}", it.to_str().unwrap()))
+    };
+    let eraser = eraser_of(ALICE).await.unwrap();
+    assert_ne!(eraser_of(BOB).await.unwrap(), eraser);
+    assert_eq!(eraser_of("Bearer key").await, None);
+    for request in ["GET /v1/models", "POST /v1/chat/completions", "DELETE /v1/responses"] {
+        assert_eq!(status_of(&rig, request, &eraser).await, 401, "{request}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -125,6 +144,34 @@ async fn overview(reply: impl Fn(Report) -> Option<Report>) -> Value {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_status_says_that_a_saved_system_prompt_no_longer_fits_the_model() {
+    let mut rig = Rig::with(|settings| settings.name = Some("gateway".into())).await;
+    let page = Page { revision: 1, system_prompt: "We close at eight.".into(), ..Page::default() };
+    rig.say(0, ToGateway::Page(page));
+    let mut asking = None::<tokio::task::JoinHandle<_>>;
+    while !asking.as_ref().is_some_and(|it| it.is_finished()) {
+        match rig.hear().await {
+            (anchor, FromGateway::GetReport { request_id, .. }) => {
+                let report = Box::new(Report { serving: true, ..Report::default() });
+                rig.say(anchor, ToGateway::Report { request_id, report });
+            }
+            (anchor, FromGateway::Tokenize { request_id, .. }) => {
+                let (tokens, text) = (vec![model::Token(1); 500], String::new());
+                let outcome = Ok(Tokenized { tokens, text, context_tokens: 512 });
+                rig.say(anchor, ToGateway::Tokenized { request_id, outcome });
+                settle().await;
+                let operator = [("authorization", OPERATOR)];
+                asking = Some(rig.send("GET /operator/status", &operator, Vec::new()));
+            }
+            _ => {}
+        }
+    }
+    let overview = asking.unwrap().await.unwrap().json().await;
+    let summary = overview["summary"].as_str().unwrap();
+    assert!(summary.contains("takes 500 of the model's 512 tokens"), "{summary}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_anchor_that_never_answers_is_shown_as_unreachable_beside_the_others() {
     let overview = overview(|report| Some(report).filter(|it| it.anchor != AnchorId(2))).await;
     let roles = [0, 1, 2].map(|anchor| overview["anchors"][anchor]["role"].clone());
@@ -193,29 +240,7 @@ async fn a_page_links_to_no_script_or_style_sheet() {
     }
 }
 
-/// Asks for a module as a page of 0.2.0 does, and follows redirects. Returns how many, and the last status.
-async fn fetch_old_module(rig: &Rig) -> (usize, u16) {
-    let (mut query, mut redirects) = (String::new(), 0);
-    loop {
-        let response = rig.get(&format!("/assets/chat/chat.js{query}")).await;
-        assert_eq!(response.headers["cache-control"], "no-store");
-        if response.status != 307 || redirects > 20 {
-            return (redirects, response.status);
-        }
-        assert_eq!(response.headers["connection"], "close");
-        query = response.headers["location"].to_str().unwrap().into();
-        redirects += 1;
-    }
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_page_of_the_previous_release_is_sent_back_to_the_balancer_and_gets_no_newer_file() {
-    assert_eq!(fetch_old_module(&Rig::start().await).await, (19, 404));
-}
-
-/// What is left of bug 1059.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the page stays blank")]
-async fn a_page_of_the_previous_release_loads_although_only_upgraded_gateways_are_asked() {
-    assert_eq!(fetch_old_module(&Rig::start().await).await.1, 200, "the page stays blank");
+async fn a_module_that_a_page_of_release_0_2_asks_for_is_not_found() {
+    assert_eq!(Rig::start().await.get("/assets/chat/chat.js").await.status, 404);
 }
