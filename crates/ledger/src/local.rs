@@ -1,6 +1,5 @@
 //! This anchor's copy of the state, shared between the replica that writes it and those who read.
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -12,7 +11,7 @@ use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
-use protocol::{AnchorId, CallerId};
+use protocol::AnchorId;
 use serde::Deserializer;
 use tokio::sync::{Notify, watch};
 
@@ -49,8 +48,6 @@ pub(crate) struct Local {
     pub exported: watch::Sender<Option<u64>>,
     /// See [`Ledger::note_revocations`](crate::Ledger::note_revocations).
     pub reported_revocations: watch::Sender<Vec<Weak<Vec<Grant>>>>,
-    /// The keys whose revocations an operator has declined here before the history could record that.
-    pub declined_revocations: watch::Sender<BTreeSet<CallerId>>,
     /// What the secrets folder keeps from peers, until the ledger has taken that over.
     pub saved_access: watch::Sender<protocol::SavedAccess>,
     /// Whether this process has taken in a directory's record of what peers may have.
@@ -99,7 +96,6 @@ impl Local {
             layout: watch::Sender::default(),
             exported: watch::Sender::default(),
             reported_revocations: watch::Sender::default(),
-            declined_revocations: watch::Sender::default(),
             has_heard_of_access: AtomicBool::new(false),
             saved_access: watch::Sender::new(settings.saved_access),
             revision,

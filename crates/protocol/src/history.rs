@@ -22,7 +22,7 @@ pub struct History {
     timelines: Arc<Checked<Vec<Timeline>>>,
     /// The writes of all timelines together.
     pub writes: u64,
-    /// The keys whose revocations in other copies an operator has chosen not to repeat in this one.
+    /// The ids of the *declines*, by which an operator has chosen not to repeat a revocation from another copy.
     declined: Arc<Checked<BTreeSet<CallerId>>>,
 }
 
@@ -87,14 +87,31 @@ impl History {
             && self.declined.len() == other.declined.len()
     }
 
-    /// Records that an operator has chosen not to repeat the revocations of `keys`.
-    pub fn decline_revocations(&mut self, keys: BTreeSet<CallerId>) {
-        Arc::make_mut(&mut self.declined).edit(|declined| declined.extend(keys));
+    /// The ids to record if an operator now chooses not to repeat the revocations of `keys`.
+    ///
+    /// A key can be revoked and declined again, even after a rollback to before its first decline. So each
+    /// decline's id combines the key's with the timeline's. The key's own id is recorded too, since a gateway
+    /// of release 0.3 looks only for that.
+    pub fn new_declines(&self, keys: BTreeSet<CallerId>) -> BTreeSet<CallerId> {
+        let timeline = self.timeline();
+        keys.into_iter().flat_map(|key| [key, CallerId(key.0 ^ timeline)]).collect()
     }
 
-    /// Whether an operator has chosen not to repeat the revocation of `key`.
-    pub fn has_declined(&self, key: CallerId) -> bool {
-        self.declined.contains(&key)
+    /// Records the declines that have these `ids`.
+    pub fn decline_revocations(&mut self, ids: BTreeSet<CallerId>) {
+        Arc::make_mut(&mut self.declined).edit(|declined| declined.extend(ids));
+    }
+
+    /// The ids of all declines.
+    pub fn declines(&self) -> &BTreeSet<CallerId> {
+        &self.declined
+    }
+
+    /// The ids of those that concern `key`.
+    pub fn declines_of(&self, key: CallerId) -> impl Iterator<Item = CallerId> {
+        let timelines = if self.declined.contains(&key) { &self.timelines[..] } else { &[] };
+        let dated = timelines.iter().map(move |it| CallerId(key.0 ^ it.id));
+        dated.chain([key]).filter(|id| self.declined.contains(id))
     }
 
     /// An id for each acceptance of a loss, oldest first.

@@ -462,8 +462,7 @@ pub enum ToGateway {
     /// Where the cluster's witnesses are, from link version 15 on. A gateway dials them only while no anchor
     /// serves, so that a recovery on one of them can learn of its revocations.
     Witnesses(Vec<Address>),
-    /// The keys whose revocations an operator has declined through this anchor, while the ledger's version could
-    /// not record that in its history. From link version 15 on.
+    /// An anchor of release 0.3 sends this only under ledger version 20, from which no gateway serves any more.
     Declined(BTreeSet<CallerId>),
 }
 

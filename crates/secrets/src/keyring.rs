@@ -1,10 +1,12 @@
 //! The keys and tokens that a running node accepts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::CallerId;
 use protocol::cluster::LedgerId;
+use protocol::history::History;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -18,7 +20,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// mixture of two. Clones change together.
 ///
 /// It forgets no revocation by itself. One that its next ledger lacks is *carried*: the key stays refused
-/// until that ledger has the revocation too, or the revocation is [dropped](Self::drop_carried).
+/// until that ledger has the revocation too, or an operator has [declined](Self::obey_declines) it.
 #[derive(Clone, Debug, Default)]
 pub struct Keyring {
     known: watch::Sender<KnownKeys>,
@@ -34,15 +36,20 @@ pub struct KnownKeys {
     /// Revocations from a former ledger, on which no operator has decided. A thief may have made them there,
     /// so they are kept out of the export, from which a recovery would import them unasked.
     pub carried: Grants,
+    /// The ids of the declines that it has obeyed. A history keeps them for good, but they say nothing about
+    /// a later revocation of the same key.
+    pub obeyed: BTreeSet<CallerId>,
 }
 
 impl KnownKeys {
     /// The keys that its ledger has in force, and that are refused only because their revocations are carried.
     pub fn disputed(&self) -> impl Iterator<Item = &Grant> {
-        self.carried
-            .iter()
-            .filter_map(|it| self.export.keys.latest(it))
-            .filter(|it| it.is_in_force())
+        self.carried.iter().filter_map(|it| self.export.keys.latest(it)).filter(|it| self.disputes(it))
+    }
+
+    /// Whether a grant of its ledger is one of those.
+    fn disputes(&self, grant: &Grant) -> bool {
+        grant.is_in_force() && self.carried.covers(grant)
     }
 
     /// Returns whether any revocation `is_dropped`.
@@ -113,9 +120,27 @@ impl Keyring {
         self.known.send_modify(|known| known.export.ledger = None);
     }
 
-    /// Stops carrying each revocation that `is_dropped`, so that the ledger alone decides on that key.
-    pub fn drop_carried(&self, is_dropped: impl Fn(&Grant) -> bool) {
-        self.known.send_if_modified(|known| known.drop_carried(|grant, _| is_dropped(grant)));
+    /// Stops carrying any revocation, so that the ledger alone decides on each key.
+    pub fn drop_carried(&self) {
+        self.known.send_if_modified(|known| known.drop_carried(|_, _| true));
+    }
+
+    /// Stops carrying the revocations that an operator has declined in the ledger which has this `history` and
+    /// these `keys`. Each decline is obeyed once.
+    pub fn obey_declines(&self, history: &History, keys: &Grants) {
+        self.known.send_if_modified(|known| {
+            let mut new = history.declines() - &known.obeyed;
+            if new.is_empty() {
+                return false;
+            }
+            // Such a revocation was heard from another part of the service, and may yet come to be carried.
+            for grant in known.export.keys.revoked_but_not_in(keys) {
+                history.declines_of(grant.caller()).for_each(|id| _ = new.remove(&id));
+            }
+            known.drop_carried(|it, _| history.declines_of(it.caller()).any(|id| new.contains(&id)));
+            known.obeyed.extend(&new);
+            !new.is_empty()
+        });
     }
 
     /// The ledger that it follows.
@@ -142,13 +167,13 @@ impl Keyring {
     pub fn find(&self, kind: Kind, secret: &str) -> Option<Arc<Grant>> {
         let known = self.known.borrow();
         let grant = known.export.keys.find(secret)?;
-        (grant.kind == kind && !known.carried.covers(grant)).then(|| Arc::new(grant.clone()))
+        (grant.kind == kind && !known.disputes(grant)).then(|| Arc::new(grant.clone()))
     }
 
     /// Whether `secret` is that of a [disputed](KnownKeys::disputed) key.
     pub fn is_disputed(&self, secret: &str) -> bool {
         let known = self.known.borrow();
-        known.export.keys.find(secret).is_some_and(|grant| known.carried.covers(grant))
+        known.export.keys.find(secret).is_some_and(|grant| known.disputes(grant))
     }
 
     /// Whether it has heard of `secret`, even if only of its revocation.
@@ -171,8 +196,8 @@ impl Keyring {
 
     /// Returns within half a second of the grant's being revoked or dropped.
     pub async fn until_revoked(&self, grant: &Grant) {
-        let is_in_force = |KnownKeys { export, carried }: &KnownKeys| {
-            export.keys.latest(grant).is_some_and(Grant::is_in_force) && !carried.covers(grant)
+        let is_in_force = |known: &KnownKeys| {
+            known.export.keys.latest(grant).is_some_and(Grant::is_in_force) && !known.disputes(grant)
         };
         while is_in_force(&self.known.borrow()) {
             sleep(CHECK_EVERY).await;

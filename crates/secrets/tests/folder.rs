@@ -5,6 +5,7 @@ use std::fs;
 use draftmesh_secrets::{Error, Export, Folder, Grant, KeyLimits, Keyring, Kind, KnownKeys};
 use link::Generation;
 use protocol::cluster::LedgerId;
+use protocol::history::History;
 use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::maintenance::Survivors;
 use protocol::{AnchorId, ClusterId};
@@ -200,7 +201,9 @@ impl Gateway {
     fn follow(&mut self, generation: u64, grant: &Grant, is_declined: bool) {
         let Export { ledger, keys, .. } = export_of(generation, [grant.clone()]);
         self.keys.follow(ledger, &keys);
-        self.keys.drop_carried(|_| is_declined);
+        if is_declined {
+            self.keys.drop_carried();
+        }
         let now = self.keys.subscribe().borrow().clone();
         self.folder.set_gateway_keys(&self.recorded, &now).unwrap();
         self.recorded = now;
@@ -258,8 +261,11 @@ fn corrupt_folder(bytes: &[u8]) -> (tempfile::TempDir, Folder, Export) {
 fn a_gateway_starts_beside_corrupt_keys() {
     for (_root, folder, lost) in CORRUPT_FILES.map(corrupt_folder) {
         assert!(matches!(folder.export(), Err(Error::Damaged(..))));
-        let with_no_operator =
-            KnownKeys { export: Export::default(), carried: lost.revocations().keys };
+        let with_no_operator = KnownKeys {
+            export: Export::default(),
+            carried: lost.revocations().keys,
+            ..KnownKeys::default()
+        };
         assert_eq!(folder.gateway_keys_at_start().unwrap(), with_no_operator);
     }
 }
@@ -282,4 +288,24 @@ fn a_folder_with_corrupt_keys_keeps_its_gateways_revocations_for_a_founding() {
         folder.fill(&offered.files().unwrap()).unwrap();
         assert_eq!(folder.close().unwrap().revocations(), lost.revocations());
     }
+}
+
+#[test]
+fn a_gateway_that_restarts_does_not_obey_a_decline_again() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::at(root.path());
+    folder.create(&["localhost".into()]).unwrap();
+    let key = Grant::new("shop", Kind::ApiKey, KeyLimits::default(), "secret");
+    let [in_force, revoked] = [key.clone(), key.revoked()].map(|it| Export::of([it]).keys);
+    let (ledger, mut history) = (Some(LedgerId::default()), History::default());
+    history.decline_revocations(history.new_declines([key.caller()].into()));
+    let keys = Keyring::default();
+    keys.follow(ledger, &revoked);
+    keys.obey_declines(&history, &revoked);
+    folder.set_gateway_keys(&KnownKeys::default(), &keys.subscribe().borrow()).unwrap();
+
+    let restarted = Keyring::from(folder.gateway_keys_at_start().unwrap());
+    restarted.follow(ledger, &in_force);
+    restarted.obey_declines(&history, &in_force);
+    assert!(restarted.is_disputed("secret"));
 }

@@ -1,6 +1,6 @@
 //! What a node tells each of its gateways without being asked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use protocol::integrity::Checked;
 use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
 use protocol::serving::{Status, ToGateway};
-use protocol::{Address, AnchorId, CallerId};
+use protocol::{Address, AnchorId};
 use replication::Listing;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -33,8 +33,6 @@ pub(crate) struct Announcements {
     history: Option<History>,
     /// As they were last sent.
     witnesses: Vec<Address>,
-    /// As they were last sent.
-    declined: BTreeSet<CallerId>,
     link_version: u8,
     /// The ledger knows of these for as long as they are kept here.
     reported_revocations: Arc<Vec<Grant>>,
@@ -60,7 +58,6 @@ impl Announcements {
             status: Status { boot_id: ledger.boot_id(), site: ledger.site().clone(), ..status },
             history: None,
             witnesses: Vec::new(),
-            declined: BTreeSet::new(),
             link_version: *link::VERSIONS.start(),
             reported_revocations: Arc::default(),
             review: Instant::now(),
@@ -114,12 +111,6 @@ impl Announcements {
         (is_news && self.link_version >= FIRST_WITH_HISTORY).then_some(ToGateway::Witnesses(now))
     }
 
-    fn next_declined(&mut self) -> Option<ToGateway> {
-        let now = self.ledger.declined_revocations();
-        let is_news = std::mem::replace(&mut self.declined, now.clone()) != now;
-        (is_news && self.link_version >= FIRST_WITH_HISTORY).then_some(ToGateway::Declined(now))
-    }
-
     fn next_setting(&mut self) -> Option<ToGateway> {
         fn take<T: Clone>(watched: &mut watch::Receiver<T>) -> Option<T> {
             watched.has_changed().unwrap_or(false).then(|| watched.borrow_and_update().clone())
@@ -171,8 +162,7 @@ impl Announcements {
                     if self.is_membership_outdated() {
                         return self.status();
                     }
-                    let news = self.next_witnesses().or_else(|| self.next_declined());
-                    if let Some(news) = news.or_else(|| self.next_history(true)) {
+                    if let Some(news) = self.next_witnesses().or_else(|| self.next_history(true)) {
                         return news;
                     }
                 }

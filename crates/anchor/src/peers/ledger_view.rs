@@ -67,7 +67,7 @@ impl LedgerView {
                 followed = ledger.id();
                 keyring.follow(followed, &latest);
                 // An operator's order has read this anchor's log, or has given it up.
-                keyring.drop_carried(|_| true);
+                keyring.drop_carried();
             }
             let Some((asked, is_confirmed)) = answer else { continue };
             if is_confirmed {

@@ -183,7 +183,7 @@ fn a_declined_revocation_is_recorded_although_a_member_of_an_earlier_release_is_
         let answer = Withdrawals { declined, ..Withdrawals::default() };
         repeat(&links(), &address(0), &answer).await.unwrap();
     };
-    let is_recorded = |history: &History| history.has_declined(opening(0).caller);
+    let is_recorded = |history: &History| history.declines().contains(&opening(0).caller);
     assert_outlasts_a_restart::<20>(decline(), is_recorded);
     assert_outlasts_a_restart::<21>(decline(), is_recorded);
 }

@@ -1,6 +1,5 @@
 //! The connection to one anchor, dialled again whenever it breaks.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use protocol::history::History;
 use protocol::keys::{Grant, Grants};
 use protocol::report::Supplement;
 use protocol::serving::{FromGateway, Status, ToGateway};
-use protocol::{Address, AnchorId, CallerId, Site};
+use protocol::{Address, AnchorId, Site};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -59,8 +58,6 @@ pub(super) struct AnchorConnection {
     pub(super) loss: Option<Awaited>,
     /// The revocations that its anchor was last told that it lacks.
     pub(super) reported_revocations: Vec<Grant>,
-    /// The keys whose revocations an operator has declined through its anchor, besides those in `history`.
-    pub(super) declined: BTreeSet<CallerId>,
 }
 
 impl AnchorConnection {
@@ -70,11 +67,6 @@ impl AnchorConnection {
             .as_ref()
             .filter(|status| status.serving && !self.is_removed && self.loss.is_none())
             .map(|status| status.anchor)
-    }
-
-    /// Whether its anchor says that an operator has chosen not to repeat the revocation of `key`.
-    pub(super) fn has_declined(&self, key: CallerId) -> bool {
-        self.declined.contains(&key) || self.history.as_ref().is_some_and(|it| it.has_declined(key))
     }
 
     /// Why the anchor at the other end does not serve, if that is known.

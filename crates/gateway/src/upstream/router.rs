@@ -282,10 +282,7 @@ impl AnchorRouter {
                 self.share_copies();
                 self.follow_missed_acceptance();
             }
-            ToGateway::Declined(keys) => {
-                self.connections[connection.0].declined = keys;
-                self.share_copies();
-            }
+            ToGateway::Declined(_) => {}
             ToGateway::Writes(writes) => {
                 self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
                 self.review_losses();

@@ -29,6 +29,11 @@ impl Ledger {
         self
     }
 
+    fn declining(mut self, key: &Grant) -> Self {
+        self.history.decline_revocations(self.history.new_declines([key.caller()].into()));
+        self
+    }
+
     fn recovered(mut self, generation: u64) -> Self {
         self.replaced.push(std::mem::replace(&mut self.generation, generation));
         self.accepted(generation).after_a_write(generation)
@@ -159,19 +164,48 @@ async fn a_lost_revocation_holds_although_an_earlier_one_of_another_key_was_decl
     assert_eq!(status_after_a_second_rollback(&other).await, 401);
 }
 
-/// Bug 1103. The operator was asked only about the first revocation.
+/// The operator was asked only about the first revocation.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old answer ended the new revocation")]
 async fn a_lost_revocation_holds_although_an_earlier_one_of_the_same_key_was_declined() {
     let status = status_after_a_second_rollback(&key()).await;
     assert_eq!(status, 401, "the old answer ended the new revocation");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lost_revocation_holds_at_a_gateway_that_hears_of_it_together_with_an_earlier_decline() {
+    let chosen = Ledger::default().after_a_write(10).declining(&key()).accepted(11);
+    let rig = Rig::start().await;
+    assert_eq!(chosen.clone().after_a_write(12).serve(&rig, 3, &key().revoked()).await, 401);
+    assert_eq!(chosen.accepted(13).serve(&rig, 3, &key()).await, 401);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_revocation_of_a_key_can_be_declined_whether_or_not_the_image_has_the_earlier_declines()
+ {
+    for keeps_declines in [false, true] {
+        let (rig, mut image) = (Rig::start().await, Ledger::default().after_a_write(10));
+        let mut ledger = image.clone();
+        for boot_id in [20, 30, 40] {
+            assert_eq!(ledger.after_a_write(boot_id).serve(&rig, 3, &key().revoked()).await, 401);
+            ledger = image.clone().accepted(boot_id + 1);
+            assert_eq!(ledger.serve(&rig, 3, &key()).await, 401);
+            ledger = ledger.declining(&key());
+            assert_eq!(ledger.serve(&rig, 3, &key()).await, 200);
+            if keeps_declines {
+                image = ledger.clone();
+            }
+        }
+    }
+}
+
 /// The gateway was out of reach during the restore, and starts with a revocation from the lost cluster.
 async fn surviving_a_restore() -> Rig {
     let operator = Grant::new("admin", Kind::OperatorKey, KeyLimits::default(), "operator-key");
-    let known =
-        KnownKeys { export: Export::of([operator.clone()]), carried: vec![key().revoked()].into() };
+    let known = KnownKeys {
+        export: Export::of([operator.clone()]),
+        carried: vec![key().revoked()].into(),
+        ..KnownKeys::default()
+    };
     let restored = Ledger::default().after_a_write(10).history;
     let rig = Rig::with_history(Some(&restored), |it| it.keys = Keyring::from(known)).await;
     let spared = Grant::new("desk", Kind::ApiKey, KeyLimits::default(), "other-key");

@@ -1,6 +1,6 @@
 //! What gateways and operators ask of a ledger that may have lost something, or is about to be given up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures::future::try_join_all;
@@ -9,7 +9,7 @@ use protocol::history::History;
 use protocol::holdings::{Fate, Holdings, LOST_CHATS, PrivateChats, Withdrawals, lost_chats};
 use protocol::keys::{Grant, Grants};
 use protocol::serving::{Refusal, StreamAction};
-use protocol::{AccountId, CallerId, StreamId};
+use protocol::{AccountId, StreamId};
 use replication::Preview;
 use tokio::task::spawn_blocking;
 
@@ -82,15 +82,10 @@ impl Ledger {
             commit(Command::KeepPrivate(private_chats)).await?;
         }
         if !declined.is_empty() {
-            commit(Command::DeclineRevocations(declined)).await?;
+            commit(Command::DeclineRevocations(self.history().new_declines(declined))).await?;
         }
         let erasures = erased.into_iter().map(|(id, account)| self.erase_again(id, account));
         try_join_all(erasures).await.map(drop)
-    }
-
-    /// The keys whose revocations an operator has declined through this anchor, and that the history may lack.
-    pub fn declined_revocations(&self) -> BTreeSet<CallerId> {
-        self.local.declined_revocations.borrow().clone()
     }
 
     /// A reply that this ledger never had gets a tombstone only where a client's own erasure would leave one.

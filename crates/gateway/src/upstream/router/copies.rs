@@ -16,9 +16,10 @@ impl AnchorRouter {
         if let Some(page) = pages.max_by_key(|page| page.settings.revision) {
             self.shared.hear_copies(self.cluster, keys, page);
         }
-        if keys.is_some() {
-            let is_declined = |key| self.serving().any(|it| it.has_declined(key));
-            self.shared.keys.drop_carried(|grant| is_declined(grant.caller()));
+        if let Some((_, keys)) = keys {
+            for history in self.serving().filter_map(|it| it.history.as_ref()) {
+                self.shared.keys.obey_declines(history, keys);
+            }
         }
         self.report_revocations();
     }
