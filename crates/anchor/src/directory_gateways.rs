@@ -17,7 +17,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
     let version = link.version();
     let (mut sender, mut requests) = link.split();
     let mut announcements =
-        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() }).on_link(version);
+        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() }, version);
     let mut answers = JoinSet::new();
     loop {
         let mut messages = Vec::new();

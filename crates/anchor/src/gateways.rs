@@ -2,6 +2,7 @@
 
 pub(crate) mod announcements;
 mod fair_queue;
+mod key_news;
 mod request_tokenizer;
 mod window;
 
@@ -89,7 +90,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
     let model = service.model_name.clone();
     let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
-    let announcements = Announcements::new(service.ledger.clone(), status).on_link(version);
+    let announcements = Announcements::new(service.ledger.clone(), status, version);
     let mut connection = Connection {
         service,
         sender,

@@ -8,7 +8,7 @@ use ledger::Ledger;
 use link::Link;
 use protocol::cells::operating::CellsError;
 use protocol::cluster::MembershipId;
-use protocol::export::{Reply, Request};
+use protocol::export::{Export, Reply, Request};
 use protocol::keys::KeyAction;
 use secrets::Folder;
 use tokio::task::spawn_blocking;
@@ -24,7 +24,7 @@ pub(crate) async fn export(folder: Folder, ledger: Ledger) {
     ledger.joined().await;
     let (mut grants, mut page, mut is_failing) = (ledger.grants(), ledger.page(), false);
     loop {
-        let (export, folder) = (ledger.export(), folder.clone());
+        let (export, folder) = (ledger.export(), folder.under_version(ledger.version()));
         let (id, revision) = (export.ledger, export.revision());
         let Ok(written) = spawn_blocking(move || folder.set_export(export)).await else { return };
         match &written {
@@ -103,23 +103,27 @@ async fn answer(
         Request::ReadEmbeddingModels => Ok(Reply::EmbeddingModels(ledger.embedding_models())),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
-        Request::ReadLedger { .. } | Request::Change(_)
+        Request::ReadLedger { .. } | Request::ReadLedgerId { .. } | Request::Change(_)
             if directory.is_some() && !ledger.is_directory_whole() =>
         {
             Err(CellsError::Importing.into())
         }
-        Request::ReadLedger { known } => {
+        Request::ReadLedger { ref known } | Request::ReadLedgerId { ref known } => {
             let changes = ledger.catch_up().await.map_err(|_| unavailable())?;
             let own = ledger.membership().ok_or_else(unavailable)?;
-            let is_current = |known: MembershipId| {
-                own.replaces(known.ledger) || own.ledger == known.ledger && !own.precedes(&known)
+            let is_current = |known: &MembershipId| {
+                own.replaces(known.ledger) || own.ledger == known.ledger && !own.precedes(known)
             };
-            if !known.is_none_or(is_current) {
+            if !known.as_ref().is_none_or(is_current) {
                 let reason = "its ledger is an old copy, or is not the one that this secrets folder \
                     was used with; run this on another server";
                 return Err(reason.into());
             }
-            Ok(Reply::Ledger(ledger.export(), changes))
+            let export = match request {
+                Request::ReadLedger { .. } => ledger.export(),
+                _ => Export { ledger: ledger.id(), ..Export::default() },
+            };
+            Ok(Reply::Ledger(export, changes))
         }
         Request::Usage(request) => {
             Ok(Reply::Usage(ledger.usage(request).await.map_err(|_| unavailable())?))

@@ -50,11 +50,19 @@ pub(crate) struct CellLinks {
     links: Links,
     /// A link is taken out while it is in use, so an answer that no one waited for is never read.
     idle: Mutex<BTreeMap<ClusterId, CellLink>>,
+    /// The keys and the page that each cell last committed for this node.
+    pub(crate) copied: Mutex<BTreeMap<ClusterId, Export>>,
 }
 
 impl CellLinks {
     fn new(ledger: Ledger, links: Links) -> Self {
-        Self { generation: ledger.directory_generation(), ledger, links, idle: Mutex::default() }
+        Self {
+            generation: ledger.directory_generation(),
+            ledger,
+            links,
+            idle: Mutex::default(),
+            copied: Mutex::default(),
+        }
     }
 
     /// Other links, which serve the present generation.

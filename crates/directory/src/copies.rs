@@ -10,14 +10,34 @@ use protocol::cells::{CellDescription, Stage};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
 
-/// Returns once `cell` has committed all that this replica held at the call.
+/// Returns once `cell` has committed all that this replica held at the call. If it can, it sends only the keys
+/// that have changed.
 pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<CellStatus, Failure> {
-    let update = CellUpdate::Copy(cells.ledger.directory().layout, cells.ledger.export().into());
+    let (layout, export) = (cells.ledger.directory().layout, cells.ledger.export());
     // The layout may be that of a later generation, which has yet to learn the cell's orders.
     if cells.is_superseded() {
         return Err(CellsError::Importing.into());
     }
-    cells.commit(cell, update).await
+    let copied = || cells.copied.lock().expect("no holder panics");
+    let earlier = copied().get(&cell.cluster).cloned();
+    let mut status = None;
+    if let Some(earlier) = earlier.filter(|it| export.covers(it)) {
+        let revisions = earlier.revision()..export.revision();
+        let changes =
+            CellUpdate::CopyChanges(layout.clone(), export.since(&earlier).into(), revisions);
+        status = match cells.commit(cell, changes).await {
+            Err(Failure::Outdated) => None,
+            outcome => Some(outcome?),
+        };
+    }
+    // A cell that has gone back to an old disk has ignored the changes.
+    let status = match status.filter(|it| it.copy.is_some_and(|it| it.export >= export.revision()))
+    {
+        Some(status) => status,
+        None => cells.commit(cell, CellUpdate::Copy(layout, export.clone().into())).await?,
+    };
+    copied().insert(cell.cluster, export);
+    Ok(status)
 }
 
 /// Sends a copy to each cell that is `wanted`, and returns those that have not committed it in time.

@@ -184,10 +184,9 @@ pub fn run<Stop: Future<Output = ()>>(
         let listener = network.listen(&settings.listen).await?;
         tracing::info!(address = listener.address()?, "the gateway is listening");
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
-        let authority = identity.authority().to_vec();
-        let links = Links::new(network, identity);
+        let links = Links::new(network, identity.clone());
         let (service, _connections) = Service::connect(&settings, links, metrics.clone());
-        let (gateway, mut monitor) = (Gateway::new(service, &settings, authority), JoinSet::new());
+        let (gateway, mut monitor) = (Gateway::new(service, &settings, identity), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(gateway.service.clone().keep_reporting_usage());
             monitor.spawn(embedding_model::follow_ledger(gateway.clone()));

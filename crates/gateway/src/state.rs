@@ -22,8 +22,8 @@ pub(crate) const ANY_MODEL: &str = "default";
 pub(crate) struct Gateway {
     pub(crate) service: Arc<Service>,
     pub(crate) keys: Keyring,
-    /// The certificate that goes into a join token.
-    pub(crate) authority: Vec<u8>,
+    /// A join token names its authority, and the certificates that it knows to be revoked.
+    pub(crate) identity: link::Identity,
     pub(crate) new_secret: fn(Kind, &[u8]) -> String,
     /// Whether patrons may do without a key.
     pub(crate) patrons: bool,
@@ -36,11 +36,15 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn new(service: Arc<Service>, settings: &Settings, authority: Vec<u8>) -> Arc<Self> {
+    pub(crate) fn new(
+        service: Arc<Service>,
+        settings: &Settings,
+        identity: link::Identity,
+    ) -> Arc<Self> {
         Arc::new(Self {
             service,
             keys: settings.keys.clone(),
-            authority,
+            identity,
             new_secret: settings.new_secret,
             patrons: settings.patrons,
             page: settings.page.clone(),

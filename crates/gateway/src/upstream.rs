@@ -10,6 +10,7 @@ mod discovery;
 #[cfg(test)]
 pub(crate) mod fixtures;
 mod follows;
+mod key_lists;
 mod live_chats;
 mod page;
 mod reply;

@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use model::Fingerprint;
+use protocol::AnchorId;
 use protocol::cells::Layout;
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
-use protocol::AnchorId;
 use serde::Deserializer;
 use tokio::sync::{Notify, watch};
 

@@ -41,25 +41,33 @@ impl Export {
 
     /// Whether this holds every change that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
-        self.page.revision >= other.page.revision
-            && other.keys.iter().all(|it| self.keys.covers(it))
+        self.page.revision >= other.page.revision && self.keys.covers_all(&other.keys)
+    }
+
+    /// Only the changes that `earlier` lacks.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let page = (self.page.revision > earlier.page.revision).then(|| self.page.clone());
+        Self { page: page.unwrap_or_default(), ..Self::of(self.keys.not_in(&earlier.keys)) }
+    }
+
+    /// Takes in the keys and revocations of `other`, and its page if that has been changed more often.
+    pub fn absorb(&mut self, other: Self) {
+        self.keys.absorb(&other.keys);
+        if other.page.revision > self.page.revision {
+            self.page = other.page;
+        }
     }
 
     /// Only its revocations.
     pub fn revocations(&self) -> Self {
-        Self::of(self.keys.iter().filter(|grant| !grant.is_in_force()).cloned())
+        Self::of(self.keys.revoked_but_not_in(&Grants::default()))
     }
 
     /// What a founding imports from `exports`: every key, every revocation, and the page that has been
     /// changed most often.
     pub fn combine(exports: impl IntoIterator<Item = Self>) -> Self {
         let mut all = Self::default();
-        for Self { keys, page, .. } in exports {
-            all.keys.merge(Vec::from(keys));
-            if page.revision > all.page.revision {
-                all.page = page;
-            }
-        }
+        exports.into_iter().for_each(|export| all.absorb(export));
         all
     }
 }
@@ -103,6 +111,11 @@ pub enum Request {
     ReadMembers,
     /// Asks for the digests of the embedding models in the anchor's replica. This needs link version 15.
     ReadEmbeddingModels,
+    /// A `ReadLedger` whose answer leaves out the keys and the page. This needs link version 16.
+    ReadLedgerId {
+        /// As in a `ReadLedger`.
+        known: Option<MembershipId>,
+    },
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.

@@ -7,7 +7,8 @@
 
 use std::any::Any;
 use std::borrow::Borrow;
-use std::ops::{Deref, Range};
+use std::cell::Cell;
+use std::ops::{Bound, Deref, Range};
 use std::panic::panic_any;
 
 use imbl::OrdMap;
@@ -213,6 +214,21 @@ impl<T: Serialize> FromIterator<T> for CheckedVec<T> {
     }
 }
 
+thread_local! {
+    static ENTRIES_USED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many entries of checked maps this thread has read or written. Tests measure work by it.
+#[doc(hidden)]
+pub fn entries_used() -> u64 {
+    ENTRIES_USED.get()
+}
+
+fn checksum_of_entry(value: &impl Serialize) -> u64 {
+    ENTRIES_USED.set(ENTRIES_USED.get() + 1);
+    checksum(value)
+}
+
 /// A map that verifies whatever is read from it. The checksums are in a second map, with its own
 /// copy of each key, so that an entry which damage has hidden is noticed too. Clones share their
 /// entries, so changing one of them does not copy the others.
@@ -230,7 +246,7 @@ impl<K: Ord, V> Default for CheckedMap<K, V> {
 
 impl<K: Ord + Clone, V: Clone + Serialize> CheckedMap<K, V> {
     pub(crate) fn insert(&mut self, key: K, value: V) {
-        self.checksums.insert(key.clone(), checksum(&value));
+        self.checksums.insert(key.clone(), checksum_of_entry(&value));
         self.values.insert(key, value);
     }
 
@@ -239,14 +255,24 @@ impl<K: Ord + Clone, V: Clone + Serialize> CheckedMap<K, V> {
         K: Borrow<Q>,
     {
         let value = self.values.get(key);
-        verify(value.map(checksum).as_ref() == self.checksums.get(key));
+        verify(value.map(checksum_of_entry).as_ref() == self.checksums.get(key));
         value
     }
 
     pub(crate) fn values(&self) -> impl Iterator<Item = &V> {
+        self.values_from(Bound::Unbounded)
+    }
+
+    pub(crate) fn values_after(&self, key: K) -> impl Iterator<Item = &V> {
+        self.values_from(Bound::Excluded(key))
+    }
+
+    fn values_from(&self, start: Bound<K>) -> impl Iterator<Item = &V> {
         verify(self.values.len() == self.checksums.len());
-        self.values.iter().zip(&self.checksums).map(|((key, value), expected)| {
-            verify((key, &checksum(value)) == expected);
+        let range = (start, Bound::Unbounded);
+        let checksums = self.checksums.range::<_, K>(range.clone());
+        self.values.range::<_, K>(range).zip(checksums).map(|((key, value), expected)| {
+            verify((key, &checksum_of_entry(value)) == expected);
             value
         })
     }

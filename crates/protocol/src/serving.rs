@@ -208,15 +208,6 @@ impl FromGateway {
         Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }
     }
 
-    /// The nearest message that link version 14 has. Such an anchor's ledger checks no twins, and its tombstones
-    /// do not say what was sealed.
-    pub fn for_version_14(self) -> Self {
-        match self {
-            Self::SearchStored { request_id, stream } => Self::search(request_id, stream),
-            other => other.without_twin().0,
-        }
-    }
-
     /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.
     pub fn without_twin(self) -> (Self, Option<StreamId>) {
         match self {
@@ -385,8 +376,8 @@ pub enum ToGateway {
     /// Every anchor of the cluster. Sent only by an anchor that is serving, and again whenever the
     /// list changes.
     Anchors(BTreeMap<AnchorId, Address>),
-    /// Every key that the ledger has. Sent before the anchor first says that it is serving, and
-    /// again whenever the keys change.
+    /// Every key that the ledger has, or the rest of them after `SomeGrants`. Sent before the anchor first says
+    /// that it is serving, and under link version 15 also whenever the keys change.
     Grants(Vec<Grant>),
     /// The answer to a `ChangeKeys`.
     KeysChanged {
@@ -405,7 +396,7 @@ pub enum ToGateway {
         /// What the ledger said, if it could be reached.
         outcome: Result<Result<(), PageRefusal>, Refusal>,
     },
-    /// The answer to a `CatchUp`. It follows the `Grants` and the `Page` that were asked for.
+    /// The answer to a `CatchUp`. It follows the keys and the `Page` that were asked for.
     CaughtUp {
         /// As in the request.
         request_id: u64,
@@ -464,6 +455,12 @@ pub enum ToGateway {
     Witnesses(Vec<Address>),
     /// An anchor of release 0.3 sends this only under ledger version 20, from which no gateway serves any more.
     Declined(BTreeSet<CallerId>),
+    /// A part of a long list of keys, which the next `Grants` completes. From link version 16 on.
+    SomeGrants(Vec<Grant>),
+    /// The keys that have been added or revoked since the last were sent. From link version 16 on.
+    ChangedGrants(Vec<Grant>),
+    /// The ledger version that is in force, from link version 16 on. It decides which formats a gateway may write.
+    LedgerVersion(u32),
 }
 
 impl ToGateway {

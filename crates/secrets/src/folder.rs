@@ -4,6 +4,7 @@ mod access;
 mod contents;
 mod export;
 mod gateway_keys;
+mod key_file;
 mod layout;
 mod pins;
 mod removals;
@@ -22,10 +23,13 @@ use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 
 pub use self::contents::Contents;
+use self::key_file::KeyFiles;
 pub use self::pins::Pins;
 pub use self::usage::SavedUsage;
 use crate::durable::{self, EVERYONE, OWNER_AND_GROUP, OWNER_ONLY, create_folder, write_private};
-use crate::{Authority, Certificates, Error, Export, Kind, Role, hosts_in, new_secret};
+use crate::{
+    Authority, Certificates, Error, Export, Kind, Role, hosts_in, new_secret, with_oldest_valid,
+};
 
 const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
@@ -55,17 +59,17 @@ const REREAD_EVERY: Duration = Duration::from_millis(200);
 
 /// One cluster's secrets, on disk.
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf, Option<Arc<Export>>);
+pub struct Folder(PathBuf, Option<Arc<Export>>, KeyFiles);
 
 impl Folder {
     /// The folder at `path`, which is not read until it is needed.
     pub fn at(path: impl Into<PathBuf>) -> Self {
-        Self(path.into(), None)
+        Self(path.into(), None, KeyFiles::default())
     }
 
     /// Has the folder take `export` for its own, for as long as it holds none.
     pub fn inheriting(self, export: Option<Export>) -> Self {
-        Self(self.0, export.map(Arc::new))
+        Self(self.0, export.map(Arc::new), self.2)
     }
 
     /// Whether a cluster's secrets have been made here.
@@ -258,7 +262,8 @@ impl Folder {
 
     /// A new secret for this cluster. It opens nothing until it has a grant.
     pub fn new_secret(&self, kind: Kind) -> Result<String, Error> {
-        Ok(new_secret(kind, &self.authority()?))
+        let oldest_valid = self.generation().unwrap_or_default().oldest_valid;
+        Ok(with_oldest_valid(new_secret(kind, &self.authority()?), oldest_valid))
     }
 
     /// The certificate of the cluster's authority, in DER.
@@ -310,7 +315,11 @@ impl Folder {
 
     fn read(&self, name: &str) -> Result<String, Error> {
         let path = self.0.join(name);
-        text_file::read(&path).map_err(|reason| match reason.kind() {
+        let text = match name {
+            EXPORT | GATEWAY_EXPORT => key_file::read(&path),
+            _ => text_file::read(&path),
+        };
+        text.map_err(|reason| match reason.kind() {
             ErrorKind::InvalidData => self.damaged(name, reason),
             _ => Error::Read(path, reason),
         })

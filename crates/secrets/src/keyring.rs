@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use protocol::CallerId;
@@ -26,6 +27,7 @@ pub struct Keyring {
     known: watch::Sender<KnownKeys>,
     /// Revocations that hold under every ledger.
     permanent: Arc<Grants>,
+    ledger_version: Arc<AtomicU32>,
 }
 
 /// All that a [`Keyring`] has heard.
@@ -44,7 +46,10 @@ pub struct KnownKeys {
 impl KnownKeys {
     /// The keys that its ledger has in force, and that are refused only because their revocations are carried.
     pub fn disputed(&self) -> impl Iterator<Item = &Grant> {
-        self.carried.iter().filter_map(|it| self.export.keys.latest(it)).filter(|it| self.disputes(it))
+        self.carried
+            .iter()
+            .filter_map(|it| self.export.keys.latest(it))
+            .filter(|it| self.disputes(it))
     }
 
     /// Whether a grant of its ledger is one of those.
@@ -53,14 +58,16 @@ impl KnownKeys {
     }
 
     /// Returns whether any revocation `is_dropped`.
-    fn drop_carried(&mut self, is_dropped: impl Fn(&Grant, &Grants) -> bool) -> bool {
-        let kept = self.carried.iter().filter(|it| !is_dropped(it, &self.export.keys));
+    fn drop_carried(&mut self, is_dropped: impl Fn(&Grant) -> bool) -> bool {
+        let kept = self.carried.iter().filter(|it| !is_dropped(it));
         let kept = Grants::from(Vec::from_iter(kept.cloned()));
         std::mem::replace(&mut self.carried, kept) != self.carried
     }
 
+    /// Drops those that its ledger has too.
     fn drop_covered(&mut self) -> bool {
-        self.drop_carried(|grant, keys| keys.covers(grant))
+        let kept = Grants::from(self.carried.not_in(&self.export.keys));
+        std::mem::replace(&mut self.carried, kept) != self.carried
     }
 }
 
@@ -98,7 +105,13 @@ impl Keyring {
     /// another replica has told of. It does drop the keys of any other ledger.
     pub fn follow(&self, ledger: Option<LedgerId>, grants: &Grants) {
         if self.ledger() == ledger {
-            self.merge(grants.iter().cloned());
+            self.known.send_if_modified(|it| {
+                let has_changed = it.export.keys.absorb(grants);
+                if has_changed {
+                    it.drop_covered();
+                }
+                has_changed
+            });
         } else {
             self.replace(ledger, grants);
         }
@@ -107,7 +120,7 @@ impl Keyring {
     /// Accepts only the keys that `ledger` has, and carries the revocations that it lacks.
     pub fn replace(&self, ledger: Option<LedgerId>, grants: &Grants) {
         let mut new = Export { ledger, keys: grants.clone(), ..Export::default() };
-        new.keys.merge(self.permanent.iter().cloned());
+        new.keys.absorb(&self.permanent);
         self.known.send_if_modified(|known| {
             let former = std::mem::replace(&mut known.export, new);
             known.carried.merge(former.keys.revoked_but_not_in(&known.export.keys));
@@ -122,7 +135,7 @@ impl Keyring {
 
     /// Stops carrying any revocation, so that the ledger alone decides on each key.
     pub fn drop_carried(&self) {
-        self.known.send_if_modified(|known| known.drop_carried(|_, _| true));
+        self.known.send_if_modified(|known| known.drop_carried(|_| true));
     }
 
     /// Stops carrying the revocations that an operator has declined in the ledger which has this `history` and
@@ -137,7 +150,7 @@ impl Keyring {
             for grant in known.export.keys.revoked_but_not_in(keys) {
                 history.declines_of(grant.caller()).for_each(|id| _ = new.remove(&id));
             }
-            known.drop_carried(|it, _| history.declines_of(it.caller()).any(|id| new.contains(&id)));
+            known.drop_carried(|it| history.declines_of(it.caller()).any(|id| new.contains(&id)));
             known.obeyed.extend(&new);
             !new.is_empty()
         });
@@ -148,6 +161,16 @@ impl Keyring {
         self.known.borrow().export.ledger
     }
 
+    /// Notes the version that is in force in that ledger.
+    pub fn set_ledger_version(&self, version: u32) {
+        self.ledger_version.store(version, Ordering::Relaxed);
+    }
+
+    /// The version that was last noted, or 0.
+    pub fn ledger_version(&self) -> u32 {
+        self.ledger_version.load(Ordering::Relaxed)
+    }
+
     /// All that its ledger has, revoked ones included.
     pub fn all(&self) -> Grants {
         self.known.borrow().export.keys.clone()
@@ -155,7 +178,7 @@ impl Keyring {
 
     /// Those that are in force in its ledger, by kind and name.
     pub fn grants(&self) -> Vec<Grant> {
-        self.known.borrow().export.keys.in_force()
+        self.all().in_force()
     }
 
     /// Watches all that it has heard.
@@ -197,7 +220,8 @@ impl Keyring {
     /// Returns within half a second of the grant's being revoked or dropped.
     pub async fn until_revoked(&self, grant: &Grant) {
         let is_in_force = |known: &KnownKeys| {
-            known.export.keys.latest(grant).is_some_and(Grant::is_in_force) && !known.disputes(grant)
+            known.export.keys.latest(grant).is_some_and(Grant::is_in_force)
+                && !known.disputes(grant)
         };
         while is_in_force(&self.known.borrow()) {
             sleep(CHECK_EVERY).await;

@@ -22,7 +22,7 @@ pub use host::{check_host, hosts_in};
 pub use keyring::{Keyring, KnownKeys};
 pub use protocol::export::Export;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
-pub use secret::{authority_in, looks_like_key, new_secret};
+pub use secret::{authority_in, looks_like_key, new_secret, oldest_valid_in, with_oldest_valid};
 pub use server_key::{ServerFingerprint, ServerKey, Servers, load_server_key};
 
 /// Why a secrets folder cannot be made, read or changed.

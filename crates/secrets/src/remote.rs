@@ -21,6 +21,9 @@ use crate::Export;
 /// An anchor answers well within this time, even if it has no quorum.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// An earlier link cannot open a [`Reading`] without the keys.
+const FIRST_WITH_LEDGER_ID: u8 = 16;
+
 /// An anchor gave no answer, for this reason.
 #[derive(Debug, thiserror::Error)]
 #[error("{address}: {reason}")]
@@ -33,6 +36,7 @@ pub struct NoAnswer {
 
 struct Connection {
     address: Address,
+    version: u8,
     requests: Sender<Request>,
     replies: Receiver<Reply>,
 }
@@ -40,8 +44,8 @@ struct Connection {
 impl Connection {
     async fn open(links: &Links, address: &Address) -> Result<Self, NoAnswer> {
         let (link, address) = (links.dial(address, Purpose::Keys).await, address.clone());
-        match link.map(link::Link::split) {
-            Ok((requests, replies)) => Ok(Self { address, requests, replies }),
+        match link.map(|link| (link.version(), link.split())) {
+            Ok((version, (requests, replies))) => Ok(Self { address, version, requests, replies }),
             Err(error) => Err(NoAnswer { address, reason: error.to_string() }),
         }
     }
@@ -76,23 +80,21 @@ pub async fn close_folders(links: &Links, anchors: &[Address]) -> Result<Vec<Exp
     ask_for_folders(links, anchors, &Request::CloseFolder).await
 }
 
-/// The gateways' names in the secrets folder of the anchor at `address`, or none if it runs release 0.2. A
-/// thief may be answering, so only certificates from the authority of `identity` count.
+/// The gateways' names in the secrets folder of the anchor at `address`. A thief may be answering, so
+/// only certificates from the authority of `identity` count.
 pub async fn read_hosts(
     links: &Links,
     identity: &Identity,
     address: &Address,
 ) -> Result<BTreeSet<String>, NoAnswer> {
-    let Some(mut connection) = holdings::open(links, address).await? else {
-        return Ok(BTreeSet::new());
-    };
+    let mut connection = Connection::open(links, address).await?;
     let listed = |reply| if let Reply::Certificates(it) = reply { Some(it) } else { None };
     let mut certificates = connection.ask(&Request::ReadCertificates, listed).await?;
     certificates.retain(|certificate| identity.verify_issuer(certificate).is_ok());
     Ok(crate::host::hosts_of(certificates))
 }
 
-/// What the anchor at `address` knows to be kept from peers. One of release 0.2 cannot say.
+/// What the anchor at `address` knows to be kept from peers.
 pub async fn read_access_choice(
     links: &Links,
     address: &Address,
@@ -113,9 +115,7 @@ async fn ask_for_choice(
     address: &Address,
     request: Request,
 ) -> Result<AccessChoice, NoAnswer> {
-    let Some(mut connection) = holdings::open(links, address).await? else {
-        return Ok(AccessChoice::default());
-    };
+    let mut connection = Connection::open(links, address).await?;
     let choice = |reply| if let Reply::AccessChoice(it) = reply { Some(it) } else { None };
     connection.ask(&request, choice).await
 }
@@ -139,7 +139,7 @@ pub async fn read_embedding_models(links: &Links, nodes: &[Address]) -> Embeddin
         .collect()
 }
 
-/// The answers of those of `nodes` that have link version 15, and give one.
+/// The answers of those of `nodes` that give one.
 async fn ask_each<T>(
     links: &Links,
     nodes: &[Address],
@@ -147,7 +147,7 @@ async fn ask_each<T>(
     expect: fn(Reply) -> Option<T>,
 ) -> Vec<T> {
     let ask =
-        async |node| holdings::open(links, node).await.ok()??.ask(&request, expect).await.ok();
+        async |node| Connection::open(links, node).await.ok()?.ask(&request, expect).await.ok();
     join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
 }
 
@@ -157,8 +157,23 @@ async fn ask_for_folders(
     request: &Request,
 ) -> Result<Vec<Export>, NoAnswer> {
     let folder = |reply| if let Reply::Folder(export) = reply { Some(export) } else { None };
-    let ask = async |address| Connection::open(links, address).await?.ask(request, folder).await;
+    // Each has a task of its own, or decoding thousands of keys would make the other answers time out.
+    let ask = async |address: &Address| {
+        let (links, address, request) = (links.clone(), address.clone(), request.clone());
+        let asking =
+            async move { Connection::open(&links, &address).await?.ask(&request, folder).await };
+        tokio::spawn(asking).await.expect("asking does not panic")
+    };
     try_join_all(anchors.iter().map(ask)).await
+}
+
+/// How much of the ledger's export a [`Reading`] must have.
+#[derive(Clone, Copy)]
+pub enum Extent {
+    /// The whole of it.
+    AllKeys,
+    /// Only which ledger it is, which is enough for making a change.
+    LedgerId,
 }
 
 /// A link to an anchor that has caught up with its ledger.
@@ -177,6 +192,16 @@ impl Reading {
         anchors: &[Address],
         known: Option<&MembershipId>,
     ) -> Result<Self, NoAnswer> {
+        Self::open(links, anchors, known, Extent::AllKeys).await
+    }
+
+    /// The same, with only so much of the export.
+    pub async fn open(
+        links: &Links,
+        anchors: &[Address],
+        known: Option<&MembershipId>,
+        extent: Extent,
+    ) -> Result<Self, NoAnswer> {
         let read = |address| {
             Box::pin(async move {
                 let mut connection = Connection::open(links, address).await?;
@@ -184,7 +209,13 @@ impl Reading {
                     Reply::Ledger(export, changes) => Some((export, changes)),
                     _ => None,
                 };
-                let request = Request::ReadLedger { known: known.cloned() };
+                let known = known.cloned();
+                let request = match extent {
+                    Extent::LedgerId if connection.version >= FIRST_WITH_LEDGER_ID => {
+                        Request::ReadLedgerId { known }
+                    }
+                    _ => Request::ReadLedger { known },
+                };
                 let (export, changes) = connection.ask(&request, ledger).await?;
                 Ok(Self { export, changes, connection })
             })

@@ -17,8 +17,10 @@ use replication::Listing;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-/// The link version from which a gateway is told of the ledger's history.
-const FIRST_WITH_HISTORY: u8 = 15;
+use super::key_news::KeyNews;
+
+/// The link version from which a gateway is told of the ledger's version.
+const FIRST_WITH_LEDGER_VERSION: u8 = 16;
 /// How often an anchor looks for new writes, and a lone one for a change of its membership.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often an anchor says how busy its cell is. A gateway hears that from each of the cell's anchors.
@@ -33,6 +35,9 @@ pub(crate) struct Announcements {
     history: Option<History>,
     /// As they were last sent.
     witnesses: Vec<Address>,
+    /// As it was last sent.
+    ledger_version: u32,
+    key_news: KeyNews,
     link_version: u8,
     /// The ledger knows of these for as long as they are kept here.
     reported_revocations: Arc<Vec<Grant>>,
@@ -49,7 +54,7 @@ pub(crate) struct Announcements {
 
 impl Announcements {
     /// `status` has the fields that never change.
-    pub(crate) fn new(ledger: Ledger, status: Status) -> Self {
+    pub(crate) fn new(ledger: Ledger, status: Status, link_version: u8) -> Self {
         fn unseen<T>(mut watched: watch::Receiver<T>) -> watch::Receiver<T> {
             watched.mark_changed();
             watched
@@ -58,7 +63,9 @@ impl Announcements {
             status: Status { boot_id: ledger.boot_id(), site: ledger.site().clone(), ..status },
             history: None,
             witnesses: Vec::new(),
-            link_version: *link::VERSIONS.start(),
+            ledger_version: 0,
+            key_news: KeyNews::new(link_version),
+            link_version,
             reported_revocations: Arc::default(),
             review: Instant::now(),
             say_load: Instant::now(),
@@ -71,11 +78,6 @@ impl Announcements {
             listings: unseen(ledger.listings()),
             ledger,
         }
-    }
-
-    /// Also announces what a link of this `version` can carry, and the oldest cannot.
-    pub(crate) fn on_link(self, version: u8) -> Self {
-        Self { link_version: version, ..self }
     }
 
     /// Keeps what the gateway says in return: the revocations that this node has not announced.
@@ -91,7 +93,7 @@ impl Announcements {
 
     /// News of a timeline, or else of further writes if those `are_wanted`.
     fn next_history(&mut self, are_wanted: bool) -> Option<ToGateway> {
-        let now = (self.link_version >= FIRST_WITH_HISTORY).then(|| self.ledger.history())?;
+        let now = self.ledger.history();
         if let Some(said) = self.history.as_mut().filter(|said| said.is_in_timeline_of(&now)) {
             let is_news =
                 are_wanted && std::mem::replace(&mut said.writes, now.writes) != now.writes;
@@ -108,15 +110,23 @@ impl Announcements {
         let now =
             Vec::from_iter(listings.values().filter(|it| it.witness).map(|it| it.address.clone()));
         let is_news = std::mem::replace(&mut self.witnesses, now.clone()) != now;
-        (is_news && self.link_version >= FIRST_WITH_HISTORY).then_some(ToGateway::Witnesses(now))
+        is_news.then_some(ToGateway::Witnesses(now))
+    }
+
+    fn next_ledger_version(&mut self) -> Option<ToGateway> {
+        let now =
+            (self.link_version >= FIRST_WITH_LEDGER_VERSION).then(|| self.ledger.version())?;
+        let is_news = std::mem::replace(&mut self.ledger_version, now) != now;
+        is_news.then_some(ToGateway::LedgerVersion(now))
     }
 
     fn next_setting(&mut self) -> Option<ToGateway> {
         fn take<T: Clone>(watched: &mut watch::Receiver<T>) -> Option<T> {
             watched.has_changed().unwrap_or(false).then(|| watched.borrow_and_update().clone())
         }
-        if let Some(grants) = take(&mut self.grants) {
-            return Some(ToGateway::Grants(grants.iter().cloned().collect()));
+        let keys = self.key_news.rest();
+        if let Some(keys) = keys.or_else(|| Some(self.key_news.tell(take(&mut self.grants)?))) {
+            return Some(keys);
         }
         if let Some(page) = take(&mut self.page).filter(|page| page.revision > 0) {
             return Some(ToGateway::Page(page.verified().clone()));
@@ -135,38 +145,39 @@ impl Announcements {
             let is_serving = self.status.serving;
             let is_cell = !self.status.model.is_empty() && self.layout.borrow().is_some();
             tokio::select! {
-                biased;
-                Ok(()) = self.grants.changed() => self.grants.mark_changed(),
-                Ok(()) = self.page.changed() => self.page.mark_changed(),
-                Ok(()) = self.layout.changed() => self.layout.mark_changed(),
-                Ok(()) = self.serving.changed() => {
-                    let is_serving = *self.serving.borrow_and_update();
-                    if let Some(history) = self.next_history(false) {
-                        self.serving.mark_changed();
-                        return history;
-                    }
-                    self.status.serving = is_serving;
-                    return self.status();
-                }
-                Ok(()) = self.awaited.changed() => return self.status(),
-                Ok(()) = self.full.changed() => return self.status(),
-                // Pass on the list of anchors only while serving. Otherwise this replica's list may
-                // be out of date.
-                Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
-                () = sleep_until(self.say_load), if is_serving && is_cell => {
-                    self.say_load = Instant::now() + SAY_LOAD_EVERY;
-                    return ToGateway::Load(self.ledger.cell_load());
-                }
-                () = sleep_until(self.review), if is_serving => {
-                    self.review = Instant::now() + REVIEW_EVERY;
-                    if self.is_membership_outdated() {
-                        return self.status();
-                    }
-                    if let Some(news) = self.next_witnesses().or_else(|| self.next_history(true)) {
-                        return news;
-                    }
-                }
-            }
+                            biased;
+                            Ok(()) = self.grants.changed() => self.grants.mark_changed(),
+                            Ok(()) = self.page.changed() => self.page.mark_changed(),
+                            Ok(()) = self.layout.changed() => self.layout.mark_changed(),
+                            Ok(()) = self.serving.changed() => {
+                                let is_serving = *self.serving.borrow_and_update();
+                                if let Some(history) = self.next_history(false) {
+                                    self.serving.mark_changed();
+                                    return history;
+                                }
+                                self.status.serving = is_serving;
+                                return self.status();
+                            }
+                            Ok(()) = self.awaited.changed() => return self.status(),
+                            Ok(()) = self.full.changed() => return self.status(),
+                            // Pass on the list of anchors only while serving. Otherwise this replica's list may
+                            // be out of date.
+                            Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
+                            () = sleep_until(self.say_load), if is_serving && is_cell => {
+                                self.say_load = Instant::now() + SAY_LOAD_EVERY;
+                                return ToGateway::Load(self.ledger.cell_load());
+                            }
+                            () = sleep_until(self.review), if is_serving => {
+                                self.review = Instant::now() + REVIEW_EVERY;
+                                if self.is_membership_outdated() {
+                                    return self.status();
+                                }
+                                let news = self.next_witnesses().or_else(|| self.next_ledger_version());
+            if let Some(news) = news.or_else(|| self.next_history(true)) {
+                                    return news;
+                                }
+                            }
+                        }
         }
     }
 

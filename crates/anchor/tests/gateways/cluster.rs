@@ -351,6 +351,7 @@ impl Gateway {
             match self.receiver.recv().await.unwrap() {
                 ToGateway::KeysChanged { outcome, .. } => return outcome.unwrap(),
                 ToGateway::Grants(grants) => self.grants = grants.into(),
+                ToGateway::ChangedGrants(grants) => _ = self.grants.merge(grants),
                 _ => {}
             }
         }
@@ -406,6 +407,7 @@ impl Gateway {
     async fn hear(&mut self) {
         match self.receiver.recv().await.unwrap() {
             ToGateway::Grants(grants) => self.grants = grants.into(),
+            ToGateway::ChangedGrants(grants) => _ = self.grants.merge(grants),
             ToGateway::Status(status) => {
                 (self.serving, self.membership) = (status.serving, status.membership);
             }
@@ -413,6 +415,7 @@ impl Gateway {
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome.map(|it| vec![it])),
             ToGateway::KeysChanged { .. }
             | ToGateway::CaughtUp { .. }
+            | ToGateway::SomeGrants(_)
             | ToGateway::Page(_)
             | ToGateway::Layout(_)
             | ToGateway::Routed { .. }
@@ -432,6 +435,7 @@ impl Gateway {
             ToGateway::History(_)
             | ToGateway::Writes(_)
             | ToGateway::Witnesses(_)
+            | ToGateway::LedgerVersion(_)
             | ToGateway::Declined(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {

@@ -3,9 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use protocol::CallerId;
 use protocol::cells::Stage;
-use secrets::Grant;
+use secrets::Grants;
 use serde::Serialize;
 
 use super::overview::{Anchor, Cell, Cluster, Health, Overview, Role, Service};
@@ -126,21 +125,19 @@ fn members(before: &Cluster, after: &Cluster) -> Vec<(Kind, String)> {
 /// Revoked keys are compared too, and by their ids. So a key gives both its events even if it was
 /// added and revoked between two samples, or if another has taken its name.
 #[derive(Default)]
-pub(super) struct KeyEvents(Option<BTreeMap<CallerId, bool>>);
+pub(super) struct KeyEvents(Option<Grants>);
 
 impl KeyEvents {
-    /// Describes what has changed since the last call. `grants` includes the revoked ones.
-    pub(super) fn take<'a>(&mut self, grants: impl Iterator<Item = &'a Grant>) -> Vec<String> {
-        let is_first = self.0.is_none();
-        let (known, mut events) = (self.0.get_or_insert_default(), Vec::new());
-        for grant in grants {
-            let was_in_force = known.insert(grant.caller(), grant.is_in_force());
+    /// Describes what has changed since the last call.
+    pub(super) fn take(&mut self, grants: &Grants) -> Vec<String> {
+        let (known, mut events) = (self.0.get_or_insert_with(|| grants.clone()), Vec::new());
+        for grant in grants.not_in(known) {
             let describe = |verb| format!("The {} {} was {verb}.", grant.kind, grant.name);
-            events.extend(was_in_force.is_none().then(|| describe("added")));
-            let is_revoked = was_in_force != Some(false) && !grant.is_in_force();
-            events.extend(is_revoked.then(|| describe("revoked")));
+            events.extend(known.latest(&grant).is_none().then(|| describe("added")));
+            events.extend((!grant.is_in_force()).then(|| describe("revoked")));
         }
-        if is_first { Vec::new() } else { events }
+        *known = grants.clone();
+        events
     }
 }
 

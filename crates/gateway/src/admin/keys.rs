@@ -49,7 +49,8 @@ pub(crate) async fn add(
 ) -> Result<impl IntoResponse, ApiError> {
     let NewKey { name, kind, limits } = json::read(&json::receive(request, &operator.1).await?)?;
     check_name(&name).map_err(|rule| ApiError::invalid("name", rule))?;
-    let secret = (gateway.new_secret)(kind, &gateway.authority);
+    let secret = (gateway.new_secret)(kind, gateway.identity.authority());
+    let secret = secrets::with_oldest_valid(secret, gateway.identity.oldest_valid());
     let grant = Grant::new(&name, kind, limits, &secret);
     commit(&gateway, operator, KeyAction::Add(grant.clone())).await?.map_err(to_error)?;
     let mut answer = describe(&grant);
@@ -84,8 +85,8 @@ pub(crate) async fn revoke_named(
         named.map_err(|_| ApiError::invalid("name", "give one key's name, as `?name=NAME`"))?;
     if let Some(id) = id {
         operator.confirm(&gateway).await?;
-        let grants = gateway.keys.grants();
-        let mut ids = grants.iter().filter(|it| it.name == name).map(Grant::caller).peekable();
+        let grants = gateway.keys.all();
+        let mut ids = grants.named(&name).map(Grant::caller).peekable();
         if ids.peek().is_some() && !ids.any(|it| it.to_string() == id) {
             let message = "that key has already been revoked, and a new one has its name";
             return Err(ApiError::new(StatusCode::CONFLICT, "key_replaced", message));

@@ -200,7 +200,7 @@ impl Monitor {
     /// Marks each key that has been added or revoked. `keys` must be up to date, or the old keys
     /// that the gateway hears of later would be taken for new ones.
     pub(super) fn note_keys(&mut self, keys: &Keyring, now: u64) {
-        for text in self.key_events.take(keys.all().iter()) {
+        for text in self.key_events.take(&keys.all()) {
             self.history.mark(now, events::Kind::Change, text);
         }
     }

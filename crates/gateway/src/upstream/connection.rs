@@ -15,16 +15,20 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
+use super::key_lists::KeyList;
 use super::{KnownPage, Upstream};
 
 /// How long a gateway waits before it dials an anchor again.
 pub const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// Each new link brings all the keys. So if links keep ending sooner than this, the wait doubles.
+const SHORT_LINK: Duration = Duration::from_secs(2);
+/// That begins only after so many, since a single fault can end a few.
+const SHORT_LINKS_WITHOUT_BACK_OFF: u32 = 3;
+const LONGEST_BACK_OFF: Duration = Duration::from_millis(1600);
 /// A silent anchor that is linked again this soon had only stalled, and was given up too early.
 const LONGEST_STALL: Duration = Duration::from_millis(500);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.
 const SEND_TIME_LIMIT: Duration = Duration::from_secs(2);
-/// An anchor of that release knows nothing of embedding models, twin streams or gateways' processes.
-const LINK_VERSION_OF_0_2: u8 = 14;
 
 /// A connection's index in the router. Those in the gateway's settings come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +62,10 @@ pub(super) struct AnchorConnection {
     pub(super) loss: Option<Awaited>,
     /// The revocations that its anchor was last told that it lacks.
     pub(super) reported_revocations: Vec<Grant>,
+    /// The hashes of the revocations from which that list was last worked out.
+    pub(super) compared_revocations: [u128; 3],
+    /// The version of its anchor's ledger, or 0 if that is unknown.
+    pub(super) ledger_version: u32,
 }
 
 impl AnchorConnection {
@@ -150,7 +158,9 @@ pub(super) async fn maintain(
     address: Address,
 ) {
     let (mut last_error, mut given_up) = (String::new(), None::<Instant>);
+    let mut short_links = 0_u32;
     loop {
+        let mut pause = REDIAL_AFTER;
         let failure = match links.dial(&address, Purpose::Gateway).await {
             Ok(link) => {
                 tracing::info!(address, "linked to an anchor");
@@ -160,7 +170,13 @@ pub(super) async fn maintain(
                 }
                 let (outbox, queued) = mpsc::channel(upstream.shared.outbox_capacity);
                 upstream.router().connected(connection, outbox, link.round_trips());
+                let began = Instant::now();
                 let failure = pump(&upstream, connection, link, queued).await;
+                short_links =
+                    if began.elapsed() < SHORT_LINK { short_links.saturating_add(1) } else { 0 };
+                let factor =
+                    2_u32.saturating_pow(short_links.saturating_sub(SHORT_LINKS_WITHOUT_BACK_OFF));
+                pause = LONGEST_BACK_OFF.min(REDIAL_AFTER * factor);
                 upstream.router().disconnected(connection, links.is_rotating());
                 given_up = matches!(failure, Error::Silent).then(Instant::now);
                 failure
@@ -172,7 +188,7 @@ pub(super) async fn maintain(
             tracing::warn!(address, "no link to an anchor: {error}");
             last_error = error;
         }
-        sleep(REDIAL_AFTER).await;
+        sleep(pause).await;
     }
 }
 
@@ -183,10 +199,10 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
-    let is_release_0_2 = link.version() <= LINK_VERSION_OF_0_2;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
+        let mut list = KeyList::default();
         loop {
             match receiver.recv().await {
                 Ok(tokens @ ToGateway::Deliveries(_)) => {
@@ -196,6 +212,14 @@ async fn pump(
                     // no link would get to send anything, and the anchors would close them as silent.
                     yield_now().await;
                     acknowledge.send_modify(|last| *last = (last.0 + 1, began.elapsed()));
+                }
+                Ok(ToGateway::SomeGrants(part)) => list.add_part(part),
+                Ok(ToGateway::Grants(end)) => {
+                    let keys = list.finish(end, &upstream.shared.last_new_list).await;
+                    upstream.router().handle_keys(connection, keys);
+                }
+                Ok(ToGateway::ChangedGrants(changes)) => {
+                    upstream.router().handle_keys(connection, list.change(changes));
                 }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,
@@ -227,18 +251,9 @@ async fn pump(
             {
                 continue;
             }
-            // An anchor that does not know this request has a ledger with no such record.
-            if let FromGateway::RecordEmbeddingModel { request_id, .. } = message
-                && is_release_0_2
-            {
-                let answer = ToGateway::EmbeddingModel { request_id, outcome: Ok(None) };
-                upstream.router().handle(connection, answer);
-                continue;
-            }
-            let message = if is_release_0_2 { message.for_version_14() } else { message };
             let send = async {
                 if let FromGateway::Publish(report) = &message
-                    && let Some(process) = report.process.filter(|_| !is_release_0_2)
+                    && let Some(process) = report.process
                 {
                     sender.send(&FromGateway::Process(process)).await?;
                 }

@@ -263,8 +263,11 @@ impl AnchorRouter {
                 self.connections[connection.0].layout = Some(Arc::new(layout));
                 self.share_copies();
             }
-            ToGateway::Grants(grants) => {
-                self.connections[connection.0].keys = Some(grants.into());
+            ToGateway::Grants(_) | ToGateway::SomeGrants(_) | ToGateway::ChangedGrants(_) => {
+                unreachable!("its link puts the keys together")
+            }
+            ToGateway::LedgerVersion(version) => {
+                self.connections[connection.0].ledger_version = version;
                 self.share_copies();
             }
             ToGateway::Page(page) => {

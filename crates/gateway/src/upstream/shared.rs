@@ -28,6 +28,7 @@ const SPARE_MESSAGES: usize = 4096;
 struct Heard {
     keys: Grants,
     page: Arc<KnownPage>,
+    ledger_version: u32,
     /// An operator has since accepted a loss, in which this cluster may have shared.
     may_be_lost: bool,
     /// The cluster has been a part of the service, so the gateway has taken in its keys and its page.
@@ -42,6 +43,8 @@ pub(crate) struct Shared {
     pub(super) histories: watch::Sender<Histories>,
     pub(super) delays: Delays,
     pub(super) keys: Keyring,
+    /// The keys that the last new link began with.
+    pub(super) last_new_list: tokio::sync::Mutex<Grants>,
     /// The most messages that may wait for one anchor.
     pub(super) outbox_capacity: usize,
     /// The layout that each cluster has, while it serves.
@@ -63,6 +66,7 @@ impl Shared {
             histories: settings.histories.clone(),
             delays,
             keys: settings.keys.clone(),
+            last_new_list: tokio::sync::Mutex::default(),
             outbox_capacity: SPARE_MESSAGES + MESSAGES_PER_STREAM * streams,
             copies: Mutex::default(),
             obeyed: Mutex::default(),
@@ -179,6 +183,7 @@ impl Shared {
         cluster: Option<ClusterId>,
         keys: Option<(&Status, &Grants)>,
         page: &Arc<KnownPage>,
+        ledger_version: u32,
     ) {
         let mut heard = lock(&self.heard);
         self.hear_page(cluster, page);
@@ -186,8 +191,17 @@ impl Shared {
         self.hear_keys(status, keys);
         let is_part = |cluster| self.has_joined(cluster) == Some(true);
         let was_part = is_part(cluster) || heard.get(&cluster).is_some_and(|it| it.was_part);
-        let now = Heard { keys: keys.clone(), page: page.clone(), may_be_lost: false, was_part };
+        let now = Heard {
+            keys: keys.clone(),
+            page: page.clone(),
+            ledger_version,
+            may_be_lost: false,
+            was_part,
+        };
         let follows_loss = heard.insert(cluster, now).is_some_and(|before| before.may_be_lost);
+        self.keys.set_ledger_version(
+            heard.values().map(|it| it.ledger_version).fold(ledger_version, Ord::min),
+        );
         let has_lost_part =
             is_part(cluster) && heard.iter().any(|(&other, it)| it.was_part && !is_part(other));
         if !follows_loss && !has_lost_part {
@@ -196,12 +210,13 @@ impl Shared {
         heard.retain(|&cluster, _| is_part(cluster));
         if let Some(latest) = heard.values().max_by_key(|it| it.page.settings.revision) {
             *lock(&self.page) = latest.page.clone();
-            let mut left = Vec::from_iter(heard.values().flat_map(|it| it.keys.iter().cloned()));
+            let mut left = Grants::default();
+            heard.values().for_each(|it| _ = left.absorb(&it.keys));
             // Only an operator who accepts a loss may have decided against a revocation.
             if !follows_loss {
-                left.extend(self.keys.all().iter().filter(|it| !it.is_in_force()).cloned());
+                left.merge(self.keys.all().revoked_but_not_in(&left));
             }
-            self.keys.replace(self.keys.ledger(), &left.into());
+            self.keys.replace(self.keys.ledger(), &left);
         }
     }
 

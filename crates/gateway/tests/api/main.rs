@@ -17,6 +17,7 @@ mod keep_alive;
 mod keys;
 mod limits;
 mod losses;
+mod many_keys;
 mod membership;
 mod memory;
 mod messages;

@@ -71,10 +71,15 @@ impl Parts {
                 self.streams.drop_pending(|_| true);
             }
             CellUpdate::Copy(layout, export) => {
-                let enrolment = self.enrolment.as_mut().filter(is_own)?;
-                enrolment.copy(layout, export.revision());
+                let revisions = 0..export.revision();
+                self.update_cell(generation, CellUpdate::CopyChanges(layout, export, revisions))?;
+            }
+            CellUpdate::CopyChanges(layout, changes, revisions) => {
+                let enrolment = self.enrolment.as_mut().filter(is_own);
+                let enrolment = enrolment.filter(|it| it.status().export >= revisions.start)?;
+                enrolment.copy(layout, revisions.end);
                 *enrolment.obeys_former_layout = false;
-                self.settings.import(*export);
+                self.settings.import(*changes);
             }
             CellUpdate::Leases(update) => {
                 self.enrolment.as_mut().filter(is_own)?;

@@ -140,7 +140,7 @@ impl Settings {
     }
 
     pub(super) fn import(&mut self, Export { keys, page, .. }: Export) {
-        Arc::make_mut(&mut self.grants).merge(Vec::from(keys));
+        Arc::make_mut(&mut self.grants).absorb(&keys);
         if page.revision > self.page.verified().revision {
             self.page = Arc::new(Checked::new(page));
         }

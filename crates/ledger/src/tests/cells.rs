@@ -11,6 +11,7 @@ use protocol::cells::{
 };
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
+use protocol::keys::{Grant, KeyLimits, Kind};
 use protocol::page::Page;
 use protocol::serving::Limit;
 use protocol::usage::Day;
@@ -424,4 +425,21 @@ fn the_claims_of_120_anchors_take_no_more_memory_than_they_are_charged() {
     let snapshot_mib = protocol::encoded_len(&directory.state) >> 20;
     println!("a snapshot of {snapshot_mib} MiB in {:?}", granted.elapsed());
     assert!(bytes <= BYTES_PER_CLAIM);
+}
+
+#[test]
+fn a_cell_takes_changes_of_the_keys_only_if_it_has_all_that_came_before_them() {
+    let key = |name| Grant::new(name, Kind::ApiKey, KeyLimits::default(), name);
+    let mut cell = Cluster::cell();
+    let mut copy = |name, revisions| {
+        let changes = Export::of([key(name)]).into();
+        let update = CellUpdate::CopyChanges(Layout::default(), changes, revisions);
+        cell.apply(Command::UpdateCell(GENERATION, update));
+        let revision = cell.state.enrolment().unwrap().status().export;
+        (cell.state.settings().grants().knows(name), revision)
+    };
+    assert_eq!(copy("first", 0..1), (true, 1));
+    assert_eq!(copy("third", 2..3), (false, 1));
+    assert_eq!(copy("second", 1..2), (true, 2));
+    assert_eq!(copy("first", 0..1), (true, 2));
 }

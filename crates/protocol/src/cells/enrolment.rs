@@ -1,6 +1,7 @@
 //! What the directory and a cell say to each other. Each request can be repeated without harm.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use model::Fingerprint;
@@ -105,6 +106,9 @@ pub enum CellUpdate {
     KeepClaims(Vec<ClaimCopy>, Duration),
     /// Notes whether the cell is drained only because another model has its model's name.
     NoteWithheld(bool),
+    /// A `Copy` with only the changes between two [revisions](Export::revision) of the keys and the page. A cell
+    /// ignores it if it has not reached the first.
+    CopyChanges(Layout, Box<Export>, Range<u64>),
 }
 
 impl CellRequest {
@@ -117,6 +121,7 @@ impl CellRequest {
             | Self::Peers(_)
             | Self::Leases(_) => 14,
             Self::Commit(update) if update.first_ledger_version() <= 20 => 14,
+            Self::Commit(update) if update.first_ledger_version() > 21 => 16,
             _ => 15,
         }
     }
@@ -135,6 +140,7 @@ impl CellUpdate {
             | Self::PermitModel(..)
             | Self::NoteWithheld(_)
             | Self::KeepClaims(..) => 21,
+            Self::CopyChanges(..) => 22,
         }
     }
 }

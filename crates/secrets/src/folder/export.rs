@@ -8,32 +8,12 @@ use std::path::Path;
 
 use link::Identity;
 use protocol::keys::{KeyAction, check_name};
-use serde::{Deserialize, Serialize};
 
+use super::key_file::Stored;
 use super::{
     ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
 };
 use crate::{Error, Export, Grant, KeyLimits, Kind, Role, durable, is_later};
-
-#[derive(Default, Serialize, Deserialize)]
-struct Stored {
-    /// A founding has read it, so an edit could come too late to be imported.
-    is_closed: bool,
-    export: Export,
-    /// It comes from a backup, and no ledger has replaced it yet.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_restored: bool,
-}
-
-impl Stored {
-    fn of(export: Export) -> Self {
-        Self { export, ..Self::default() }
-    }
-
-    fn text(&self) -> String {
-        serde_json::to_string(self).expect("it is plain data") + "\n"
-    }
-}
 
 impl Folder {
     /// The export as an anchor or a command last wrote it.
@@ -114,21 +94,15 @@ impl Folder {
     /// folder has a change of that ledger which `export` lacks.
     pub fn set_export(&self, export: Export) -> Result<(), Error> {
         let _turn = self.lock()?;
-        let present = self.export().unwrap_or_default();
-        if is_news(&export, &present) {
-            self.store(EXPORT, &Stored { is_closed: true, ..Stored::of(export) })?;
-        }
-        Ok(())
+        self.update_key_file(EXPORT, export, is_news)
     }
 
     /// Does the same for a gateway, in a file of its own. A change that the gateway had `before`, and has
     /// given up after a rollback, does not count. The caller holds the lock.
     pub(super) fn set_gateway_export(&self, before: &Export, export: Export) -> Result<(), Error> {
-        let present = self.gateway_export();
-        if is_news(&export, &present) || before.covers(&present) && export != present {
-            self.store(GATEWAY_EXPORT, &Stored { is_closed: true, ..Stored::of(export) })?;
-        }
-        Ok(())
+        self.update_key_file(GATEWAY_EXPORT, export, |export, present| {
+            is_news(export, present) || before.covers(present) && export != present
+        })
     }
 
     /// Forgets the cluster that has used this folder, and keeps `export` for a new founding to import.
@@ -218,15 +192,19 @@ impl Folder {
 
     /// Empty if the file is missing or damaged, since the gateway will write it again.
     pub(super) fn gateway_export(&self) -> Export {
-        let stored = self.read(GATEWAY_EXPORT).and_then(|text| self.parse(GATEWAY_EXPORT, &text));
-        stored.unwrap_or_default().export
+        self.stored_in(GATEWAY_EXPORT).unwrap_or_default().export
+    }
+
+    /// What either file of keys holds.
+    pub(super) fn stored_in(&self, name: &str) -> Result<Stored, Error> {
+        if name == EXPORT { self.stored() } else { self.parse(name, &self.read(name)?) }
     }
 
     fn parse(&self, name: &str, text: &str) -> Result<Stored, Error> {
-        serde_json::from_str(text).map_err(|reason| self.damaged(name, reason))
+        Stored::parse(text).map_err(|reason| self.damaged(name, reason))
     }
 
-    fn store(&self, name: &str, stored: &Stored) -> Result<(), Error> {
+    pub(super) fn store(&self, name: &str, stored: &Stored) -> Result<(), Error> {
         self.write(name, &stored.text())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use link::{Link, Links, Purpose};
+use link::{Link, Links};
 use protocol::export::{Reply, Request};
 use protocol::history::History;
 use protocol::holdings::{Holdings, Withdrawals};
@@ -12,23 +12,8 @@ use protocol::{Address, CellId, StreamId};
 
 use super::{Connection, NoAnswer, ask_each};
 
-/// The link version from which an anchor understands these requests.
-const FIRST_VERSION: u8 = 15;
 /// Few enough that a slow disk commits them before the request times out.
 const RECORDS_PER_REQUEST: usize = 1000;
-
-/// `None` if the anchor runs an earlier release.
-pub(super) async fn open(links: &Links, address: &Address) -> Result<Option<Connection>, NoAnswer> {
-    let link = links.dial(address, Purpose::Keys).await;
-    let link = link.map_err(|it| NoAnswer { address: address.clone(), reason: it.to_string() })?;
-    let ends = (link.version() >= FIRST_VERSION).then(|| link.split());
-    Ok(ends.map(|(requests, replies)| Connection { address: address.clone(), requests, replies }))
-}
-
-async fn require(links: &Links, address: &Address) -> Result<Connection, NoAnswer> {
-    let reason = "it runs an earlier release; upgrade it first".into();
-    open(links, address).await?.ok_or(NoAnswer { address: address.clone(), reason })
-}
 
 /// Returns the cells that may lack a revocation which a directory has committed.
 async fn commit(connection: &mut Connection, request: Request) -> Result<Vec<CellId>, NoAnswer> {
@@ -42,7 +27,7 @@ async fn commit(connection: &mut Connection, request: Request) -> Result<Vec<Cel
 
 /// All that the log of the anchor at `address` holds.
 pub async fn read_holdings(links: &Links, address: &Address) -> Result<Holdings, NoAnswer> {
-    let mut connection = require(links, address).await?;
+    let mut connection = Connection::open(links, address).await?;
     let holdings = |reply| if let Reply::Holdings(it) = reply { Some(it) } else { None };
     let mut all = Holdings { next: Some(StreamId(0)), ..Holdings::default() };
     while let Some(first) = all.next {
@@ -63,14 +48,11 @@ pub async fn read_gateways(links: &Links, anchors: &[Address]) -> Grants {
 }
 
 /// Passes each list of revocations that the gateway on `link` reports to `note`, until the link ends. A gateway that
-/// is sent a history and no keys, and no status, reports all that it knows. One of release 0.2 cannot.
+/// is sent a history and no keys, and no status, reports all that it knows.
 pub async fn hear_gateway(link: Link, mut note: impl FnMut(Vec<Grant>)) {
-    let can_report = link.version() >= FIRST_VERSION;
     let (mut news, mut requests) = link.split();
-    if can_report {
-        for message in [ToGateway::History(History::default()), ToGateway::Grants(Vec::new())] {
-            _ = news.send(&message).await;
-        }
+    for message in [ToGateway::History(History::default()), ToGateway::Grants(Vec::new())] {
+        _ = news.send(&message).await;
     }
     while let Ok(request) = requests.recv().await {
         if let FromGateway::Revocations(revoked) = request {
@@ -89,7 +71,7 @@ pub async fn repeat(
     if *withdrawals == Withdrawals::default() {
         return Ok(Vec::new());
     }
-    let mut connection = require(links, address).await?;
+    let mut connection = Connection::open(links, address).await?;
     let mut keys = withdrawals.clone();
     let (chats, erased) = (take(&mut keys.private_chats), take(&mut keys.erased));
     let behind = commit(&mut connection, Request::Repeat(keys.into())).await?;
@@ -119,9 +101,8 @@ pub async fn repeat_and_accept_loss(
     accept_loss(links, address).await.map(|()| behind)
 }
 
-/// Has that ledger record that the operator accepts the loss of whatever it lacks. Beside an anchor of an
-/// earlier release there is nothing to record, since gateways then know of no history.
+/// Has that ledger record that the operator accepts the loss of whatever it lacks.
 pub async fn accept_loss(links: &Links, address: &Address) -> Result<(), NoAnswer> {
-    let Some(mut connection) = open(links, address).await? else { return Ok(()) };
+    let mut connection = Connection::open(links, address).await?;
     commit(&mut connection, Request::AcceptLoss).await.map(drop)
 }

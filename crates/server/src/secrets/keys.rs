@@ -9,7 +9,7 @@ use link::Links;
 use protocol::cells::Layout;
 use protocol::keys::{KeyAction, KeyRefusal, check_name};
 use protocol::{Address, Privacy};
-use secrets::remote::Reading;
+use secrets::remote::{Extent, Reading};
 use secrets::{Export, Folder, Grant, KeyLimits, Kind};
 use tokio::time::{Instant, sleep};
 
@@ -67,7 +67,7 @@ impl Keys {
         }
         let deadline = Instant::now() + LONGEST_SILENCE;
         let advice = "nothing was changed, since only the ledger can change keys";
-        let mut reading = self.read_ledger(deadline).await.context(advice)?;
+        let mut reading = self.read_ledger(deadline, Extent::LedgerId).await.context(advice)?;
         let mut request = reading.request_for(action);
         let doubt = "the change was not confirmed, and may yet be made; when the cluster serves, \
             `draftmesh secrets list` shows whether it was";
@@ -76,14 +76,14 @@ impl Keys {
                 // The cluster has just become a cell.
                 Ok(Err(KeyRefusal::AskDirectory)) if Instant::now() < deadline => {
                     sleep(BETWEEN_ATTEMPTS).await;
-                    reading = self.read_ledger(deadline).await.context(advice)?;
+                    reading = self.read_ledger(deadline, Extent::LedgerId).await.context(advice)?;
                     request = reading.request_for(request.action);
                     continue;
                 }
                 // The directory gives this answer only once every cell has the earlier revocation.
                 Ok(Err(KeyRefusal::NoSuchName))
                     if self.folder.layout().is_some()
-                        && is_repeat(&request.action, &reading.export) =>
+                        && is_repeat(&request.action, &self.latest().await?.0) =>
                 {
                     return Ok(Place::Ledger);
                 }
@@ -91,7 +91,7 @@ impl Keys {
                 Err(silence) if Instant::now() > deadline => return Err(silence).context(doubt),
                 Err(_) => sleep(BETWEEN_ATTEMPTS).await,
             }
-            reading = self.read_ledger(deadline).await.context(doubt)?;
+            reading = self.read_ledger(deadline, Extent::LedgerId).await.context(doubt)?;
         }
     }
 
@@ -100,31 +100,31 @@ impl Keys {
         if self.anchors.is_empty() && !self.folder.is_founded()? {
             return Ok((self.folder.export()?, None));
         }
-        match self.read_ledger(Instant::now() + LONGEST_SILENCE).await {
+        match self.read_ledger(Instant::now() + LONGEST_SILENCE, Extent::AllKeys).await {
             Ok(reading) => Ok((reading.export, None)),
             Err(error) => Ok((self.folder.export_with_all_revocations()?, Some(error))),
         }
     }
 
-    async fn read_ledger(&self, deadline: Instant) -> Result<Reading> {
+    async fn read_ledger(&self, deadline: Instant, extent: Extent) -> Result<Reading> {
         let links = links(&self.path).context("run this on a server that has an anchor")?;
-        let reading = patiently(deadline, async || self.try_to_read(&links).await);
+        let reading = patiently(deadline, async || self.try_to_read(&links, extent).await);
         reading.await.context("the ledger cannot be reached")
     }
 
     /// This reads the folder afresh, since an anchor that is just starting has yet to list itself there.
-    async fn try_to_read(&self, links: &Links) -> Result<Reading> {
+    async fn try_to_read(&self, links: &Links, extent: Extent) -> Result<Reading> {
         let anchors = known_anchors(&self.anchors, &self.path)?;
         let known = self.folder.membership().filter(|_| self.folder.anchors().len() > 1);
         let layout = layout_held_by(links, &self.anchors).await.or(self.folder.layout());
         let Some(Layout { directory, directory_nodes, next_cell, .. }) = layout else {
-            return Ok(Reading::of_first(links, &anchors, known.as_ref()).await?);
+            return Ok(Reading::open(links, &anchors, known.as_ref(), extent).await?);
         };
         // A directory that knows of no cell would confirm a revocation that no cell hears of.
         let is_new = "the directory has yet to be given a cell; finish `draftmesh cells init` or `cells add`";
         ensure!(next_cell.0 > 0 && !directory_nodes.is_empty(), is_new);
         let known = known.filter(|known| known.ledger.cluster == directory.cluster);
-        let reading = Reading::of_first(links, &directory_nodes, known.as_ref()).await;
+        let reading = Reading::open(links, &directory_nodes, known.as_ref(), extent).await;
         let reading = reading.context("the directory has the keys")?;
         ensure!(reading.export.ledger.is_some_and(|it| it.cluster == directory.cluster), is_new);
         Ok(reading)

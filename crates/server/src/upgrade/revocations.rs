@@ -72,7 +72,11 @@ impl OldKeys {
         let mut in_ledger = None;
         let after = loop {
             match news.recv().await? {
-                ToGateway::Grants(grants) => in_ledger = Some(Grants::from(grants)),
+                ToGateway::Grants(grants)
+                | ToGateway::SomeGrants(grants)
+                | ToGateway::ChangedGrants(grants) => {
+                    in_ledger.get_or_insert_with(Grants::default).merge(grants);
+                }
                 ToGateway::CaughtUp { outcome, .. } => break outcome?,
                 _ => {}
             }
