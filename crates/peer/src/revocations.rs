@@ -1,6 +1,7 @@
 //! Keeps what a peer has learned of revoked certificates, so that a restart does not undo it.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
@@ -9,6 +10,13 @@ use link::{Io, Listener, Network, ToAnchors};
 use protocol::Address;
 
 use crate::small_files;
+
+/// TLS to the anchors that `join_token` vouches for, or `None` if the token is damaged.
+pub(crate) fn anchors_of(join_token: &str, network: Arc<dyn Network>) -> Option<ToAnchors> {
+    let anchors = ToAnchors::new(network, secrets::authority_in(join_token)?).ok()?;
+    anchors.revoke_before(secrets::oldest_valid_in(join_token));
+    Some(anchors)
+}
 
 /// A network that refuses every certificate which this terminal has ever known to be revoked.
 pub(crate) struct KeptRevocations {
@@ -58,8 +66,6 @@ impl Network for KeptRevocations {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use link::{Generation, Tcp};
     use secrets::{Folder, Kind, Role};
 
@@ -75,6 +81,22 @@ mod tests {
             }
         });
         address.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_wiped_terminal_refuses_the_certificates_that_were_revoked_before_its_token_was_made()
+    {
+        let root = tempfile::tempdir().unwrap();
+        let secrets = Folder::at(root.path());
+        let (authority, thief) = (secrets.create(&[]).unwrap(), anchor(&secrets).await);
+        let revoking = Generation { number: 1, oldest_valid: 1 };
+        secrets.install(&authority.issue(revoking).unwrap()).unwrap();
+        let token = secrets.new_secret(Kind::JoinToken).unwrap();
+        let reaches = async |address| {
+            anchors_of(&token, Arc::new(Tcp)).unwrap().connect(&address).await.is_ok()
+        };
+        assert!(!reaches(thief).await);
+        assert!(reaches(anchor(&secrets).await).await);
     }
 
     #[tokio::test]

@@ -12,7 +12,7 @@ use stand_in::Weights;
 
 use cli::{models, scraping};
 
-use crate::revocations::KeptRevocations;
+use crate::revocations::{KeptRevocations, anchors_of};
 
 const DAMAGED: &str = "the join token is damaged; copy the whole of it, some 500 characters";
 
@@ -55,7 +55,7 @@ impl JoinFlags {
 
     /// `network`, with TLS to the anchors of the join token's cluster and to no one else.
     pub fn secure(&self, network: Arc<dyn Network>) -> anyhow::Result<Arc<dyn Network>> {
-        Ok(Arc::new(ToAnchors::new(network, self.authority()?).ok().context(DAMAGED)?))
+        Ok(Arc::new(self.anchors_over(network)?))
     }
 
     /// The same, and what it learns of revoked certificates is kept in `cache`.
@@ -64,9 +64,11 @@ impl JoinFlags {
         network: Arc<dyn Network>,
         cache: &Path,
     ) -> anyhow::Result<Arc<dyn Network>> {
-        let authority = self.authority()?;
-        let anchors = ToAnchors::new(network, authority.clone()).ok().context(DAMAGED)?;
-        Ok(Arc::new(KeptRevocations::new(anchors, &authority, cache)))
+        Ok(Arc::new(KeptRevocations::new(self.anchors_over(network)?, &self.authority()?, cache)))
+    }
+
+    fn anchors_over(&self, network: Arc<dyn Network>) -> anyhow::Result<ToAnchors> {
+        anchors_of(&self.token()?, network).context(DAMAGED)
     }
 
     fn authority(&self) -> anyhow::Result<Vec<u8>> {

@@ -102,6 +102,9 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
         flags.install(&authority, revoking, &recipients).await?;
         sleep(TIME_TO_NOTICE).await;
         println!("Every earlier certificate is revoked.");
+        println!(
+            "A terminal that is wiped forgets this. Put a new join token in its image, and revoke the old token."
+        );
         for cluster in recipients::by_cluster(&recipients) {
             recipients::note_revocation(&links(&flags.dir)?, cluster).await;
         }
