@@ -12,9 +12,18 @@ The change was undone, since a wait loses nothing.
 
 Taking two votes at once was not built, since it would leave two voters, and would need a double promotion to undo.
 
-## What is still open
-The restarted voter waits until the dead one returns, or a recovery is forced. A cluster with a witness does not wait.
+## Fix
+Such voters are locked again, but under a stricter rule than a witness's. The lock names the dead voter, and a restarted voter may go on without only that one.
+It does so only if every other voter is *sound*: it has rejoined, has reached its floor, and has seen any commit that it needed. So the rule checks what a witness's cluster only assumes, that one disk at a time is old.
+
+The first version let any one voter be left out, if the rest were sound. The model found a loss in 13 steps: the second old disk left out the first, and so did not learn that it was in doubt. Naming the dead voter closed that.
+Six voters can have two that are dead. The lock then names both, and one that it names must itself hear from all. The model has only four replicas, so that case rests on the same argument.
+
+Release 0.3 would apply the witness's rule to any lock. So with no witness the voters are locked only once the ledger has this release's version.
+
+## Cost
+If two voters restart together beside the dead one, they still wait for it, as in bug 601. A change of the voters in such a cluster takes one more commit, to unlock them.
 
 ## Test
-`a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down` is expected to fail. With a witness, the search of every layout requires that no dead voter is awaited.
-`a_voter_that_restarted_while_a_site_and_a_voter_were_down_serves_once_they_return` shows that the wait ends, with nothing lost, when the dead return.
+`a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down`. The search of every layout again requires that no dead voter is awaited, with or without a witness.
+`two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down`, `two_old_disks_wait_for_a_dead_voter_that_one_would_not_wait_for` and the model `it_loses_nothing_if_the_lock_names_that_one_and_the_rest_are_sound` check that bug 1083 stays fixed.

@@ -1,18 +1,17 @@
 //! This anchor's copy of the state, shared between the replica that writes it and those who read.
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use model::Fingerprint;
+use protocol::AnchorId;
 use protocol::cells::Layout;
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
-use protocol::{AnchorId, CallerId};
 use serde::Deserializer;
 use tokio::sync::{Notify, watch};
 
@@ -28,6 +27,7 @@ pub(crate) type Replica = replication::Replica<Applier>;
 pub(crate) struct Local {
     pub anchor: AnchorId,
     pub model: LoadedModel,
+    pub model_record: Option<crate::ModelRecord>,
     /// The reason, once the ledger has refused this anchor for having another model.
     pub other_model: watch::Sender<Option<ModelRefusal>>,
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
@@ -48,8 +48,6 @@ pub(crate) struct Local {
     pub exported: watch::Sender<Option<u64>>,
     /// See [`Ledger::note_revocations`](crate::Ledger::note_revocations).
     pub reported_revocations: watch::Sender<Vec<Weak<Vec<Grant>>>>,
-    /// The keys whose revocations an operator has declined here before the history could record that.
-    pub declined_revocations: watch::Sender<BTreeSet<CallerId>>,
     /// What the secrets folder keeps from peers, until the ledger has taken that over.
     pub saved_access: watch::Sender<protocol::SavedAccess>,
     /// Whether this process has taken in a directory's record of what peers may have.
@@ -84,6 +82,7 @@ impl Local {
                 tried: settings.tried_models.clone(),
                 is_fallback: settings.gave_up_new_model,
             },
+            model_record: settings.model_record.clone(),
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
             has_slow_commits: AtomicBool::new(false),
@@ -97,7 +96,6 @@ impl Local {
             layout: watch::Sender::default(),
             exported: watch::Sender::default(),
             reported_revocations: watch::Sender::default(),
-            declined_revocations: watch::Sender::default(),
             has_heard_of_access: AtomicBool::new(false),
             saved_access: watch::Sender::new(settings.saved_access),
             revision,
@@ -234,7 +232,9 @@ impl replication::Machine for Applier {
     }
 
     fn has_own_model(&self) -> bool {
-        self.0.state().settings().target().model == Some(self.0.model.fingerprint)
+        let state = self.0.state();
+        let target = state.settings().target();
+        target.model == Some(self.0.model_id(target))
     }
 
     fn history(&self) -> Option<protocol::history::History> {
@@ -293,6 +293,10 @@ impl replication::Machine for Replay {
 
     fn set_version(&mut self, version: u32) {
         self.0.set_version(version);
+    }
+
+    fn history(&self) -> Option<protocol::history::History> {
+        Some(self.0.history().clone())
     }
 
     fn snapshot(&self) -> State {

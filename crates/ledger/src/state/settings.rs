@@ -1,6 +1,7 @@
 //! What operators and callers have chosen: the keys, the chat page, the private chats and the model.
 
 mod changes;
+mod recorded;
 mod target;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use protocol::{AccountId, ChatId, ChatTurn, Privacy};
 use serde::{Deserialize, Serialize};
 
 use self::changes::ChangeHistory;
+pub use self::recorded::ModelRecord;
 pub(crate) use self::target::Target;
 use super::checksums::Checksummed;
 use super::expiring::{Entry, Expiring};
@@ -138,7 +140,7 @@ impl Settings {
     }
 
     pub(super) fn import(&mut self, Export { keys, page, .. }: Export) {
-        Arc::make_mut(&mut self.grants).merge(Vec::from(keys));
+        Arc::make_mut(&mut self.grants).absorb(&keys);
         if page.revision > self.page.verified().revision {
             self.page = Arc::new(Checked::new(page));
         }

@@ -14,7 +14,7 @@ use crate::founding::meeting::{successor, unsettled_sources};
 use crate::founding::plan::founders;
 use crate::founding::precedence::Rivalry;
 use crate::membership::lost_disks::LostDisks;
-use crate::membership::policy::{Member, is_locked};
+use crate::membership::policy::{Member, any_quorum_resumes};
 use crate::membership::rollbacks::{Writes, have_parted};
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
@@ -45,7 +45,9 @@ pub(super) struct Survey<'a> {
     best: LogSummary,
     /// The replicas whose last answer had a log that is a rival of `best`.
     rivals: BTreeSet<AnchorId>,
-    /// Whether a replica that answered the latest round serves the ledger of `best`.
+    /// The answers to the latest round of those that serve any ledger of this cluster.
+    serving: Vec<Report>,
+    /// Whether one of them serves the ledger of `best`.
     is_served: bool,
     /// What that round showed of the writes on this disk.
     pub(super) writes: Writes,
@@ -70,6 +72,7 @@ impl<'a> Survey<'a> {
             started: Instant::now(),
             best,
             rivals: BTreeSet::new(),
+            serving: Vec::new(),
             is_served: false,
             writes: Writes::default(),
             unsettled: BTreeSet::new(),
@@ -87,6 +90,10 @@ impl<'a> Survey<'a> {
     /// The reports of the voters that answered the latest round.
     pub(super) fn reports(&self) -> impl Iterator<Item = &Report> {
         self.reports.values()
+    }
+
+    pub(super) fn serving(&self) -> impl Iterator<Item = &Report> {
+        self.serving.iter()
     }
 
     /// The replicas that must be heard from, as the newest log lists them.
@@ -229,8 +236,8 @@ impl<'a> Survey<'a> {
             node.log.set_lead(grown.address().clone());
         }
         node.metrics.rivals.set(self.rivals.len() as i64);
-        self.is_served =
-            answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
+        self.serving = answers.iter().copied().filter(|it| it.serving).cloned().collect();
+        self.is_served = self.serving.iter().any(|it| it.summary.ledger() == self.best.ledger());
         self.writes = Writes::of(&own, answers);
         node.served_elsewhere.send_replace(self.is_served);
         node.log.change_rivalry(|rivalry| {
@@ -346,9 +353,17 @@ impl<'a> Survey<'a> {
             lost_disks.reports.iter().filter_map(|it| it.last_membership.as_ref());
         let is_replaced =
             memberships.any(|it| self.best.ledger().is_some_and(|own| it.replaces(own)));
-        is_locked(self.best.members.membership())
+        (any_quorum_resumes(self.best.members.membership()) || self.lacks_only_the_dead())
             && lost_disks.empty_voters() <= 1
             && (self.is_served || !is_replaced)
+    }
+
+    /// Whether the voters were locked without those that are missing, but not without this one, and the rest are sound.
+    fn lacks_only_the_dead(&self) -> bool {
+        let is_excused = |id| self.best.members.get_node(&id).is_some_and(|it| it.locked);
+        !is_excused(self.node.settings.id)
+            && self.missing().into_iter().all(is_excused)
+            && self.reports().all(Report::is_sound)
     }
 
     /// The reason why this replica is refused, if a majority agrees on one. Requiring a majority
@@ -411,7 +426,9 @@ impl<'a> Survey<'a> {
     /// The floor of an [`Admission`], had only a quorum answered, and those with the longest logs been
     /// silent. `None` if such a quorum would not have been enough.
     pub(super) fn floor_of_a_quorum(&self) -> Option<LogId> {
-        self.admission().filter(|_| self.is_voter() && self.is_quorum_enough())?;
+        let may_leave_out_any = any_quorum_resumes(self.best.members.membership());
+        self.admission()
+            .filter(|_| self.is_voter() && may_leave_out_any && self.is_quorum_enough())?;
         let logs = self.logs().filter(|it| !self.best.is_rival_of(it));
         let last = |log: &LogSummary| log.last.filter(|_| log.ledger() == self.best.ledger());
         let mut lasts = Vec::from_iter(logs.map(last));
