@@ -208,6 +208,16 @@ impl FromGateway {
         Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }
     }
 
+    /// The nearest message that a link of this version can carry.
+    pub fn for_link_version(mut self, version: u8) -> Self {
+        if let Self::Act { action, .. } = &mut self
+            && version < 16
+        {
+            *action = action.for_previous_release();
+        }
+        self
+    }
+
     /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.
     pub fn without_twin(self) -> (Self, Option<StreamId>) {
         match self {

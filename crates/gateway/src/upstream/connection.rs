@@ -199,6 +199,7 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
+    let link_version = link.version();
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -251,6 +252,7 @@ async fn pump(
             {
                 continue;
             }
+            let message = message.for_link_version(link_version);
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process
