@@ -27,9 +27,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             Some(answer) = next_result::<Option<ToGateway>>(&mut answers) => {
                 // An answer never overtakes a change that was applied before it was made.
                 messages.extend(std::iter::from_fn(|| announcements.next_change()));
-                if let Some(ToGateway::Report { report, .. }) = &answer
-                    && version >= Supplement::FIRST_LINK_VERSION
-                {
+                if let Some(ToGateway::Report { report, .. }) = &answer {
                     messages.push(ToGateway::Supplement(Supplement::of(report)));
                 }
                 messages.extend(answer);
@@ -37,7 +35,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             request = requests.recv(), if answers.len() < MAX_UNANSWERED => match request {
                 Ok(FromGateway::Revocations(revoked)) => announcements.note_revocations(revoked),
                 Ok(request) => {
-                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request, version));
+                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request));
                 }
                 Err(_) => return,
             }
@@ -55,7 +53,6 @@ async fn answer(
     ledger: Ledger,
     directory: Directory,
     request: FromGateway,
-    link_version: u8,
 ) -> Option<ToGateway> {
     // Until it has read every cell, a recovered directory may lack a key or its revocation.
     let is_partial = || !ledger.is_directory_whole();
@@ -101,10 +98,7 @@ async fn answer(
         }
         FromGateway::ChangePage { request_id, change } => {
             let outcome = match ledger.change_page(change).await {
-                Ok(Ok(())) => match directory.confirm_page().await {
-                    Err(_) if link_version < 15 => Err(Refusal::Unavailable),
-                    outcome => Ok(outcome),
-                },
+                Ok(Ok(())) => Ok(directory.confirm_page().await),
                 outcome => outcome,
             };
             ToGateway::PageChanged { request_id, outcome }

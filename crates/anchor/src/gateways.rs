@@ -102,7 +102,6 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         say_working: Instant::now(),
         answers: JoinSet::new(),
         reports: JoinSet::new(),
-        link_version: version,
         process: None,
     };
     let Err(reason) = connection.run(receiver).await;
@@ -126,7 +125,6 @@ struct Connection {
     say_working: Instant,
     answers: JoinSet<ToGateway>,
     reports: JoinSet<Option<(u64, Report)>>,
-    link_version: u8,
     /// The gateway's process is named in the reports for as long as this is kept.
     process: Option<Arc<u64>>,
 }
@@ -167,9 +165,7 @@ impl Connection {
                 }
                 Some(report) = next_result(&mut self.reports) => {
                     if let Some((request_id, report)) = report {
-                        if self.link_version >= Supplement::FIRST_LINK_VERSION {
-                            self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
-                        }
+                        self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
                         self.send(ToGateway::Report { request_id, report: report.into() }).await?;
                     }
                 }
@@ -359,12 +355,7 @@ impl Connection {
         self.send(ToGateway::Deliveries(deliveries.collect())).await
     }
 
-    async fn send(&mut self, mut message: ToGateway) -> Result<(), CloseReason> {
-        if self.link_version < protocol::StreamPrivacy::LINK_VERSION {
-            for opened in message.streams_mut() {
-                opened.privacy = opened.privacy.of_chat().into();
-            }
-        }
+    async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
         // Every gateway of a service has a link to this anchor.
         if matches!(message, ToGateway::Layout(_)) {
             self.sender.pad_seldom();

@@ -28,7 +28,7 @@ pub enum Privacy {
 }
 
 /// The level at which a stream was admitted. The first three variants are encoded as those of [`Privacy`], which
-/// is all that ledger version 20 and link version 14 have.
+/// is all that ledger version 20 has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamPrivacy {
     /// Its chat is [`Privacy::Open`].
@@ -48,9 +48,6 @@ pub enum StreamPrivacy {
 }
 
 impl StreamPrivacy {
-    /// The first link version that has [`Self::Raised`].
-    pub const LINK_VERSION: u8 = 15;
-
     /// For a stream of a `chat`, in a `service` that gives every stream at least that level.
     pub fn new(chat: Privacy, service: Privacy) -> Self {
         if service > chat { Self::Raised { chat, service } } else { chat.into() }

@@ -44,7 +44,7 @@ pub struct Report {
     pub lost_keys: LostKeys,
 }
 
-/// The parts of a [`Report`] that a link can carry only from [`Self::FIRST_LINK_VERSION`] on.
+/// The parts of a [`Report`] that its encoding leaves out, and that are sent ahead of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Supplement {
     drains: u32,
@@ -54,9 +54,6 @@ pub struct Supplement {
 }
 
 impl Supplement {
-    /// The first link version that has it.
-    pub const FIRST_LINK_VERSION: u8 = 15;
-
     /// What encoding `report` would lose.
     pub fn of(report: &Report) -> Self {
         let processes = report.gateways.iter().map(|(_, gateway)| gateway.process).collect();

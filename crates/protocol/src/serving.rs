@@ -467,17 +467,6 @@ pub enum ToGateway {
     Declined(BTreeSet<CallerId>),
 }
 
-impl ToGateway {
-    /// The streams that it describes.
-    pub fn streams_mut(&mut self) -> &mut [Opened] {
-        match self {
-            Self::Opened { outcome: Ok(choices), .. } => choices,
-            Self::Answer { outcome: Ok(opened), .. } => std::slice::from_mut(opened),
-            _ => &mut [],
-        }
-    }
-}
-
 /// How an anchor is doing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
