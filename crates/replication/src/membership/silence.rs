@@ -22,15 +22,18 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
 use crate::membership::hearing::Heard;
-use crate::membership::policy::{Health, Member, is_locked};
+use crate::membership::policy::{Health, Member, any_quorum_resumes};
 use crate::node::Node;
-use crate::raft::{HEARTBEAT, LEASE};
+use crate::raft::{HEARTBEAT, LEASE, TICK};
 use crate::rpc::messages::{Reply, Request, Silence};
 use crate::{Settings, lock};
 
 /// A voter whose process is stopped, as by a debugger or by swapping, is taken for dead after this
 /// long.
 const LONGEST_STOP: Duration = Duration::from_secs(300);
+
+/// On fast disks, the leader begins to ask about a voter within this time of its end.
+const NOTICED_WITHIN: Duration = Duration::from_millis(400);
 
 /// How long a voter goes on calling another before it gives up.
 fn attempt_time(settings: &Settings) -> Duration {
@@ -103,9 +106,9 @@ fn was_heard_lately(node: &Node, id: AnchorId) -> bool {
     was_heard_within(node, id, node.settings.replace_after - attempt_time(&node.settings))
 }
 
-/// Whether this replica would wait for every other voter after a restart.
+/// Whether this replica might wait for every other voter after a restart.
 fn would_await_all(node: &Node) -> bool {
-    !node.settings.trust_disk && !is_locked(&node.members.borrow())
+    !node.settings.trust_disk && !any_quorum_resumes(&node.members.borrow())
 }
 
 /// Whether a voter's process may have ended, so that a restart of this replica would stop the service.
@@ -113,6 +116,15 @@ fn would_await_all(node: &Node) -> bool {
 fn may_have_ended(node: &Node, id: AnchorId) -> bool {
     let voters = node.members.borrow().voter_ids().count();
     would_await_all(node) && (3..5).contains(&voters) && node.connections.has_hung_up(id)
+}
+
+/// Returns once a voter whose process has ended has had its time to come back. That counts from its last call, so
+/// a slow election does not put off the demotion which makes the others' restarts safe.
+async fn time_to_restart(node: &Node, id: AnchorId) {
+    sleep(LEASE).await;
+    while node.callers.called_within(id, NOTICED_WITHIN + attempt_time(&node.settings)) {
+        sleep(TICK).await;
+    }
 }
 
 /// What this replica can say of a voter's silence. `None` if it hears that voter.
@@ -129,7 +141,13 @@ pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
         return None;
     }
     let port = links.is_listening(address, time);
-    let stays_silent = async { if answers(node, id, &member).await { Err(()) } else { Ok(()) } };
+    let stays_silent = async {
+        tokio::select! {
+            biased;
+            answers = answers(node, id, &member) => if answers { Err(()) } else { Ok(()) },
+            () = time_to_restart(node, id), if did_refuse => Ok(()),
+        }
+    };
     let ((), is_listening) = try_join(stays_silent, port.map(Ok)).await.ok()?;
     let has_ended = did_refuse && refuses().await && !node.callers.called_within(id, time);
     let time = lock(&node.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
