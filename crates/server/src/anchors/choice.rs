@@ -125,7 +125,7 @@ async fn list_differences(
     for side in &choice.given_up {
         if side.ledger == choice.kept {
             let holders = names(&side.anchors);
-            println!("It was rolled back, and the later copy on {holders} would be deleted.");
+            println!("The copy on {holders} may have writes that it lacks, and would be deleted.");
         } else {
             println!("{}", describe(side));
         }
