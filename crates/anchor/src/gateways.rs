@@ -104,6 +104,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         reports: JoinSet::new(),
         link_version: version,
         process: None,
+        details: None,
     };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
@@ -129,6 +130,8 @@ struct Connection {
     link_version: u8,
     /// The gateway's process is named in the reports for as long as this is kept.
     process: Option<Arc<u64>>,
+    /// These belong to the chat in the gateway's next message.
+    details: Option<model::ChatDetails>,
 }
 
 impl Connection {
@@ -190,8 +193,12 @@ impl Connection {
     }
 
     async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
-        let (message, twin) = message.without_twin();
+        let (mut message, twin) = message.without_twin();
+        if let Some((details, (_, chat))) = self.details.take().zip(message.chat_mut()) {
+            chat.add_details(details);
+        }
         match message {
+            FromGateway::Details(details) => self.details = Some(details),
             FromGateway::OpenKeyed { .. } => unreachable!("it has just become an `Open`"),
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }

@@ -173,7 +173,8 @@ impl Anchor {
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
             model_record: Some(models.record.clone()),
-            vocabulary: model.tokenizer().fingerprint(),
+            vocabulary: model.tokenizer().text_fingerprint(),
+            drafters_vocabulary: Some(model.tokenizer().fingerprint()),
             token_table: TokenTable::of(&*model.tokenizer()),
             block_tokens,
             cache_tokens,

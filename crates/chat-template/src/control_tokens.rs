@@ -19,7 +19,7 @@ use crate::Error;
 const START: char = '\u{fdd0}';
 const END: char = '\u{fdd1}';
 /// Planes in which Unicode has no characters. No request is long enough to hold them all.
-const SPARE: Range<char> = '\u{40000}'..'\u{e0000}';
+pub(crate) const SPARE: Range<char> = '\u{40000}'..'\u{e0000}';
 const ROLES: [&str; 4] = ["system", "user", "assistant", "tool"];
 
 /// How a vocabulary spells the tokens that only a template may write.
@@ -31,12 +31,15 @@ pub struct ControlTokens {
     pub named_in_samples: Vec<(String, String)>,
     /// Every control token. No spelling is empty.
     pub all: Vec<(Token, String)>,
+    /// The spellings of the added tokens that are not control tokens.
+    pub added: Vec<String>,
 }
 
 /// A part of a rendered prompt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Piece {
-    /// Text to be tokenized, in which nothing is a control token.
+    /// Text to be tokenized, in which nothing is a control token. Texts that follow one another are
+    /// tokenized as one, except that no [marker](crate::ChatTemplate::is_marker) may span two.
     Text(String),
     /// A control token that the template wrote, and its spelling.
     Control(Token, String),

@@ -1,17 +1,19 @@
 //! Renders a chat with a real model's Jinja template, and learns how that model spells tool calls.
 
 mod call_format;
+mod continuation;
 mod control_tokens;
 mod jinja;
 mod long_numbers;
+mod markers;
 mod python;
 mod variables;
 
 use std::sync::Once;
 
 use model::{
-    CallFormat, Message, PromptOptions, Reasoning, ReplyFormat, Role, THINK_CLOSE, THINK_OPEN,
-    Unservable, tools_as_text,
+    CallFormat, Message, PromptOptions, PromptVersion, Reasoning, ReplyFormat, Role, THINK_CLOSE,
+    THINK_OPEN, Unservable, tools_as_text,
 };
 use sandbox::Stopped;
 
@@ -20,6 +22,7 @@ use crate::control_tokens::Marks;
 pub use crate::control_tokens::{ControlTokens, Piece};
 pub use crate::jinja::Renderer;
 use crate::jinja::{Jinja, Program};
+use crate::markers::Markers;
 
 /// The longest real templates have about 20 kB.
 const MAX_SOURCE_BYTES: usize = 1 << 20;
@@ -55,6 +58,7 @@ impl From<Error> for Unservable {
 pub struct ChatTemplate {
     jinja: Jinja,
     marks: Marks,
+    markers: Markers,
     /// These two are as in [`ControlTokens`], but marked.
     named_tokens: Vec<(String, String)>,
     named_in_samples: Vec<(String, String)>,
@@ -100,6 +104,7 @@ impl ChatTemplate {
             named_tokens: controls.named.iter().map(mark).collect(),
             named_in_samples: controls.named_in_samples.iter().map(mark).collect(),
             marks,
+            markers: Markers::new(source, controls),
             call_format: Err(NoCallFormat::ToolsIgnored),
             needs_short_ids: false,
             thinks: source.contains(THINK_OPEN) || source.contains(THINK_CLOSE),
@@ -132,6 +137,32 @@ impl ChatTemplate {
 
     /// The chat as the model expects it, up to where the reply begins, and the format of that reply.
     pub fn render(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> Result<(Vec<Piece>, ReplyFormat), Error> {
+        if options.version < PromptVersion::V2 {
+            return self.render_as_given(messages, options);
+        }
+        let (mut guarded, gap) = self.markers.guard(messages, options)?;
+        if options.continues {
+            continuation::mark(&mut guarded);
+        }
+        let (mut prompt, mut format) = self.render_as_given(&guarded, options)?;
+        if options.continues {
+            continuation::cut(&mut prompt)?;
+            format.reasoning =
+                if self.thinks { continuation::reasoning(messages) } else { Reasoning::None };
+        }
+        Ok((markers::cut(prompt, gap), format))
+    }
+
+    /// Whether an added token is one that users and tools may not spell. See [`Piece::Text`].
+    pub fn is_marker(&self, spelling: &str) -> bool {
+        self.markers.is_token(spelling)
+    }
+
+    fn render_as_given(
         &self,
         messages: &[Message],
         options: &PromptOptions,
@@ -185,7 +216,7 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<Vec<Piece>, Error> {
-        let messages = tools_as_text(messages, options.tools);
+        let messages = tools_as_text(messages, options);
         let options = PromptOptions { tools: &[], ..*options };
         if let Some(prompt) = self.try_render(&messages, &options, true)? {
             return Ok(prompt);
@@ -237,7 +268,7 @@ impl ChatTemplate {
         };
         let has_replies = messages.iter().any(|message| message.role == Role::Assistant);
         match render(false) {
-            // Earlier reasoning is dropped from every chat, but some templates insist on the field.
+            // Some templates insist on reasoning in every reply.
             refusal @ Err(Error::Refused(_)) if has_replies && !options.is_sample() => {
                 match render(true) {
                     Err(Error::Refused(_) | Error::Broken(_)) => refusal,

@@ -1,6 +1,6 @@
 //! A chat as the variables that a template reads.
 
-use model::{Message, PromptOptions, Role, Tool, ToolCall};
+use model::{Message, PromptOptions, PromptVersion, Role, Tool, ToolCall};
 use serde_json::{Value, json};
 
 use crate::control_tokens::SpareMarks;
@@ -16,7 +16,7 @@ const MAX_ARGUMENT_VALUES: usize = 32 << 10;
 
 impl ChatTemplate {
     /// A rendering with the variables that `transformers` sets. Nothing in them can become a control
-    /// token. With `has_reasoning`, each turn of the assistant's has an empty `reasoning_content`.
+    /// token. With `has_reasoning`, each turn of the assistant's has a `reasoning_content`, if only an empty one.
     pub(crate) fn rendering(
         &self,
         messages: &[Message],
@@ -28,10 +28,10 @@ impl ChatTemplate {
         let mut numbers = LongNumbers::new(messages, options.tools);
         let tools: Vec<_> = options.tools.iter().map(Tool::to_json).collect();
         let mut variables = json!({
-            "messages": messages.iter().map(|message| self.turn(message, &mut numbers)).collect::<Vec<_>>(),
+            "messages": messages.iter().map(|message| self.turn(message, options.version, &mut numbers)).collect::<Vec<_>>(),
             "tools": (!tools.is_empty()).then_some(tools),
             "documents": null,
-            "add_generation_prompt": add_generation_prompt,
+            "add_generation_prompt": add_generation_prompt && !options.continues,
         });
         if let Some(effort) = options.reasoning_effort {
             variables["reasoning_effort"] = effort.into();
@@ -42,7 +42,10 @@ impl ChatTemplate {
         for (index, message) in messages.iter().enumerate() {
             let turn = &mut variables["messages"][index];
             turn["role"] = marked(&self.marks.role(role(message.role))).into();
-            if has_reasoning && message.role == Role::Assistant {
+            if has_reasoning
+                && message.role == Role::Assistant
+                && turn.get("reasoning_content").is_none()
+            {
                 turn["reasoning_content"] = "".into();
             }
         }
@@ -62,7 +65,7 @@ impl ChatTemplate {
     }
 
     /// A message as templates expect it, with a call's arguments as an object.
-    fn turn(&self, message: &Message, numbers: &mut LongNumbers) -> Value {
+    fn turn(&self, message: &Message, version: PromptVersion, numbers: &mut LongNumbers) -> Value {
         let call = |ToolCall { id, name, arguments }: &ToolCall| {
             let arguments = numbers.parse(arguments).unwrap_or_else(|_| json!(arguments));
             let function = json!({"name": name, "arguments": arguments});
@@ -74,6 +77,15 @@ impl ChatTemplate {
         }
         if let Some(id) = &message.tool_call_id {
             turn["tool_call_id"] = self.call_id(id).into();
+        }
+        // Clients send reasoning under either name, and templates read either.
+        let Message { name, reasoning, .. } = message;
+        for (key, part) in
+            [("name", name), ("reasoning_content", reasoning), ("reasoning", reasoning)]
+        {
+            if let Some(part) = part.as_deref().filter(|_| version >= PromptVersion::V2) {
+                turn[key] = part.into();
+            }
         }
         turn
     }

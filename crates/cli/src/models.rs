@@ -42,6 +42,9 @@ pub struct Choice {
     /// The text of the chat template. If this is set, --chat-template is not read.
     #[arg(skip)]
     pub template_text: Option<String>,
+    /// Read a standard GGUF file's end tokens as release 0.3.0 did.
+    #[arg(skip)]
+    pub guesses_end_tokens: bool,
 }
 
 /// The formats to which a checkpoint can be converted.
@@ -170,6 +173,12 @@ impl Choice {
         Ok(reason.with_context(|| unusable(path))?.map(warning))
     }
 
+    /// Whether [`Self::guesses_end_tokens`] would make this another model.
+    pub fn has_lookalike_end_tokens(&self) -> bool {
+        let check = |path| CpuTarget::has_lookalike_end_tokens(path).unwrap_or(false);
+        self.model.as_deref().is_some_and(check)
+    }
+
     /// The text of the chat template that replaces the model's own, if there is one.
     pub fn read_template(&self) -> Result<Option<String>> {
         let read = |file: &PathBuf| {
@@ -194,7 +203,8 @@ impl Choice {
 
     fn settings(&self) -> Result<cpu::Settings> {
         let chat_template = self.read_template()?;
-        Ok(cpu::Settings { context_tokens: self.context_tokens, chat_template })
+        let Self { context_tokens, guesses_end_tokens, .. } = *self;
+        Ok(cpu::Settings { context_tokens, chat_template, guesses_end_tokens })
     }
 }
 

@@ -18,7 +18,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         );
     };
     let (text, context) = (std::fs::read_to_string(text)?, context.parse()?);
-    let settings = Settings { context_tokens: Some(context), chat_template: Some(String::new()) };
+    let settings = Settings {
+        context_tokens: Some(context),
+        chat_template: Some(String::new()),
+        ..Settings::default()
+    };
     let mut model = CpuTarget::load(file.as_ref(), &settings, Hardware::new(threads.parse()?))?;
     let tokenizer = model.tokenizer();
     let mut tokens = tokenizer.encode_text(text.strip_suffix('\n').unwrap_or(&text));

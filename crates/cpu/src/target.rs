@@ -28,13 +28,15 @@ const USUAL_CONTEXT_TOKENS: usize = 8192;
 /// id is made.
 const LEAST_CONTEXT_TOKENS: usize = 256;
 
-/// The settings of a target model: the length of its context, and its chat template.
+/// The settings of a target model.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     /// The most tokens of one stream. By default 8,192, or the model's own limit if that is lower.
     pub context_tokens: Option<usize>,
     /// A Jinja template to use instead of the file's own.
     pub chat_template: Option<String>,
+    /// See [`Vocabulary::read_for_target`].
+    pub guesses_end_tokens: bool,
 }
 
 /// A GGUF model whose logits depend on the text alone.
@@ -78,7 +80,7 @@ impl CpuTarget {
         if !allowed.contains(&context_tokens) {
             return Err(Error::Context(allowed));
         }
-        let vocabulary = Arc::new(Vocabulary::read(&file)?);
+        let vocabulary = Arc::new(Vocabulary::read_for_target(&file, settings.guesses_end_tokens)?);
         let template = settings.chat_template.as_deref();
         let tokenizer = Arc::new(ChatTokenizer::read(&file, vocabulary.clone(), template)?);
 
@@ -118,6 +120,11 @@ impl CpuTarget {
         let (vocabulary, replacement) =
             (Vocabulary::read(&file)?, settings.chat_template.as_deref());
         Ok(read_template(&file, &vocabulary, replacement)?.no_call_format())
+    }
+
+    /// Whether [`Settings::guesses_end_tokens`] makes any difference to this model. Loads no weights.
+    pub fn has_lookalike_end_tokens(path: &Path) -> Result<bool, Error> {
+        Ok(Vocabulary::read(&Gguf::open(path)?)?.has_lookalikes())
     }
 
     /// The memory that a cached token takes.

@@ -75,6 +75,8 @@ pub struct Settings {
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
     pub vocabulary: Fingerprint,
+    /// The fingerprint by which peers know that vocabulary, if it may differ.
+    pub drafters_vocabulary: Option<Fingerprint>,
     /// The bytes of that vocabulary's tokens. An anchor takes them from its model too.
     pub token_table: TokenTable,
     /// Where peers reach this anchor.
@@ -147,6 +149,7 @@ impl Settings {
             preferred_settings: RequestSettings::default().values(),
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
+            drafters_vocabulary: None,
             token_table: TokenTable::default(),
             peer_address: Address::new(),
             peer_access: PeerAccess::FULL,

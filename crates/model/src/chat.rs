@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, RequestSettings, Role,
-    Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
+    LastTurn, LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, RequestSettings,
+    Role, Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
 };
 
 /// A conversation and how to continue it, as the caller put it.
@@ -40,6 +40,9 @@ pub struct Chat {
     pub tools: Tools,
     /// See [`PromptOptions::reasoning_effort`].
     pub reasoning_effort: Option<String>,
+    /// Whether the reply continues the last message. It is one of the [`ChatDetails`](crate::ChatDetails).
+    #[serde(skip)]
+    pub last_turn: LastTurn,
     /// The date that the chat template may mention. It is set by whoever tokenizes the chat, and is
     /// never sent or stored. So a request that is repeated after midnight is still the same
     /// request, and gets the prompt that was recorded first.
@@ -84,6 +87,7 @@ impl Chat {
             json_schema: None,
             tools: Tools::default(),
             reasoning_effort: None,
+            last_turn: LastTurn::Closed,
             date: PromptDate::default(),
             must_be_quick: false,
             settings: RequestSettings::default(),
@@ -147,20 +151,7 @@ impl Chat {
             PromptForm::Templated if self.messages.is_empty() => {
                 return Err(Unservable::new("messages", "A chat needs at least one message."));
             }
-            PromptForm::Templated => {
-                let options = PromptOptions {
-                    tools: &self.tools.offered,
-                    must_call: self.tools.choice != ToolChoice::Auto,
-                    json: self.json_schema.is_some(),
-                    reasoning_effort: self.reasoning_effort.as_deref(),
-                    date: self.date,
-                    must_be_quick: self.must_be_quick,
-                    version: self.settings.prompt_version,
-                };
-                let (prompt, mut format) = tokenizer.encode_prompt(&self.messages, &options)?;
-                format.json |= options.must_call && format.calls.is_some();
-                return Ok((prompt, format));
-            }
+            PromptForm::Templated => return self.render(tokenizer),
             PromptForm::Text => {
                 let text = String::from_iter(self.messages.iter().map(|it| &*it.content));
                 tokenizer.check_characters(&text)?;
@@ -176,6 +167,37 @@ impl Chat {
         } else {
             Ok((prompt, ReplyFormat::default()))
         }
+    }
+
+    fn render(&self, tokenizer: &dyn Tokenizer) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
+        let version = self.settings.prompt_version;
+        let (messages, continues) = match (&self.messages[..], self.continues(version)?) {
+            // To continue a message that is empty is to begin one.
+            ([earlier @ .., last], true)
+                if !earlier.is_empty() && last.texts().all(String::is_empty) =>
+            {
+                (earlier, false)
+            }
+            all => all,
+        };
+        let options = PromptOptions {
+            tools: &self.tools.offered,
+            must_call: self.tools.choice != ToolChoice::Auto,
+            json: self.json_schema.is_some(),
+            reasoning_effort: self.reasoning_effort.as_deref(),
+            date: self.date,
+            must_be_quick: self.must_be_quick,
+            version,
+            continues,
+        };
+        let (prompt, mut format) = tokenizer.encode_prompt(messages, &options)?;
+        self.check_speakers(|role| {
+            let mut unnamed = messages.to_vec();
+            unnamed.iter_mut().filter(|it| it.role == role).for_each(|it| it.name = None);
+            Ok(tokenizer.encode_prompt(&unnamed, &options)?.0 != prompt)
+        })?;
+        format.json |= options.must_call && format.calls.is_some();
+        Ok((prompt, format))
     }
 
     fn check_settings(&self, tokenizer: &dyn Tokenizer) -> Result<(), Unservable> {

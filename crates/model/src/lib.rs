@@ -6,6 +6,7 @@ mod batch_draft;
 mod calibration;
 mod call_format;
 mod chat;
+mod chat_details;
 mod clock;
 mod draft;
 mod embedding;
@@ -35,6 +36,7 @@ pub use batch_draft::{
 pub use calibration::time_passes;
 pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, Finish, PromptForm, Request, Unservable};
+pub use chat_details::ChatDetails;
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use embedding::Embedding;
@@ -43,7 +45,7 @@ pub use fingerprint::fingerprint;
 pub use grammars::{Grammar, Grammars, NextTokens, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
-pub use message::{Message, Role, ToolCall};
+pub use message::{LastTurn, Message, Role, TAG_OPENERS, ToolCall, with_spaced_tags};
 pub use model_id::{check_fixed_chats, model_id};
 pub use oracle::{Reply, generate};
 pub use pass::{

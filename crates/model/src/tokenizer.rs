@@ -62,6 +62,8 @@ pub struct PromptOptions<'a> {
     pub must_be_quick: bool,
     /// The rules by which the prompt is made.
     pub version: PromptVersion,
+    /// The prompt ends inside the last message, which is the assistant's, so that the reply continues it.
+    pub continues: bool,
 }
 
 impl PromptOptions<'_> {
@@ -131,6 +133,11 @@ pub trait Tokenizer: Vocabulary {
         Ok(())
     }
 
-    /// Equal for two tokenizers only if their tokens mean the same.
+    /// Equal for two tokenizers only if their tokens mean the same, so that one's model can draft for the other's.
     fn fingerprint(&self) -> Fingerprint;
+
+    /// Equal for two tokenizers only if every token has the same text in a reply.
+    fn text_fingerprint(&self) -> Fingerprint {
+        self.fingerprint()
+    }
 }

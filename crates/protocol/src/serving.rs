@@ -14,7 +14,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::{Chat, Message, ReplyFormat, Token};
+use model::{Chat, ChatDetails, Message, ReplyFormat, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::cells::{CellLoad, Traces};
@@ -200,9 +200,29 @@ pub enum FromGateway {
         /// The stream to look for.
         stream: StreamId,
     },
+    /// The details of the chat in the message that follows. From link version 16.
+    Details(ChatDetails),
 }
 
 impl FromGateway {
+    /// The first link version that has [`Self::Details`].
+    pub const DETAILS_VERSION: u8 = 16;
+
+    /// The chat of a request that may be tokenized, and that request's id.
+    pub fn chat_mut(&mut self) -> Option<(u64, &mut Chat)> {
+        match self {
+            Self::Open { request_id, opening } | Self::OpenKeyed { request_id, opening, .. }
+                if !opening.resuming =>
+            {
+                Some((*request_id, &mut opening.chat))
+            }
+            Self::Tokenize { request_id, task: TokenizerTask::Encode(chat), .. } => {
+                Some((*request_id, chat))
+            }
+            _ => None,
+        }
+    }
+
     /// An exact `Search` for a stream alone.
     pub fn search(request_id: u64, stream: StreamId) -> Self {
         Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }

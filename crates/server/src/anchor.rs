@@ -22,6 +22,8 @@ use tokio::runtime::{Builder, Runtime};
 
 pub(crate) use self::flags::Flags;
 
+const GUESS_END_TOKENS: &str = "--guess-end-tokens";
+
 /// Runs an anchor until it stops. If its ledger asks for a restart, or the cluster changes its
 /// model, the program is executed again under the same process id, so that nothing derived from the
 /// old state survives.
@@ -32,6 +34,7 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     }
     flags.check_other_members()?;
     if flags.has_model() {
+        flags.choice.guesses_end_tokens = flags.guess_end_tokens;
         let given = flags.choice.model.clone();
         flags.resolve_models()?;
         flags.count_start()?;
@@ -48,10 +51,15 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     // An anchor's usual size depends on its model, so only growth makes it return freed memory.
     sandbox::watch_resident_memory(usize::MAX, |_| {})?;
     let (program, runtime) = (std::env::current_exe(), Runtime::new()?);
-    let folder = flags.model_folder.clone();
+    let (folder, choice) = (flags.model_folder.clone(), flags.choice.clone());
+    let (gave_up_new_model, mut guesses) = (flags.gave_up_new_model, flags.guess_end_tokens);
     let ended = runtime.block_on(run(flags));
     // A thread may be stuck in a write to a disk that hangs.
     runtime.shutdown_timeout(Duration::from_secs(1));
+    // A cluster that release 0.3.0 gave this model reads its end tokens as that release did.
+    let may_need_guess = !guesses
+        && ended.as_ref().is_err_and(is_about_the_model)
+        && choice.has_lookalike_end_tokens();
     match (ended.as_ref().err().and_then(|error| error.downcast_ref()), folder) {
         (Some(anchor::Error::Ledger(reason @ replication::Error::Recovering)), _) => {
             tracing::info!("restarting: {reason}");
@@ -59,17 +67,38 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }
-        (Some(&anchor::Error::OtherModel { own, served, draft }), Some(folder)) => {
-            if !folder.begin_change(own, served, draft).context("cannot change to the new model")? {
-                return ended;
-            }
+        (Some(&anchor::Error::OtherModel { own, served, draft }), Some(folder))
+            if !(may_need_guess && gave_up_new_model)
+                && folder
+                    .begin_change(own, served, draft)
+                    .context("cannot change to the new model")? =>
+        {
+            guesses = false;
             tracing::info!("restarting, with the cluster's new model");
+        }
+        _ if may_need_guess => {
+            guesses = true;
+            tracing::warn!(
+                "restarting, to read the model's end tokens as release 0.3.0 did; see \"End tokens\" in \
+                 docs/real-models.md"
+            );
         }
         _ => return ended,
     }
     cli::log::flush();
-    let error = Command::new(program?).args(std::env::args_os().skip(1)).exec();
+    let arguments = std::env::args_os().skip(1).filter(|it| it != GUESS_END_TOKENS);
+    let error =
+        Command::new(program?).args(arguments).args(guesses.then_some(GUESS_END_TOKENS)).exec();
     Err(error).context("cannot restart; start this anchor again")
+}
+
+/// Whether an anchor stopped because its cluster, or the ledger on its disk, has another model.
+fn is_about_the_model(error: &anyhow::Error) -> bool {
+    use anchor::Error::{Ledger, OtherModel, UnfinishedReplies};
+    matches!(
+        error.downcast_ref(),
+        Some(OtherModel { .. } | UnfinishedReplies { .. } | Ledger(replication::Error::OtherModel))
+    ) || matches!(error.downcast_ref(), Some(::upgrade::Error::OtherModel(_)))
 }
 
 /// See [`anchor::ModelChanges::trial`].

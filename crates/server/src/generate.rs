@@ -20,6 +20,9 @@ pub(crate) struct Flags {
     /// The rules by which a chat becomes a prompt. Give 1 to repeat a reply of release 0.3.0
     #[arg(long, value_name = "N", default_value_t)]
     prompt_version: PromptVersion,
+    /// End a reply at any added token of a GGUF file that is spelt like an end token, as release 0.3.0 did
+    #[arg(long)]
+    guess_end_tokens: bool,
     /// The longest reply to a request that sets no limit
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_TOKENS, value_parser = clap::value_parser!(u32).range(1..))]
     default_max_tokens: u32,
@@ -28,6 +31,7 @@ pub(crate) struct Flags {
 /// Answers each request's body on standard input with one line: its reply, or an error. Blank lines
 /// are skipped.
 pub(crate) fn run(mut flags: Flags) -> anyhow::Result<()> {
+    flags.choice.guesses_end_tokens = flags.guess_end_tokens;
     flags.choice.resolve()?;
     let mut model = flags.choice.load(None)?.model;
     let Flags { prompt_version, default_max_tokens, .. } = flags;

@@ -139,7 +139,7 @@ impl Tokenizer for Subwords {
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         let PromptOptions { tools, must_call, json, reasoning_effort, .. } = *options;
         let mut tokens = Vec::new();
-        for message in tools_as_text(messages, tools) {
+        for message in tools_as_text(messages, options) {
             tokens.push(match message.role {
                 Role::System => SYSTEM,
                 Role::User | Role::Tool => USER,
@@ -148,8 +148,12 @@ impl Tokenizer for Subwords {
             tokens.extend(self.encode(&message.content));
             tokens.push(END);
         }
-        tokens.push(ASSISTANT);
-        let thinks = reasoning_effort.is_some_and(|effort| effort != "none");
+        if options.continues {
+            tokens.pop();
+        } else {
+            tokens.push(ASSISTANT);
+        }
+        let thinks = !options.continues && reasoning_effort.is_some_and(|effort| effort != "none");
         tokens.extend(json.then_some(WANTS_JSON));
         tokens.extend((must_call || mentions_a_tool(messages, tools)).then_some(WANTS_CALL));
         tokens.extend(thinks.then_some(THINK_OPEN));

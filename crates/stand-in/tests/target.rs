@@ -256,3 +256,35 @@ fn the_weights_depend_on_the_corpus_but_not_on_its_line_endings() {
     assert_ne!(of(&corpus.replace("turtle", "tortoise")), fingerprint(&mut target()));
     assert!(Weights::from_corpus("Too short.").is_err());
 }
+
+#[test]
+fn an_open_last_turn_is_continued_from_version_2_of_prompts() {
+    use model::{LastTurn, PromptVersion, RequestSettings};
+    let messages = vec![Message::new(Role::User, "Hi"), Message::new(Role::Assistant, "Once")];
+    let prompt = |last_turn, prompt_version| {
+        let settings = RequestSettings { prompt_version, ..RequestSettings::default() };
+        let chat = Chat { last_turn, settings, ..Chat::new(messages.clone()) };
+        chat.prompt(&*target().tokenizer()).ok().map(|(prompt, _)| prompt)
+    };
+    let closed = prompt(LastTurn::Closed, PromptVersion::V2).unwrap();
+    assert_eq!(prompt(LastTurn::OpenIfPossible, PromptVersion::V1).unwrap(), closed);
+    assert_eq!(prompt(LastTurn::Open, PromptVersion::V1), None);
+    for open in [LastTurn::OpenIfPossible, LastTurn::Open] {
+        // The end of the turn and the start of the next are left out.
+        assert_eq!(prompt(open, PromptVersion::V2).unwrap(), closed[..closed.len() - 2]);
+    }
+}
+
+#[test]
+fn a_model_that_is_shown_no_names_serves_several_speakers_only_if_their_texts_name_them() {
+    let is_served = |turns: [(&str, &str); 2]| {
+        let said = |(name, text): (&str, &str)| Message {
+            name: Some(name.into()),
+            ..Message::new(Role::User, text)
+        };
+        Chat::new(turns.map(said).into()).prompt(&*target().tokenizer()).is_ok()
+    };
+    assert!(!is_served([("Ann", "Hello"), ("Bob", "Hello")]));
+    assert!(is_served([("Ann", "Hello"), ("Ann", "Hello")]));
+    assert!(is_served([("Ann", "Ann: Hello"), ("Bob", "Bob: Hello")]));
+}

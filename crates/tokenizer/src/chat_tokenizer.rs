@@ -94,10 +94,10 @@ impl ChatTokenizer {
         adds_bos: bool,
     ) -> Vec<Token> {
         let mut tokens = Vec::new();
-        for piece in pieces {
-            match piece {
-                Piece::Control(token, _) => tokens.push(*token),
-                Piece::Text(text) => self.encode_piece(text, verbatim, merges, &mut tokens),
+        for run in pieces.chunk_by(|a, b| matches!((a, b), (Piece::Text(_), Piece::Text(_)))) {
+            match run {
+                [Piece::Control(token, _)] => tokens.push(*token),
+                texts => self.encode_texts(texts, verbatim, merges, &mut tokens),
             }
         }
         // Add the beginning-of-text token if the text is empty, or if the model expects one and the
@@ -108,15 +108,24 @@ impl ChatTokenizer {
         tokens
     }
 
-    fn encode_piece(
+    fn encode_texts(
         &self,
-        text: &str,
+        texts: &[Piece],
         verbatim: &Verbatim,
         merges: &Merges,
         tokens: &mut Vec<Token>,
     ) {
+        let (mut text, mut ends) = (String::new(), Vec::new());
+        for piece in texts {
+            text += piece.spelling();
+            ends.push(text.len());
+        }
         let mut done = 0;
-        for found in verbatim.finder.find_iter(text) {
+        for found in verbatim.finder.find_iter(&text) {
+            let spans_two = ends[ends.partition_point(|&end| end <= found.start())] < found.end();
+            if spans_two && self.template.is_marker(&text[found.range()]) {
+                continue;
+            }
             self.merge(&text[done..found.start()], merges, tokens);
             tokens.push(verbatim.tokens[found.pattern()]);
             done = found.end();
@@ -193,6 +202,10 @@ impl Tokenizer for ChatTokenizer {
     fn fingerprint(&self) -> Fingerprint {
         self.vocabulary.fingerprint()
     }
+
+    fn text_fingerprint(&self) -> Fingerprint {
+        Fingerprint::of_vocabulary((0..self.vocabulary_size()).map(|id| self.bytes(Token(id))))
+    }
 }
 
 /// The file's chat template, or else `replacement`.
@@ -220,7 +233,8 @@ pub fn read_template(
         }
     };
     let all = vocabulary.of_kinds(&[Kind::Control]).map(|(token, _)| (token, spell(token)));
-    let controls = ControlTokens { named, named_in_samples, all: all.collect() };
+    let added = vocabulary.of_kinds(&[Kind::UserDefined]).map(|(token, _)| spell(token)).collect();
+    let controls = ControlTokens { named, named_in_samples, all: all.collect(), added };
     let own = |name| file.get(&format!("tokenizer.chat_template{name}"), MetadataValue::as_str);
     let source = match (replacement, own(""), own(".tool_use")) {
         (None, Some(usual), Some(for_tools)) => &with_template_for_tools(usual, for_tools),

@@ -66,12 +66,19 @@ pub struct Vocabulary {
     pub(crate) end_of_reply: Checked<Token>,
     /// The other tokens that end a reply, in descending order.
     other_endings: Checked<Vec<usize>>,
+    lookalikes: Vec<Token>,
     grammars: GrammarWorkers,
 }
 
 impl Vocabulary {
-    /// Reads it from a file's metadata.
+    /// Reads it from a file's metadata, for a draft model.
     pub fn read(file: &Gguf) -> Result<Self, Error> {
+        Self::read_for_target(file, true)
+    }
+
+    /// Reads it for a target model. With `guesses_end_tokens`, even its [lookalikes](Self::has_lookalikes) end a
+    /// reply, as they did in release 0.3.0.
+    pub fn read_for_target(file: &Gguf, guesses_end_tokens: bool) -> Result<Self, Error> {
         let scheme = match file.require("tokenizer.ggml.model", MetadataValue::as_str)? {
             "gpt2" => Scheme::ByteLevel,
             "llama" => Scheme::SentencePiece,
@@ -96,10 +103,18 @@ impl Vocabulary {
                 .find(|&id| entries[id].kind != Kind::Normal && spellings[id] == ending)
         };
         let mut endings: BTreeSet<usize> = named.into_iter().flatten().collect();
-        if file.own_flag("lists_all_end_tokens") != Some(true) {
-            endings.extend(ENDINGS.into_iter().filter_map(spelled));
-        }
         endings.extend(file.array("draftmesh.end_token_ids", id).unwrap_or_default());
+        let template = file.get("tokenizer.chat_template", MetadataValue::as_str).unwrap_or("");
+        let mut lookalikes = Vec::new();
+        if file.own_flag("lists_all_end_tokens") != Some(true) {
+            for id in ENDINGS.into_iter().filter_map(spelled) {
+                // Some converters fail to mark a true end token as special, but the template writes that one.
+                let is_text = entries[id].kind == Kind::UserDefined
+                    && !(id == eos || endings.contains(&id) || template.contains(spellings[id]));
+                lookalikes.extend(is_text.then_some(Token(id as u32)));
+                endings.extend((guesses_end_tokens || !is_text).then_some(id));
+            }
+        }
         let other_endings: Vec<usize> = endings.into_iter().rev().filter(|&id| id != eos).collect();
         other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
         Ok(Self {
@@ -108,6 +123,7 @@ impl Vocabulary {
             entries,
             end_of_reply: Checked::new(Token(eos as u32)),
             other_endings: Checked::new(other_endings),
+            lookalikes,
             grammars: GrammarWorkers::default(),
         })
     }
@@ -128,9 +144,17 @@ impl Vocabulary {
             .map(|(token, entry)| (token, entry.bytes.as_slice()))
     }
 
-    /// Equal for two vocabularies only if their tokens mean the same.
+    /// Whether any ordinary token is spelt like another family's end token, as HTML's `</s>` is in Gemma's,
+    /// in a file that does not list its end tokens.
+    pub fn has_lookalikes(&self) -> bool {
+        !self.lookalikes.is_empty()
+    }
+
+    /// Equal for two vocabularies only if their tokens mean the same. It leaves out any lookalikes, so that
+    /// the peers of every release agree on it.
     pub fn fingerprint(&self) -> Fingerprint {
-        Fingerprint::of_vocabulary((0..self.size() as u32).map(|id| self.bytes(Token(id))))
+        let text = |token| if self.lookalikes.contains(&token) { &[] } else { self.bytes(token) };
+        Fingerprint::of_vocabulary((0..self.size() as u32).map(Token).map(text))
     }
 
     /// Turns a pass's `scores` into logits. The tokens that end a reply are merged into one, which

@@ -39,7 +39,7 @@ pub struct LoadedModel<'a> {
 /// served another, unless the operator has given that one up.
 pub(crate) fn bind_to_model(state: &mut State, loaded: LoadedModel<'_>) -> Result<(), Error> {
     let own = model::model_id(loaded.model).0;
-    let vocabulary = loaded.model.tokenizer().fingerprint().0;
+    let vocabulary = loaded.model.tokenizer().text_fingerprint().0;
     let mut running = Vec::from_iter(state.running.values());
     running.sort_by_key(|stream| Reverse(stream.text.tokens.len()));
     let old = Fingerprint(state.target.model.unwrap_or_default());

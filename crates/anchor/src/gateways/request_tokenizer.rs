@@ -229,9 +229,10 @@ impl RequestTokenizer {
     }
 }
 
-/// The memory that messages and their tool calls take even if they are empty.
+/// The memory that messages take beyond their encoding.
 fn overhead(messages: &[Message]) -> usize {
-    messages.iter().map(|message| size_of_val(message) + size_of_val(&*message.tool_calls)).sum()
+    let beyond = |it: &Message| size_of_val(it) + size_of_val(&*it.tool_calls) + it.detail_bytes();
+    messages.iter().map(beyond).sum()
 }
 
 /// How many of the prompt's first tokens depend only on the operator's system prompt, and so may be

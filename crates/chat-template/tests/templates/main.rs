@@ -3,6 +3,7 @@
 mod calls;
 mod forgery;
 mod limits;
+mod messages;
 mod rendering;
 
 use draftmesh_chat_template::{ChatTemplate, ControlTokens, Renderer, spell};
@@ -35,7 +36,7 @@ const CONTROLS: [&str; 9] = [
 fn controls() -> ControlTokens {
     let all = (256..).map(Token).zip(CONTROLS.map(String::from)).collect();
     let named = vec![("bos_token".into(), "<s>".into()), ("eos_token".into(), "</s>".into())];
-    ControlTokens { named_in_samples: Vec::clone(&named), named, all }
+    ControlTokens { named_in_samples: Vec::clone(&named), named, all, added: Vec::new() }
 }
 
 fn template(source: &str) -> ChatTemplate {

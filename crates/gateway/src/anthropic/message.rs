@@ -119,8 +119,8 @@ impl MessageReply {
         if self.display == ThinkingDisplay::Omitted { "" } else { thinking }
     }
 
-    /// Clients expect a thinking block to have a signature. It is never checked, since a block that
-    /// is sent back does not reach the model.
+    /// Clients expect a thinking block to have a signature. It is never checked, since a caller may
+    /// write any earlier turn.
     pub(super) fn signature(&self) -> &str {
         &self.id
     }

@@ -1,5 +1,6 @@
 //! The body of a request to the Messages API.
 
+use model::{LastTurn, Role};
 use protocol::serving::first_turn;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -8,14 +9,16 @@ use utoipa::ToSchema;
 use super::turns::{self, Turn};
 use crate::ApiError;
 use crate::openai::arguments::ObjectArguments;
-use crate::openai::json::{self, TextOr, Whole, missing, must_be};
+use crate::openai::json::{self, TextOr, Whole, missing};
 use crate::openai::message::TextPart;
 use crate::openai::request::{
     ChatRequest, CommonParams, FieldNames, ReasoningEffort, stop_strings,
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_COMPLETIONS, IN_MESSAGES, WITHOUT_CHOICES, refuse};
+use crate::openai::unsupported::{
+    IN_COMPLETIONS, IN_MESSAGES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse,
+};
 
 all_of!(MessagesRequest: CommonParams, MessagesParams);
 
@@ -28,7 +31,7 @@ pub(super) enum Purpose {
 
 #[derive(Deserialize, ToSchema)]
 struct MessagesParams {
-    /// For a reply, the last must not be the assistant's.
+    /// If the last is the assistant's, the reply continues it.
     messages: Vec<Turn>,
     system: Option<TextOr<TextPart>>,
     #[schema(value_type = Option<u32>, minimum = 1, default = 1024)]
@@ -127,6 +130,7 @@ pub(super) fn read(
     purpose: Purpose,
 ) -> Result<(ChatRequest, ThinkingDisplay), ApiError> {
     refuse(&body, IN_MESSAGES)?;
+    refuse(&body, OUTSIDE_CHAT_COMPLETIONS)?;
     refuse(&body, IN_COMPLETIONS)?;
     let params: MessagesParams = json::read(&body)?;
     // The fields that all APIs share are read next, and these would be refused among them.
@@ -139,17 +143,18 @@ pub(super) fn read(
     };
     let names = FieldNames { messages: "messages", max_tokens: "max_tokens", format: format_field };
     names.require_some(&params.messages)?;
-    let last = params.messages.len() - 1;
-    if purpose == Purpose::Reply && body["messages"][last]["role"] == "assistant" {
-        let rule = "`user`; a reply cannot continue an assistant's message";
-        return Err(must_be(&format!("messages[{last}].role"), rule));
-    }
     let sent = turns::read(params.system, params.messages)?;
     let first_turn_as_sent = Some(first_turn(&sent).to_vec());
     let mut request =
         ChatRequest { first_turn_as_sent, ..ChatRequest::new(&body, turns::join(sent), names)? };
     request.start_only_if(refuse(&body, WITHOUT_CHOICES));
     let chat = &mut request.chat;
+    if chat.messages.last().is_some_and(|last| last.role == Role::Assistant) {
+        chat.last_turn = match purpose {
+            Purpose::Reply => LastTurn::Open,
+            Purpose::Count => LastTurn::OpenIfPossible,
+        };
+    }
     if let Some(sequences) = params.stop_sequences {
         chat.stop = stop_strings("stop_sequences", TextOr::List(sequences))?;
     }

@@ -30,6 +30,8 @@ enum TurnRole {
 struct InputBlock {
     r#type: BlockKind,
     text: Option<String>,
+    /// Earlier reasoning, which the chat template may show.
+    thinking: Option<String>,
     id: Option<String>,
     name: Option<String>,
     #[schema(value_type = Option<Object>)]
@@ -92,6 +94,7 @@ pub(super) fn join(messages: Vec<Message>) -> Vec<Message> {
                 if !message.content.is_empty() {
                     add_text(last, &message.content);
                 }
+                last.add_reasoning(message.reasoning);
                 last.tool_calls.extend(message.tool_calls);
             }
             None => joined.push(message),
@@ -126,9 +129,8 @@ impl InputBlock {
             (BlockKind::Text, _) => {
                 add_text(current(messages, role), &required(self.text, "text")?)
             }
-            // As in the other APIs, the model is not shown its earlier reasoning.
             (BlockKind::Thinking | BlockKind::RedactedThinking, Role::Assistant) => {
-                current(messages, role);
+                current(messages, role).add_reasoning(self.thinking);
             }
             (BlockKind::ToolUse, Role::Assistant) => {
                 let arguments = self.input.map(|input| input.0);

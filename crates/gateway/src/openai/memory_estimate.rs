@@ -60,11 +60,11 @@ impl ReplySize {
     }
 }
 
-/// The memory that messages take beyond their text.
+/// The memory that messages take beyond their encoding.
 pub(super) fn overhead(messages: &[Message]) -> usize {
     let calls: usize = messages.iter().map(|message| size_of_val(&*message.tool_calls)).sum();
     // Doubled, because even a short string takes a whole allocation.
-    2 * (size_of_val(messages) + calls)
+    2 * (size_of_val(messages) + calls) + messages.iter().map(Message::detail_bytes).sum::<usize>()
 }
 
 /// Reserves the memory and traffic for opening a completion's choices and reading their replies.

@@ -2,12 +2,12 @@
 
 use model::{Message, Role, ToolCall};
 use serde::Deserialize;
+use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::arguments::Arguments;
 use super::json::{TextOr, Unsupported};
 use super::tools::FunctionKind;
-use crate::ApiError;
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct InputMessage {
@@ -19,8 +19,14 @@ pub(crate) struct InputMessage {
     tool_call_id: Option<String>,
     /// The older form of one call. The message that answers it has the role `function`.
     function_call: Option<InputFunction>,
-    /// Who spoke, which the model is not told. For the role `function`: the function that was called.
-    pub(super) name: Option<String>,
+    /// Who spoke, which the chat template may show. For the role `function`: the function that was called.
+    name: Option<String>,
+    /// What an assistant thought first, which the chat template may show.
+    #[schema(value_type = Option<String>)]
+    reasoning_content: Option<Value>,
+    /// Another name for `reasoning_content`.
+    #[schema(value_type = Option<String>)]
+    reasoning: Option<Value>,
     /// What an assistant said in place of `content`.
     refusal: Option<String>,
     #[schema(ignore, value_type = bool)]
@@ -30,10 +36,9 @@ pub(crate) struct InputMessage {
     #[schema(ignore, value_type = bool)]
     #[serde(rename = "images")]
     _images: Option<Unsupported>,
-    /// Some servers take this to mean that the reply continues the message.
-    #[schema(ignore, value_type = bool)]
-    #[serde(rename = "prefix", alias = "partial")]
-    _prefix: Option<Unsupported>,
+    /// In the last message, the same as the request's `continue_final_message`.
+    #[serde(alias = "partial")]
+    pub(super) prefix: Option<bool>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -95,7 +100,7 @@ impl InputMessage {
         let older_call = self.function_call.map(|it| call(it.name.clone(), it));
         let tool_call_id = match self.role {
             InputRole::Tool => Some(self.tool_call_id.ok_or("tool_call_id")?),
-            InputRole::Function => Some(self.name.ok_or("name")?),
+            InputRole::Function => Some(self.name.clone().ok_or("name")?),
             _ => self.tool_call_id,
         };
         let content = match (self.content, &self.role) {
@@ -106,31 +111,12 @@ impl InputMessage {
             (None, _) => return Err("content"),
         };
         let tool_calls = calls.chain(older_call).collect();
-        Ok(Message { role: self.role.into(), content, tool_calls, tool_call_id })
+        let (role, name) = (Role::from(self.role), self.name);
+        let mut thoughts = self.reasoning_content.iter().chain(&self.reasoning);
+        let reasoning = thoughts.find_map(Value::as_str).filter(|_| role == Role::Assistant);
+        let reasoning = reasoning.map(String::from);
+        Ok(Message { role, content, tool_calls, tool_call_id, name, reasoning })
     }
-}
-
-/// A prompt has roles and no names. So this refuses a chat in which only the messages' `names` tell two
-/// speakers of one role apart.
-pub(super) fn check_speakers(
-    messages: &[Message],
-    names: &[Option<String>],
-) -> Result<(), ApiError> {
-    for role in [Role::System, Role::User, Role::Assistant] {
-        let named =
-            messages.iter().zip(names).enumerate().filter_map(|(index, (message, name))| {
-                let speaks = message.role == role && !message.content.is_empty();
-                Some((index, name.as_deref().filter(|_| speaks)?, &message.content))
-            });
-        if let Some((index, name, _)) = named.clone().find(|(_, name, text)| !text.contains(name))
-            && named.clone().any(|(_, other, _)| other != name)
-        {
-            let message = "the model is not shown `name`, so it could not tell these speakers apart; \
-                           put each name in its message's text";
-            return Err(ApiError::invalid(&format!("messages[{index}].name"), message));
-        }
-    }
-    Ok(())
 }
 
 impl From<InputRole> for Role {

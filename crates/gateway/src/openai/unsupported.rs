@@ -53,8 +53,7 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
     // The prompt.
     ("chat_template chat_template_kwargs template system system_prompt documents", EMPTY),
     ("template_vars template_kwargs instruction_template response_prefix memory", EMPTY),
-    ("add_generation_prompt", TRUE),
-    ("continue_final_message continue_ raw safe_prompt token_healing", FALSE),
+    ("continue_ raw safe_prompt token_healing", FALSE),
     ("truncate_prompt_tokens truncate prompt_embeds conversation", NEVER),
     ("suffix input_prefix input_suffix images image_data", EMPTY),
     // Reasoning.
@@ -109,6 +108,10 @@ pub(crate) const WITHOUT_CHOICES: Fields = &[("return_token_ids return_token_ori
 /// The same for what only a chat template can do.
 pub(super) const WITHOUT_A_TEMPLATE: Fields =
     &[("reasoning_effort", NEVER), ("tool_choice", &[r#""none""#, r#""auto""#])];
+
+/// How Chat Completions alone is told whether to continue the last message.
+pub(crate) const OUTSIDE_CHAT_COMPLETIONS: Fields =
+    &[("add_generation_prompt", TRUE), ("continue_final_message", FALSE)];
 
 /// What only the Responses API has.
 pub(crate) const IN_COMPLETIONS: Fields =

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose, RoundTrips};
+use model::Unservable;
 use protocol::cells::Layout;
 use protocol::cluster::Awaited;
 use protocol::history::History;
 use protocol::keys::{Grant, Grants};
 use protocol::report::Supplement;
-use protocol::serving::{FromGateway, Status, ToGateway};
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, CallerId, Site};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
@@ -192,6 +193,7 @@ async fn pump(
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let is_release_0_2 = link.version() <= LINK_VERSION_OF_0_2;
+    let has_details = link.version() >= FromGateway::DETAILS_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -225,7 +227,7 @@ async fn pump(
                 }
                 message = queued.recv() => message,
             };
-            let Some(message) = message else { return Error::Closed };
+            let Some(mut message) = message else { return Error::Closed };
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.
             if let FromGateway::Open { request_id, .. }
@@ -235,6 +237,14 @@ async fn pump(
             {
                 continue;
             }
+            if let Some((request_id, chat)) = message.chat_mut().filter(|_| !has_details)
+                && let Err(Unservable { field, message, .. }) = chat.check_without_details()
+            {
+                let outcome = Err(Refusal::Invalid { field: field.into(), message });
+                upstream.router().handle(connection, ToGateway::Answer { request_id, outcome });
+                continue;
+            }
+            let details = message.chat_mut().filter(|_| has_details).and_then(|it| it.1.details());
             // An anchor that does not know this request has a ledger with no such record.
             if let FromGateway::RecordEmbeddingModel { request_id, .. } = message
                 && is_release_0_2
@@ -249,6 +259,9 @@ async fn pump(
                     && let Some(process) = report.process.filter(|_| !is_release_0_2)
                 {
                     sender.send(&FromGateway::Process(process)).await?;
+                }
+                if let Some(details) = details {
+                    sender.send(&FromGateway::Details(details)).await?;
                 }
                 sender.send(&message).await
             };

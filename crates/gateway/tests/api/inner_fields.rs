@@ -52,7 +52,6 @@ async fn a_harmful_value_starts_no_stream_but_finds_one_that_was_started_without
         (CHAT, "num_ctx", json!(null), json!(16)),
         (CHAT, "reasoning_format", json!("parsed"), json!("raw")),
         (CHAT, "include_reasoning", json!(true), json!(false)),
-        (CHAT, "messages[0].name", json!("Ann"), json!("Bob")),
         (CHAT, "is_private", json!(false), json!(true)),
         (CHAT, "Privacy", json!("open"), json!("trusted")),
         (CHAT, "confidential", json!(0), json!(1)),
@@ -131,14 +130,6 @@ async fn a_schema_or_a_call_may_have_a_member_called_private() {
         let answer = ledger.call(&mut rig, route, &[], &with(route, field, value)).await;
         assert_eq!(answer.status, 200, "{field}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn several_speakers_are_served_if_their_texts_name_them() {
-    let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
-    let said = |name| json!({"role": "user", "name": name, "content": format!("{name}: Hello")});
-    let body = with(CHAT, "messages", json!([said("Ann"), said("Bob")]));
-    assert_eq!(ledger.call(&mut rig, CHAT, &[], &body).await.status, 200);
 }
 
 #[tokio::test(start_paused = true)]

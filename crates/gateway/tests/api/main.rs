@@ -5,6 +5,7 @@
 mod attachments;
 mod backups;
 mod cells;
+mod chat_details;
 mod chat_identity;
 mod choices;
 mod clients;

@@ -160,7 +160,6 @@ async fn an_errors_message_names_the_field_at_fault() {
             user(json!({"type": "tool_result", "content": [image]})),
             "messages[0].content[0].content[0].type",
         ),
-        (json!({"messages": [{"role": "assistant", "content": "It is"}]}), "messages[0].role"),
         (json!({"messages": [], "system": "Be kind."}), "messages"),
         (json!({"system": 5}), "system"),
         (json!({"tools": [{"type": "web_search_20250305", "name": "web"}]}), "tools[0].type"),

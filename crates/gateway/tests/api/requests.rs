@@ -97,7 +97,11 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("messages", json!([{"role": "tool", "content": ""}]), "[0].tool_call_id"),
         ("messages", json!([{"role": "assistant", "tool_calls": [{}]}]), "[0].tool_calls[0].id"),
         ("messages", json!([{"role": "user", "content": "", "images": ["aGk="]}]), "[0].images"),
-        ("messages", json!([{"role": "assistant", "content": "", "prefix": true}]), "[0].prefix"),
+        (
+            "messages",
+            json!([{"role": "assistant", "content": "", "prefix": true}, {"role": "user", "content": ""}]),
+            "[0].prefix",
+        ),
         ("messages", said(json!(null)), "[0].content"),
         ("messages", said(json!([{"type": "image_url"}])), "[0].content[0].type"),
     ] {

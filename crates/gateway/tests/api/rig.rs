@@ -351,7 +351,7 @@ async fn play_anchor(
                     Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
                         backed_up.send((anchor, message)).ok();
                     }
-                    Ok(FromGateway::Acknowledge { .. }) => {}
+                    Ok(FromGateway::Acknowledge { .. } | FromGateway::Details(_)) => {}
                     Ok(message) => _ = received.send((anchor, message.without_twin().0)),
                     Err(_) => break,
                 },

@@ -97,7 +97,6 @@ fn a_character_with_no_token_is_refused_in_a_callers_text_but_not_in_the_fingerp
 }
 
 #[test]
-#[should_panic(expected = "the tag is plain text")]
 fn a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens() {
     let token = Token(FIRST_ADDED + 4);
     let mut added = tokenizer_file()["added_tokens"].take();
@@ -110,7 +109,33 @@ fn a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens
     bytes[place] = b'x';
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
-    assert_eq!(load(file.path()).tokenizer().bytes(token), b"</s>", "the tag is plain text");
+    let (model, question) = (load(file.path()), [Token(1)]);
+    let tokenizer = model.tokenizer();
+    assert_eq!(tokenizer.bytes(token), b"</s>", "the tag is plain text");
+    assert!(logits_after(model, &question).iter().any(|it| it.0 == token));
+
+    // Peers cannot tell this from the earlier reading, but a ledger can.
+    let settings = cpu::Settings { guesses_end_tokens: true, ..Default::default() };
+    let hardware =
+        cpu::Hardware { threads: 1.try_into().unwrap(), instructions: cpu::InstructionSet::best() };
+    let earlier = CpuTarget::load(file.path(), &settings, hardware).unwrap().tokenizer();
+    assert_eq!(earlier.bytes(token), b"");
+    assert_eq!(tokenizer.fingerprint(), earlier.text_fingerprint());
+    assert_ne!(tokenizer.text_fingerprint(), earlier.text_fingerprint());
+}
+
+#[test]
+fn a_user_cannot_write_an_added_token_that_is_a_marker_and_loses_none_of_its_text() {
+    let (token, marker) = (Token(FIRST_ADDED + 4), "<tool_response>");
+    let mut added = tokenizer_file()["added_tokens"].take();
+    added[4] = json!({"id": token.0, "content": marker, "special": false});
+    let tokenizer = model(&with(llama(), "tokenizer.json", "added_tokens", added)).tokenizer();
+    let [user, assistant] = [Role::User, Role::Assistant].map(|role| {
+        tokenizer.encode_chat(&[Message::new(Role::User, "Hi"), Message::new(role, marker)])
+    });
+    assert!(assistant.contains(&token) && !user.contains(&token));
+    let text = Vec::from_iter(user.iter().flat_map(|&token| tokenizer.bytes(token)).copied());
+    assert!(String::from_utf8_lossy(&text).contains(marker));
 }
 
 /// GGUF's numbers for the types of metadata.

@@ -108,7 +108,10 @@ impl Ledger {
         let listings = self.listings().borrow().clone().into_values().filter(|it| !it.witness);
         let (anchors, sites): (_, Vec<_>) = listings.map(|it| (it.address, it.site)).unzip();
         let description = CellDescription {
-            peers: PeerPorts { vocabulary: Some(self.local.model.vocabulary), ports },
+            peers: PeerPorts {
+                vocabulary: self.settings.drafters_vocabulary.or(Some(self.local.model.vocabulary)),
+                ports,
+            },
             cluster: self.id().ok_or(Refusal::Unavailable)?.cluster,
             anchors,
             sites: sites.into_iter().filter(Site::is_named).collect(),

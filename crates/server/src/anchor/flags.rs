@@ -148,6 +148,9 @@ pub(crate) struct Flags {
     /// Overrides of the speculation policy
     #[arg(long, value_name = "JSON")]
     pub(super) policy: Option<String>,
+    /// Read the model's end tokens as release 0.3.0 did. An anchor gives itself this if its cluster does so
+    #[arg(long, hide = true)]
+    pub(super) guess_end_tokens: bool,
     /// Only load the model in this folder, and print its fingerprints
     #[arg(long, hide = true)]
     pub(super) try_model: Option<PathBuf>,

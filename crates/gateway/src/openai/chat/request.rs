@@ -1,6 +1,6 @@
 //! The bodies of Chat Completions and Completions requests.
 
-use model::{Message, PromptForm, Role, Token};
+use model::{LastTurn, Message, PromptForm, Role, Token};
 use protocol::StreamId;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -9,13 +9,15 @@ use utoipa::ToSchema;
 
 use crate::ApiError;
 use crate::openai::json::{self, Whole, missing, must_be, within};
-use crate::openai::message::{InputMessage, check_speakers};
+use crate::openai::message::InputMessage;
 use crate::openai::request::{
     ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs,
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_COMPLETIONS, WITH_A_TEXT, WITHOUT_A_TEMPLATE, refuse};
+use crate::openai::unsupported::{
+    IN_COMPLETIONS, OUTSIDE_CHAT_COMPLETIONS, WITH_A_TEXT, WITHOUT_A_TEMPLATE, refuse,
+};
 
 /// The default `max_tokens` of the Completions API, as at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;
@@ -26,6 +28,10 @@ all_of!(CompletionRequest: CommonParams, OutputParams, CompletionParams);
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ChatParams {
     messages: Vec<InputMessage>,
+    /// Whether the reply continues the last message. By default it does if that is an assistant's text.
+    continue_final_message: Option<bool>,
+    /// The opposite of `continue_final_message`. It may be false only if that is true.
+    add_generation_prompt: Option<bool>,
     #[serde(default)]
     tools: Vec<ChatTool>,
     response_format: Option<ResponseFormat>,
@@ -80,17 +86,38 @@ pub(super) struct StreamParams {
     pub(super) continuous_usage_stats: Option<bool>,
 }
 
+impl ChatParams {
+    /// Whether the last message is to be continued, if the request says.
+    fn last_turn(&self) -> Result<Option<LastTurn>, ApiError> {
+        let Some((last, earlier)) = self.messages.split_last() else { return Ok(None) };
+        if let Some(index) = earlier.iter().position(|it| it.prefix == Some(true)) {
+            return Err(must_be(
+                &format!("messages[{index}].prefix"),
+                "false before the last message",
+            ));
+        }
+        match (self.continue_final_message.or(last.prefix), self.add_generation_prompt) {
+            (Some(true), None | Some(false)) => Ok(Some(LastTurn::Open)),
+            (Some(false), None) | (None | Some(false), Some(true)) => Ok(Some(LastTurn::Closed)),
+            (None, None) => Ok(None),
+            _ => Err(must_be("add_generation_prompt", "the opposite of `continue_final_message`")),
+        }
+    }
+}
+
 pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
     refuse(body, &[("prompt", &[])])?;
     let params: ChatParams = json::read(body)?;
-    let speakers: Vec<_> = params.messages.iter().map(|it| it.name.clone()).collect();
+    let last_turn = params.last_turn()?;
     let messages = params.messages.into_iter().enumerate().map(|(index, message)| {
         message.read().map_err(|member| missing(&format!("messages[{index}].{member}")))
     });
     let mut request =
         read(body, "messages", messages.collect::<Result<_, _>>()?, params.response_format)?;
-    request.start_only_if(check_speakers(&request.chat.messages, &speakers));
     let chat = &mut request.chat;
+    let ends_in_reply = chat.messages.last().is_some_and(|last| last.role == Role::Assistant);
+    chat.last_turn =
+        last_turn.or(ends_in_reply.then_some(LastTurn::OpenIfPossible)).unwrap_or_default();
     request.names.require_some(&chat.messages)?;
     let functions = params.tools.into_iter().map(|tool| tool.function).collect();
     chat.tools = json::read::<ToolParams>(body)?.apply(functions)?;
@@ -106,6 +133,7 @@ pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
 pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
     refuse(body, &[("tools messages", &["[]"]), ("top_logprobs", &["0"])])?;
     refuse(body, WITH_A_TEXT)?;
+    refuse(body, OUTSIDE_CHAT_COMPLETIONS)?;
     let params: CompletionParams = json::read(body)?;
     let (form, messages) = prompt(&params.prompt)
         .ok_or_else(|| must_be("prompt", "one string, or one array of token ids"))?;

@@ -8,14 +8,13 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::Message;
 use protocol::Privacy;
 use protocol::serving::{StreamAction, first_turn};
 
 use super::events::whole_copies;
 use super::id::ResponseId;
 use super::lookup::{StoredResponse, read_to_end};
-use super::request::{Conversation, Input, Turns};
+use super::request::{Conversation, Input, Item, Turns};
 use super::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
@@ -36,7 +35,7 @@ struct Quoted {
     /// The level that the ledger applied to it.
     privacy: Privacy,
     /// Each output item's id, and what it adds to a conversation.
-    output: Vec<(String, Option<Message>)>,
+    output: Vec<(String, Item)>,
 }
 
 /// The conversation that `inputs` stand for.
@@ -68,8 +67,8 @@ pub(super) async fn resolve(
         // A stored input has its calls inside their messages already, so it is not merged again.
         let mut stored = Vec::new();
         let items = match input {
-            Input::Message(message) => vec![Some(message)],
-            Input::Reasoning => vec![None],
+            Input::Message(message) => vec![Item::Message(message)],
+            Input::Reasoning(text) => vec![Item::Reasoning(text)],
             Input::PreviousResponse(_) => {
                 stored.extend(source.into_iter().flat_map(|it| it.settings.input.clone()));
                 output.map(|(_, message)| message.clone()).collect()
@@ -79,15 +78,15 @@ pub(super) async fn resolve(
                 vec![item.ok_or_else(|| not_found(&field))?.1.clone()]
             }
         };
-        let added = Vec::from_iter(stored.iter().chain(items.iter().flatten()));
-        bytes += protocol::encoded_len(&added);
+        let added = protocol::encoded_len(&stored) + items.iter().map(Item::bytes).sum::<usize>();
+        bytes += added;
         if bytes > MAX_BYTES {
             let message =
                 format!("with what it refers to, the input is over {MAX_BYTES} bytes long");
             return Err(ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
                 .about("input"));
         }
-        caller.permit.reserve_memory(source.map_or(0, |_| 2 * protocol::encoded_len(&added)))?;
+        caller.permit.reserve_memory(source.map_or(0, |_| 2 * added))?;
         // A previous response is always the first input.
         if !stored.is_empty() {
             turns = Turns::after(stored);
@@ -105,7 +104,7 @@ pub(super) async fn resolve(
 /// The response that an input quotes, and the field that names it.
 fn quotes(input: &Input) -> Result<Option<(ResponseId, &str)>, ApiError> {
     let (id, field) = match input {
-        Input::Message(_) | Input::Reasoning => return Ok(None),
+        Input::Message(_) | Input::Reasoning(_) => return Ok(None),
         Input::PreviousResponse(id) => (ResponseId::parse(id), "previous_response_id"),
         Input::Reference { id, field } => (ResponseId::of_item(id), field.as_str()),
     };
@@ -122,7 +121,7 @@ async fn read(stored: StoredResponse, field: String) -> Result<(ResponseId, Quot
         .await
         .map_err(|error| if_gone(error.into()))?;
     let (head, items) = events.into_output();
-    let output = items.into_iter().map(|item| item.into_message()).collect();
+    let output = items.into_iter().map(|item| item.into_item()).collect();
     Ok((
         stored.name,
         Quoted { settings: head.label, privacy: head.opened.privacy.of_chat(), output },

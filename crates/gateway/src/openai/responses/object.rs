@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::id::ResponseId;
-use super::request::call_message;
+use super::request::{Item, call_message};
 use super::stored::StoredSettings;
 use crate::openai::draft_metrics::ReplyMetrics;
 use crate::openai::logprobs::TokenLogprob;
@@ -168,15 +168,17 @@ impl OutputItem {
     }
 
     /// Its id, and what it adds to a later turn's conversation.
-    pub(super) fn into_message(self) -> (String, Option<Message>) {
+    pub(super) fn into_item(self) -> (String, Item) {
         match self {
-            Self::Reasoning { id, .. } => (id, None),
+            Self::Reasoning { id, content, .. } => {
+                (id, Item::Reasoning(content.iter().map(OutputPart::text).collect()))
+            }
             Self::Message { id, content, .. } => {
                 let text: String = content.iter().map(OutputPart::text).collect();
-                (id, Some(Message::new(Role::Assistant, text)))
+                (id, Item::Message(Message::new(Role::Assistant, text)))
             }
             Self::FunctionCall { id, call_id, name, arguments, .. } => {
-                (id, Some(call_message(ToolCall { id: call_id, name, arguments })))
+                (id, Item::Message(call_message(ToolCall { id: call_id, name, arguments })))
             }
         }
     }

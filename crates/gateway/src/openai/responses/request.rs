@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use model::{Message, Role, ToolCall};
+use model::{LastTurn, Message, Role, ToolCall};
 use protocol::Privacy;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use crate::openai::request::{
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_RESPONSES, WITHOUT_CHOICES, refuse};
+use crate::openai::unsupported::{IN_RESPONSES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse};
 
 const NAMES: FieldNames =
     FieldNames { messages: "input", max_tokens: "max_output_tokens", format: "text.format" };
@@ -111,8 +111,24 @@ pub(super) enum Input {
         id: String,
         field: String,
     },
-    /// Earlier reasoning, which the model is not shown.
-    Reasoning,
+    /// Earlier reasoning. No digest covers its text, which earlier releases did not read.
+    Reasoning(#[serde(skip)] String),
+}
+
+/// What one item adds to a conversation.
+#[derive(Clone)]
+pub(super) enum Item {
+    Message(Message),
+    Reasoning(String),
+}
+
+impl Item {
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Message(message) => protocol::encoded_len(message),
+            Self::Reasoning(text) => text.len(),
+        }
+    }
 }
 
 /// Reads a body that refers to no kept response.
@@ -121,8 +137,8 @@ pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
     let mut turns = Turns::default();
     for input in inputs {
         match input {
-            Input::Message(message) => turns.add(Some(message)),
-            Input::Reasoning => turns.add(None),
+            Input::Message(message) => turns.add(Item::Message(message)),
+            Input::Reasoning(text) => turns.add(Item::Reasoning(text)),
             Input::PreviousResponse(_) => {
                 return Err(ApiError::unsupported("previous_response_id"));
             }
@@ -175,25 +191,33 @@ pub(super) struct Conversation {
 #[derive(Default)]
 pub(super) struct Turns {
     messages: Vec<Message>,
-    /// Whether the last item was reasoning. A reply that was cut there is still a turn, as in the other APIs.
-    ends_in_reasoning: bool,
+    /// The turn that the last items began, if they were reasoning. A reply that was cut there is still a
+    /// turn, as in the other APIs.
+    reasoning: Option<Message>,
 }
 
 impl Turns {
     /// Goes on from `messages` that have been gathered already.
     pub(super) fn after(messages: Vec<Message>) -> Self {
-        Self { messages, ends_in_reasoning: false }
+        Self { messages, reasoning: None }
     }
 
-    /// Adds an item, for which `None` stands if it is reasoning.
-    pub(super) fn add(&mut self, item: Option<Message>) {
-        if item.as_ref().is_some_and(|it| matches!(it.role, Role::User | Role::System)) {
+    pub(super) fn add(&mut self, item: Item) {
+        let mut message = match item {
+            Item::Message(message) => message,
+            Item::Reasoning(text) => {
+                let turn = self.reasoning.get_or_insert_with(|| Message::new(Role::Assistant, ""));
+                return turn.add_reasoning(Some(text));
+            }
+        };
+        if matches!(message.role, Role::User | Role::System) {
             self.end_reply();
         }
-        self.ends_in_reasoning = item.is_none();
-        let Some(message) = item else { return };
+        let thought = self.reasoning.take().filter(|_| message.role == Role::Assistant);
+        message.add_reasoning(thought.and_then(|it| it.reasoning));
         match self.messages.last_mut() {
             Some(last) if last.role == Role::Assistant && !message.tool_calls.is_empty() => {
+                last.add_reasoning(message.reasoning);
                 last.tool_calls.extend(message.tool_calls);
             }
             _ => self.messages.push(message),
@@ -206,7 +230,7 @@ impl Turns {
     }
 
     fn end_reply(&mut self) {
-        self.messages.extend(self.ends_in_reasoning.then(|| Message::new(Role::Assistant, "")));
+        self.messages.extend(self.reasoning.take());
     }
 }
 
@@ -214,10 +238,10 @@ impl Turns {
 /// reasoning is left out unless it makes a turn of its own.
 fn digested(inputs: &[Input]) -> Vec<&Input> {
     let counts = |&(index, input): &(usize, &Input)| match (input, inputs.get(index + 1)) {
-        (Input::Reasoning, Some(Input::Message(next))) => {
+        (Input::Reasoning(_), Some(Input::Message(next))) => {
             matches!(next.role, Role::User | Role::System)
         }
-        (Input::Reasoning, next) => next.is_none(),
+        (Input::Reasoning(_), next) => next.is_none(),
         _ => true,
     };
     inputs.iter().enumerate().filter(counts).map(|(_, input)| input).collect()
@@ -231,6 +255,7 @@ impl ResponseParams {
     /// The settings, and the input that the caller must turn into messages.
     fn read(body: &Value) -> Result<(Self, Vec<Input>), ApiError> {
         refuse(body, IN_RESPONSES)?;
+        refuse(body, OUTSIDE_CHAT_COMPLETIONS)?;
         let mut params: Self = json::read(body)?;
         let question = |text| InputItem {
             role: Some(InputRole::User),
@@ -277,6 +302,11 @@ impl ResponseParams {
         echo["metadata"].sort_all_objects();
         let echo = echo.to_string();
         chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
+        // An earlier response's output says that it is complete, and the next reply is then a new turn.
+        let last = body["input"].as_array().and_then(|items| items.last());
+        if last.is_some_and(|it| it["role"] == "assistant" && it["status"] != "completed") {
+            chat.last_turn = LastTurn::OpenIfPossible;
+        }
         let format = self.text.and_then(|text| text.format);
         chat.json_schema = format.map_or(Ok(None), |format| format.json_schema("text.format"))?;
         chat.reasoning_effort = self.reasoning.and_then(|it| it.effort).map(ReasoningEffort::name);
@@ -339,7 +369,11 @@ impl InputItem {
                 tool_call_id: Some(self.call_id.or(self.name).ok_or("call_id")?),
                 ..Message::new(Role::Tool, self.output.ok_or("output")?.into_text())
             },
-            ItemKind::Reasoning => return Ok(Input::Reasoning),
+            ItemKind::Reasoning => {
+                return Ok(Input::Reasoning(
+                    self.content.map(TextOr::into_text).unwrap_or_default(),
+                ));
+            }
             ItemKind::ItemReference => {
                 return Ok(Input::Reference {
                     id: self.id.ok_or("id")?,

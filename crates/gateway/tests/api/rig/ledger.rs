@@ -126,6 +126,7 @@ impl Ledger {
                     ToGateway::Tokenized { request_id, outcome: Ok(Default::default()) },
                 );
             }
+            FromGateway::Details(_) => {}
             FromGateway::ChangeKeys { .. }
             | FromGateway::ChangePage { .. }
             | FromGateway::GetReport { .. }

@@ -1,0 +1,80 @@
+//! The parts of a chat that its encoding leaves out.
+//!
+//! A stored reply is found again by the digest of its chat's encoding, which therefore never changes. What
+//! later versions of prompts have added travels beside it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Chat, LastTurn, Message, PromptVersion, Role, ToolChoice, Unservable};
+
+/// A chat's [`LastTurn`], and each of its messages' name and reasoning.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChatDetails {
+    last_turn: LastTurn,
+    messages: Vec<(Option<String>, Option<String>)>,
+}
+
+impl Chat {
+    /// The details that this chat's encoding leaves out, if it has any.
+    pub fn details(&self) -> Option<ChatDetails> {
+        let has_some = |it: &Message| it.name.is_some() || it.reasoning.is_some();
+        let parts = self.messages.iter().map(|it| (it.name.clone(), it.reasoning.clone()));
+        (self.last_turn != LastTurn::Closed || self.messages.iter().any(has_some))
+            .then(|| ChatDetails { last_turn: self.last_turn, messages: parts.collect() })
+    }
+
+    /// Puts back what [`Self::details`] gave.
+    pub fn add_details(&mut self, details: ChatDetails) {
+        self.last_turn = details.last_turn;
+        for (message, parts) in self.messages.iter_mut().zip(details.messages) {
+            (message.name, message.reasoning) = parts;
+        }
+    }
+
+    /// Fails if the chat would be misread by a release that knows nothing of its details.
+    pub fn check_without_details(&self) -> Result<(), Unservable> {
+        self.continues(PromptVersion::V1)?;
+        self.check_speakers(|_| Ok(false))
+    }
+
+    /// Whether the reply continues the last message. Fails if it must, and cannot.
+    pub(crate) fn continues(&self, version: PromptVersion) -> Result<bool, Unservable> {
+        let last = self.messages.last().filter(|last| last.role == Role::Assistant);
+        let obstacle = if last.is_none_or(|last| !last.tool_calls.is_empty()) {
+            "unless it is the assistant's, and has no tool calls"
+        } else if self.json_schema.is_some() || self.tools.choice != ToolChoice::Auto {
+            "by a reply that must be JSON or a tool call"
+        } else if version < PromptVersion::V2 {
+            "until every server has been upgraded"
+        } else {
+            return Ok(self.last_turn != LastTurn::Closed);
+        };
+        if self.last_turn == LastTurn::Open {
+            let message = format!("The last message cannot be continued {obstacle}.");
+            return Err(Unservable::new("messages", message));
+        }
+        Ok(false)
+    }
+
+    /// Fails if only their names tell two speakers of one role apart, and the prompt does not show that
+    /// role's names.
+    pub(crate) fn check_speakers(
+        &self,
+        shows_names: impl Fn(Role) -> Result<bool, Unservable>,
+    ) -> Result<(), Unservable> {
+        for role in [Role::System, Role::User, Role::Assistant] {
+            let speaks = |it: &&Message| it.role == role && !it.content.is_empty();
+            let turns = self.messages.iter().filter(speaks);
+            let named = turns.filter_map(|it| Some((it.name.as_deref()?, &it.content)));
+            if let Some((name, _)) = named.clone().find(|(name, text)| !text.contains(name))
+                && named.clone().any(|(other, _)| other != name)
+                && !shows_names(role)?
+            {
+                let message = "This model is not shown a message's `name`, so it could not tell the \
+                               speakers apart. Put each name in its message's text.";
+                return Err(Unservable::new("messages", message));
+            }
+        }
+        Ok(())
+    }
+}
