@@ -8,7 +8,7 @@
 
 **Fix.** A new conversion says that its list is complete. Earlier ones keep their text until the model is changed; see [the design](../publishers-libraries.md).
 
-**Cost, and what is left.** A standard GGUF file is still judged by spelling. llama.cpp's logs, in its pull request 21760, show it overriding the same token. Changing that would change the file's fingerprint, and strand running replies at the upgrade. A newly converted Gemma has another vocabulary fingerprint than such a file, so its draft model must be converted too.
+**The first fix left** a standard GGUF file to be judged by spelling. llama.cpp's logs, in its pull request 21760, show it overriding the same token. Changing that would change the file's fingerprint, and strand running replies at the upgrade. A newly converted Gemma has another vocabulary fingerprint than such a file, so its draft model must be converted too.
 
 Two other designs were weighed for standard files, and not built. Keeping the old fingerprints while changing the text would let old and new gateways spell one committed token in two ways. Choosing the reading by the ledger's recorded fingerprint fails for an empty anchor and for every terminal, since they load the model before they can ask.
 
@@ -23,4 +23,12 @@ Refusing such a file was not built, since Gemma's published files must load.
 
 llama.cpp's `src/llama-vocab.cpp` also ends a reply at `</s>` whatever its type, unless the vocabulary has Gemma 4's `<|tool_response>`. So a Gemma 3's GGUF file stops at that tag there too. To get the text of `transformers`, give the model's name or folder, which is converted.
 
-**Test.** `a_token_that_ends_another_familys_replies_does_not_end_this_models`, in `hub`. `a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens` is expected to fail.
+**The cure.** In a standard file, a token that is not special now ends a reply only if the file names it, or its chat template writes it. That makes an affected file another model, with another id. An anchor loads the corrected
+reading first. If its cluster or its disk refuses that, and the file is affected, it restarts with the earlier reading. So an upgrade, an invitation and an empty disk need no setting, new clusters are right, and `draftmesh model` corrects an old one.
+The fingerprint by which peers know the vocabulary leaves these tokens out under both readings, so terminals of every release keep drafting. The ledger keys its token tables by a second fingerprint, which has them.
+
+The reading cannot be one of the [settings that change by themselves](../recorded-settings.md), since it changes the logits, and so needs a restart with no reply running.
+
+**Cost.** An old cluster with such a file keeps the bug until its model is changed, and its anchors load the model twice at each start until then. A draft model never proposes the tag.
+
+**Tests.** `a_token_that_ends_another_familys_replies_does_not_end_this_models` and `a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens`, in `hub`.

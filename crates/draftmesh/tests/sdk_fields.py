@@ -132,7 +132,7 @@ class Walk:
         # The gateway takes these whole, so the document does not list their members.
         if field.endswith(("tool_choice", "input_schema")) and not list(members(schemas, "type")):
             return
-        # A conversation may not end with the assistant's message.
+        # A last message of the assistant's would have to be one that can be continued.
         rest = QUESTION["messages"] if field == "messages" else []
         dropped: set[str] = set()
         refused: set[str | None] = set()

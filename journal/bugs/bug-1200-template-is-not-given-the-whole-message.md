@@ -1,0 +1,17 @@
+# Bugs 1200 to 1202: a template was not given the whole message
+
+**Found by** an independent check against `transformers`.
+
+**How it showed.** Reasoning was dropped within a round of tool calls (1200), a template that writes `message.name` got none (1201), and a last turn of the assistant's was closed, so the model repeated it (1202).
+
+**Cause.** A `Message` had no place for these, and its encoding is frozen, since stored replies are found by a digest of it.
+
+**Fix.** Under [version 2 of prompts](../recorded-settings.md), names, reasoning and whether the last turn is open travel beside the encoding, in a message of link version 16. A continued prompt is cut at a
+sentinel, as `transformers` does. Two speakers who differ only by name are refused only if the prompt does not show their names, so that check has moved from the gateway to the tokenizer.
+
+**Options that lost.** Adding the fields to the digest would make a repeat through a gateway of 0.3.0 another request. Refusing every last turn of the assistant's would break agents that hand a chat on.
+
+**Cost, and what is left.** Two requests with one `Idempotency-Key` that differ only in these parts count as one. A stored response keeps its input without reasoning, so a chain of `previous_response_id` shows the
+model only the last response's. A client that wants a new turn after the assistant's must now say so.
+
+**Tests.** `templates/messages.rs` in `chat-template`, `api/chat_details.rs` in `gateway`, and `an_open_last_turn_is_continued_from_version_2_of_prompts` in `stand-in`.
