@@ -156,6 +156,7 @@ impl SpecChecker {
             "response_format": {"type": "json_schema", "json_schema": {"name": name, "schema": object}},
             "text": {"format": {"type": "json_object"}}, "reasoning_effort": "low",
             "reasoning": {"effort": "low"}, "previous_response_id": null, "repeat_penalty": 1.1,
+            "continue_final_message": false, "add_generation_prompt": true,
         });
         let format = json!({"type": "json_schema", "schema": object});
         let anthropics = json!({

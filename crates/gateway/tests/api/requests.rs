@@ -246,7 +246,7 @@ fn a_request_means_the_same_however_a_client_spells_it() {
             ),
             turns(
                 json!({"role": "assistant", "tool_calls": [{"id": "f", "function": function}]}),
-                json!({"role": "tool", "tool_call_id": "f", "content": ""}),
+                json!({"role": "tool", "tool_call_id": "f", "name": "f", "content": ""}),
             ),
         ),
     ] {
