@@ -263,8 +263,11 @@ impl AnchorRouter {
                 self.connections[connection.0].layout = Some(Arc::new(layout));
                 self.share_copies();
             }
-            ToGateway::Grants(grants) => {
-                self.connections[connection.0].keys = Some(grants.into());
+            ToGateway::Grants(_) | ToGateway::SomeGrants(_) | ToGateway::ChangedGrants(_) => {
+                unreachable!("its link puts the keys together")
+            }
+            ToGateway::LedgerVersion(version) => {
+                self.connections[connection.0].ledger_version = version;
                 self.share_copies();
             }
             ToGateway::Page(page) => {
@@ -282,10 +285,7 @@ impl AnchorRouter {
                 self.share_copies();
                 self.follow_missed_acceptance();
             }
-            ToGateway::Declined(keys) => {
-                self.connections[connection.0].declined = keys;
-                self.share_copies();
-            }
+            ToGateway::Declined(_) => {}
             ToGateway::Writes(writes) => {
                 self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
                 self.review_losses();
