@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose, RoundTrips};
+use model::Unservable;
 use protocol::cells::Layout;
 use protocol::cluster::Awaited;
 use protocol::history::History;
 use protocol::keys::{Grant, Grants};
 use protocol::report::Supplement;
-use protocol::serving::{FromGateway, Status, ToGateway};
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, Site};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
@@ -200,6 +201,7 @@ async fn pump(
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let link_version = link.version();
+    let has_details = link_version >= FromGateway::DETAILS_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -243,6 +245,7 @@ async fn pump(
                 message = queued.recv() => message,
             };
             let Some(message) = message else { return Error::Closed };
+            let mut message = message.for_link_version(link_version);
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.
             if let FromGateway::Open { request_id, .. }
@@ -252,12 +255,23 @@ async fn pump(
             {
                 continue;
             }
-            let message = message.for_link_version(link_version);
+
+            if let Some((request_id, chat)) = message.chat_mut().filter(|_| !has_details)
+                && let Err(Unservable { field, message, .. }) = chat.check_without_details()
+            {
+                let outcome = Err(Refusal::Invalid { field: field.into(), message });
+                upstream.router().handle(connection, ToGateway::Answer { request_id, outcome });
+                continue;
+            }
+            let details = message.chat_mut().filter(|_| has_details).and_then(|it| it.1.details());
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process
                 {
                     sender.send(&FromGateway::Process(process)).await?;
+                }
+                if let Some(details) = details {
+                    sender.send(&FromGateway::Details(details)).await?;
                 }
                 sender.send(&message).await
             };
