@@ -67,3 +67,20 @@ fn a_page_that_was_lost_with_its_ledgers_gives_way_to_the_next_change() {
         assert_eq!(prompt().await, "second");
     });
 }
+
+#[test]
+fn with_a_cell_down_the_page_can_be_saved_again_and_again_from_the_revision_that_is_read() {
+    let mut service = with_gateways(Service::apart_with(with_operator));
+    service.cut_power(nodes(0));
+    service.run(async {
+        for (gateway, prompt) in [(0, "one"), (0, "two"), (1, "three"), (2, "four")] {
+            let read = Request::by("op", "GET /operator/page").insist(gateway).await.json().await;
+            let page = json!({"revision": read["revision"], "system_prompt": prompt});
+            let save = Request::by("op", "PUT /operator/page").with(page);
+            for _ in 0..2 {
+                let answer = save.send(gateway).await.json().await;
+                assert_eq!(answer["error"]["code"], "cells_unreachable", "{prompt}");
+            }
+        }
+    });
+}

@@ -172,6 +172,30 @@ test("what was typed is kept when someone else has saved the settings first", as
   assert.deepEqual([name, system_prompt], [{ "": "Theirs" }, "Be brief."]);
 });
 
+test("a save that no one confirmed does not pass for someone else's at the next", async (t) => {
+  t.after(() => cluster.setPage({ system_prompt: "" }));
+  const cellIsDown = { error: { code: "cells_unreachable", message: "cell-1 did not answer" } };
+  for (const spoil of [
+    (route) => route.fulfill({ status: 503, json: cellIsDown }),
+    (route) => route.abort(),
+  ]) {
+    const { page, dialog, press, isTold } = await signIn(t);
+    await press("Edit the chat page");
+    await dialog.getByLabel("System prompt").fill("Be brief.");
+    const saveAndSpoil = async (route) => {
+      await call("PUT", "/operator/page", route.request().postDataJSON());
+      await spoil(route);
+    };
+    await page.route("**/operator/page", saveAndSpoil, { times: 1 });
+    await press("Save");
+    await isTold("did not answer");
+    await dialog.getByLabel("System prompt").fill("Be kind.");
+    await press("Save");
+    await dialog.waitFor({ state: "hidden" });
+    assert.equal((await (await call("GET", "/operator/page")).json()).system_prompt, "Be kind.");
+  }
+});
+
 test("an empty or a damaged logo is refused, and the old one stays", async (t) => {
   const { page, dialog, press, isTold } = await signIn(t);
   const image = await page.screenshot({ clip: { x: 0, y: 0, width: 96, height: 32 } });

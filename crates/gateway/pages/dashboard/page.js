@@ -11,6 +11,8 @@ const LANGUAGES = new Intl.DisplayNames("en", { type: "language", fallback: "non
 let opened = null;
 /** The text that each field had then, and what was typed before someone else saved first. */
 let [original, unsaved] = [{}, {}];
+/** The settings that were last sent, if it is not known whether they were saved. */
+let unanswered = null;
 
 const complain = (text) => setText(dialog.querySelector("[role=alert]"), text);
 
@@ -70,7 +72,7 @@ byId("edit-page").addEventListener("click", async () => {
   complain(ok ? "" : body.error.message);
   byId("save").disabled = !ok;
   if (ok) {
-    opened = body;
+    [opened, unanswered] = [body, null];
     original = {
       name: toLines(body.name),
       greeting: toLines(body.greeting),
@@ -85,10 +87,24 @@ byId("edit-page").addEventListener("click", async () => {
   dialog.showModal();
 });
 
+/** Sends `settings` as the next revision, and notes whether that revision is now this form's own. */
+async function send(settings) {
+  const answer = await call("PUT", "page", { ...settings, revision: opened.revision });
+  const isSaved = answer.ok || answer.body.error.code === "cells_unreachable";
+  if (isSaved) opened.revision += 1;
+  unanswered = !isSaved && (answer.status === 0 || answer.status >= 500) ? settings : null;
+  return answer;
+}
+
+/** An earlier save that may have succeeded is repeated first, or it would pass for someone else's. */
+async function sendInTurn(settings) {
+  const earlier = unanswered && (await send(unanswered));
+  return unanswered ? earlier : send(settings);
+}
+
 async function save() {
   const number = (name) => [name, fields[name].value ? Number(fields[name].value) : null];
-  const { ok, body } = await call("PUT", "page", {
-    revision: opened.revision,
+  const { ok, body } = await sendInTurn({
     name: fromLines("Page name", fields.name.value),
     greeting: fromLines("Greeting", fields.greeting.value),
     logo: await chosenLogo(),
