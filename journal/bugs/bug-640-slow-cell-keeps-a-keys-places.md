@@ -1,4 +1,4 @@
-# Bug 640: a key within its limit is refused beside a slow cell (open)
+# Bug 640: a key within its limit is refused beside a slow cell
 
 ## How it showed
 It was a known issue of version 0.2.
@@ -10,9 +10,12 @@ A round of leases leaves out a cell that takes over a second to answer, and only
 A second series of rounds was built, which waited 15 s for each answer and ran only for keys that had just been refused. With a round trip of 1.2 s, a request that was repeated for 20 s still never got its place, so the change was dropped.
 A link's handshake is given up after 1 s, so the directory cannot dial such a cell again. To the directory it is cut off, as in [bug 645](bug-645-lost-cell-keeps-a-keys-places.md).
 
-## Why no fix is left
+## Why the key cannot be served
 Until the slow cell answers, no other node can tell whether it has just started a stream with the place. To start another without that answer would break `--at-once`, and a request cannot wait for the answer for ever.
 So for any timeout there is a cell slow enough to have a key refused, and longer timeouts would only move the threshold. They would also delay the other keys' rounds, and the detection of lost links. A gateway does try the slow cell itself, if that has the model.
 
+## Fix
+The refusal stays, but it was a 429 that called the service full, which was untrue and sent the operator to look for capacity. It is now a 503, which says that a cell or the directory does not answer, and names `draftmesh cells forget`.
+
 ## Test
-`a_keys_only_place_moves_from_a_cell_that_is_slow_to_answer_the_directory` is expected to fail.
+`a_key_whose_only_place_is_in_a_slow_cell_gets_503_elsewhere_until_that_answers_in_time`

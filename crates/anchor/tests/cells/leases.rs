@@ -12,7 +12,7 @@ use protocol::{CellId, StreamId};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{CHAT, Request, start_gateways, until_linked};
+use crate::client::{CHAT, Request, start_gateways, until_linked, with_gateways};
 use crate::peers::Fleet;
 use crate::service::*;
 
@@ -218,23 +218,49 @@ fn while_the_directory_is_down_terminals_find_the_cells_that_have_their_tokens_p
     service.run(fleet.until(|counts| counts == [5, 5]));
 }
 
-#[test]
-#[should_panic(expected = "the key has no stream running")]
-fn a_keys_only_place_moves_from_a_cell_that_is_slow_to_answer_the_directory() {
-    let mut service = Service::joined();
-    service.run(start(1, 1, 1)).unwrap();
-    for (anchor, node) in paths(1, DIRECTORY) {
-        service.sim.set_link_latency(anchor, node, Duration::from_millis(600));
-    }
-    service.run(cancel(1, 1));
-    assert_eq!(service.run(start(0, 1, 2)), Ok(()), "the key has no stream running");
+/// What a gateway answers the key that has one place.
+async fn ask_with_one_place() -> (u16, String) {
+    let messages = json!([{"role": "user", "content": "Hello"}]);
+    let body = json!({"model": "stand-in", "messages": messages, "max_tokens": 4});
+    let answer = Request::by("1", CHAT).with(body).send(0).await;
+    (answer.status, answer.text().await)
+}
+
+/// No other cell can tell whether the silent one has just started a stream with the place.
+#[track_caller]
+fn assert_told_of_a_silent_cell((status, text): (u16, String)) {
+    assert_eq!(status, 503, "{text}");
+    assert!(text.contains("draftmesh cells forget") && !text.contains("full"), "{text}");
 }
 
 #[test]
-#[should_panic(expected = "the key has no stream running")]
-fn a_key_whose_only_place_is_in_a_lost_cell_is_served_by_another() {
-    let mut service = Service::joined();
+fn a_key_whose_only_place_is_in_a_slow_cell_gets_503_elsewhere_until_that_answers_in_time() {
+    // Only the first cell has the model that is asked for.
+    let mut service = with_gateways(Service::with(Setup::TWO_MODELS));
+    let opening = OpenStream { model: Some("other".into()), ..endless(1, 1) };
+    service.run(open(1, OpenStream { routing: Some(Routing::default()), ..opening })).unwrap();
+    let set_latency = |service: &Service, ms| {
+        for (anchor, node) in paths(1, DIRECTORY) {
+            service.sim.set_link_latency(anchor, node, Duration::from_millis(ms));
+        }
+    };
+    set_latency(&service, 600);
+    service.run(cancel(1, 1));
+    assert_told_of_a_silent_cell(service.run(ask_with_one_place()));
+    set_latency(&service, 2);
+    let answer = eventually(async || Some(ask_with_one_place().await.0).filter(|it| *it != 503));
+    assert_eq!(service.run(answer), 200);
+}
+
+#[test]
+fn a_key_whose_only_place_is_in_a_lost_cell_gets_503_until_that_is_forgotten() {
+    let mut service = with_gateways(Service::apart());
     service.run(start(1, 1, 1)).unwrap();
     service.cut_power(nodes(1));
-    assert_eq!(service.run(start(0, 1, 2)), Ok(()), "the key has no stream running");
+    service.run(async {
+        until_linked(0, 3).await;
+        assert_told_of_a_silent_cell(ask_with_one_place().await);
+        change(1, CellChange::Forget).await;
+        assert_eq!(ask_with_one_place().await.0, 200);
+    });
 }

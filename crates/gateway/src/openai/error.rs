@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use protocol::CellId;
 use protocol::cluster::Awaited;
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -152,6 +152,10 @@ impl From<Refusal> for ApiError {
                 .about("Idempotency-Key"),
             Refusal::Revoked => error(StatusCode::UNAUTHORIZED, "invalid_api_key"),
             Refusal::Erased | Refusal::Unknown => error(StatusCode::GONE, "stream_erased"),
+            // The key may be within its limit, and the service may have room.
+            Refusal::Full { limit: Limit::Lease, retry_after } => {
+                Self::unreachable(Limit::Lease).retry_after(*retry_after)
+            }
             Refusal::Full { retry_after, .. } => {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
             }

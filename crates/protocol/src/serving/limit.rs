@@ -52,7 +52,8 @@ pub enum Limit {
     GatewayMemory,
     /// The places of a key's `--at-once` that one cell has leased.
     #[error(
-        "the rest of this key's --at-once is leased to other cells, and cannot be moved just now"
+        "the rest of this key's --at-once is leased to other cells, and they or the directory do not \
+         answer; if a cell is lost, an operator can free its share with `draftmesh cells forget`"
     )]
     Lease,
 }
