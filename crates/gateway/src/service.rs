@@ -6,6 +6,7 @@ mod candidates;
 mod catch_up;
 mod cells;
 mod changes;
+mod chat_levels;
 mod locating;
 mod models;
 mod names;
@@ -34,6 +35,7 @@ pub(crate) use self::second_attempts::{Spare, first_cell, first_number, second_n
 use self::candidates::Budget;
 use self::catch_up::{CatchUps, Need};
 use self::cells::Linker;
+use self::chat_levels::MissedTurns;
 use self::randomness::Randomness;
 use self::usage::Unreported;
 use crate::Settings;
@@ -56,6 +58,7 @@ pub(crate) struct Service {
     openings: TaskTracker,
     detours: Budget,
     live_chats: LiveChats,
+    missed_turns: MissedTurns,
     unreported: Unreported,
 }
 
@@ -81,12 +84,14 @@ impl Service {
             openings: TaskTracker::new(),
             detours: Budget::default(),
             live_chats: LiveChats::default(),
+            missed_turns: MissedTurns::default(),
             unreported: Unreported::default(),
         });
         for need in [Need::WhatAllCellsHave, Need::Everything] {
             tasks.spawn(catch_up::serve(service.clone(), need));
         }
         tasks.spawn(service.clone().follow_layout());
+        tasks.spawn(service.clone().keep_telling_missed_turns());
         (service, tasks)
     }
 

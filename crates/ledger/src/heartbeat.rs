@@ -172,8 +172,7 @@ impl Heartbeater {
             || self.settings.export.ledger.is_some_and(|it| Some(it) != self.replica.ledger());
         let is_founded_again = follows_another && last_joined == 0;
         if is_recovered || is_founded_again || self.has_met_rival {
-            let note = lost_chats::note(self.local.state().version());
-            self.replica.propose(note).await?;
+            self.replica.propose(lost_chats::note()).await?;
         }
         self.has_met_rival = false;
         Ok(())

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cells::{ClaimRequest, RouteRequest, Routing};
-use protocol::holdings::LOST_CHATS;
 use protocol::serving::{OpenStream, Opened, Refusal, StreamAction};
-use protocol::{CellId, ChatTurn, Position};
+use protocol::{CellId, Position};
 use tokio::time::{Instant, sleep};
 
 use super::candidates::{Candidates, PAUSES_MS};
@@ -235,8 +234,12 @@ impl Service {
             return Err(Refusal::Unavailable);
         }
         let routing = match routing {
-            Some(routing) if *may_lack_level => Some(Routing { chat_privacy: None, ..routing }),
-            Some(routing) => Some(self.with_first_turns_level(routing, &opening.request).await),
+            Some(routing) if *may_lack_level => {
+                // As if the directory had not answered at all.
+                self.with_chats_level(Routing::default(), &opening.request).await?;
+                Some(Routing { chat_privacy: None, ..routing })
+            }
+            Some(routing) => Some(self.with_chats_level(routing, &opening.request).await?),
             None => None,
         };
         (opening.request.routing, *has_been_sent) = (routing, true);
@@ -245,22 +248,6 @@ impl Service {
             .start_or_find(&opening.request, opening.name.twin, *reading, *arrived)
             .await?;
         Ok((holder, choices))
-    }
-
-    /// A directory that has lost records of private chats answers without a level, so that the stream runs as
-    /// private. Only some losses concern a chat that has had no reply yet, so it is asked again about that.
-    async fn with_first_turns_level(&self, routing: Routing, request: &OpenStream) -> Routing {
-        if routing.chat_privacy.is_some()
-            || routing.generation.is_none()
-            || !request.is_first_turn()
-        {
-            return routing;
-        }
-        let turn = Some(ChatTurn { former_chat: LOST_CHATS, ..request.turn() });
-        let question = RouteRequest { account: request.account, claim: None, turn };
-        let answer = self.route_briefly(question).await.ok().flatten();
-        let answer = answer.filter(|it| it.generation == routing.generation);
-        Routing { chat_privacy: answer.and_then(|it| it.chat_privacy), ..routing }
     }
 
     /// Reads the chat's privacy, and records the turn's. Without the directory the stream runs as private,

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::enrolment::{in_parts, private_chats};
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, DirectoryCommand, Outcome};
+use crate::lost_chats;
 use crate::placement::check_room_in_directory;
 
 /// The directory as one replica has it, without the claims themselves.
@@ -189,8 +190,9 @@ impl Ledger {
             let mut to_commit = Vec::new();
             for (request, answer) in requests.iter().zip(&mut *answers).filter(|it| it.1.is_none())
             {
-                match self.read_route(request).transpose() {
-                    None => to_commit.push((*request, answer)),
+                let request = lost_chats::allow_for_route(&self.local.state(), *request);
+                match self.read_route(&request).transpose() {
+                    None => to_commit.push((request, answer)),
                     read => *answer = read.filter(|_| has_caught_up),
                 }
             }

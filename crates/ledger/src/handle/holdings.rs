@@ -89,7 +89,7 @@ impl Ledger {
         if !private_chats.is_empty() && (self.version() >= 21 || self.role() == Role::Directory) {
             self.commit_or_defer(Command::KeepPrivate(private_chats)).await?;
         } else if !private_chats.is_empty() {
-            commit(lost_chats::note(self.version())).await?;
+            commit(lost_chats::note()).await?;
         }
         if !declined.is_empty() {
             self.decline_revocations(declined).await?;

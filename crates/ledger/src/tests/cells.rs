@@ -267,6 +267,23 @@ fn the_directory_gives_a_private_chats_level_to_its_later_turns() {
 }
 
 #[test]
+fn a_directory_that_may_have_lost_a_stricter_record_keeps_that_chat_private_while_it_goes_on() {
+    let mut directory = Cluster::directory();
+    let level = |directory: &mut Cluster, opening: OpenStream| {
+        let asked = RouteRequest { account: AccountId(0), claim: None, turn: Some(opening.turn()) };
+        let request = crate::lost_chats::allow_for_route(&directory.state, asked);
+        directory.route(request).unwrap().chat_privacy
+    };
+    level(&mut directory, OpenStream { privacy: Privacy::Trusted, ..opening(1) });
+    directory.apply(crate::lost_chats::note());
+    for stream in 2..5 {
+        directory.pass_hours(20);
+        assert_eq!(level(&mut directory, next_turn(1, stream)), Some(Privacy::Private));
+    }
+    assert!(!directory.has_lost_chats());
+}
+
+#[test]
 fn a_claim_moves_once_for_each_fence_and_a_late_release_spares_its_successor() {
     let mut directory = Cluster::directory();
     let first = directory.claim(1, FIRST, None);

@@ -145,7 +145,7 @@ fn a_flood_of_erasures_and_private_chats_displaces_no_other_accounts() {
 }
 
 /// Has one round take `time`, as when its commit waits for slow disks.
-fn slow_round(cluster: &mut Cluster, time: Duration) {
+pub(super) fn slow_round(cluster: &mut Cluster, time: Duration) {
     (0..3).for_each(|anchor| drop(cluster.send(anchor, |_| {})));
     cluster.decide(time);
 }

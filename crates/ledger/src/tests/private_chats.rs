@@ -143,60 +143,51 @@ fn level(cluster: &mut Cluster, opening: &OpenStream) -> Privacy {
     cluster.act(opening.stream.0, StreamAction::Find).unwrap().privacy.applied()
 }
 
+impl Cluster {
+    /// Lets some hours go by, in rounds that are as slow as any that count.
+    pub(super) fn pass_hours(&mut self, hours: u32) {
+        (0..120 * hours).for_each(|_| super::expiry::slow_round(self, 30 * SECOND));
+    }
+
+    pub(super) fn has_lost_chats(&self) -> bool {
+        self.state.settings().private_chats().get(protocol::holdings::LOST_CHATS).is_some()
+    }
+}
+
 #[test]
-fn later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer() {
+fn a_chat_whose_record_may_be_lost_stays_private_for_as_long_as_it_goes_on() {
     let mut cluster = Cluster::new();
-    cluster.apply(Command::KeepPrivate(protocol::holdings::lost_chats()));
-    let lost_at = cluster.state.records(Records::PrivateChats).0;
-    cluster.run(SECOND, &[0, 1, 2]);
+    cluster.apply(lost_chats::note());
     assert_eq!(level(&mut cluster, &opening(0)), Privacy::Open);
-    assert_eq!(level(&mut cluster, &next_turn(0, 1)), Privacy::Private);
-    let trusted = OpenStream { privacy: Privacy::Trusted, ..next_turn(2, 3) };
-    assert_eq!(level(&mut cluster, &trusted), Privacy::Private);
-
-    // Nothing has prolonged the doubt, and only what a caller asked for will outlast it.
-    assert_eq!(cluster.state.records(Records::PrivateChats).0, lost_at);
-    let recorded = |chat| cluster.state.settings().level_of(next_turn(chat, 4).turn());
-    assert_eq!([0, 2].map(recorded), [Privacy::Open, Privacy::Trusted]);
-}
-
-fn recovered_under_version_20() -> Cluster {
-    let mut cluster = Cluster::new();
-    cluster.state.set_version(20);
-    cluster.apply(lost_chats::note(20));
-    cluster
-}
-
-#[test]
-fn a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_its_place() {
-    fn run(cluster: &mut Cluster, minutes: u32) {
-        for _ in 0..minutes {
-            cluster.run(60 * SECOND, &[0, 1, 2]);
-            if let Some(renewal) = lost_chats::renewal(&cluster.state) {
-                cluster.apply(renewal);
-                assert!(lost_chats::renewal(&cluster.state).is_none());
-            }
+    let mut streams = 10..;
+    for _ in 0..3 {
+        cluster.pass_hours(20);
+        for (chat, privacy) in [(1, Privacy::Open), (2, Privacy::Trusted)] {
+            let turn = OpenStream { privacy, ..next_turn(chat, streams.next().unwrap()) };
+            assert_eq!(level(&mut cluster, &turn), Privacy::Private);
         }
     }
-    for version in [20, 21] {
-        let mut cluster = recovered_under_version_20();
-        run(&mut cluster, 35);
-        cluster.state.set_version(version);
-        run(&mut cluster, 35);
-        assert_eq!(cluster.state.streams().tombstones().len(), usize::from(version == 20));
-        assert_eq!(level(&mut cluster, &opening(0)), Privacy::Open);
-        assert_eq!(level(&mut cluster, &next_turn(0, 1)), Privacy::Private);
-        assert_eq!(cluster.state.settings().level_of(next_turn(0, 2).turn()), Privacy::Open);
-    }
+    // Those turns have not prolonged the doubt about other chats.
+    assert!(!cluster.has_lost_chats());
+    assert_eq!(level(&mut cluster, &next_turn(0, 3)), Privacy::Open);
+    cluster.pass_hours(25);
+    assert_eq!(level(&mut cluster, &next_turn(1, 4)), Privacy::Open);
 }
 
 #[test]
-#[should_panic(expected = "the private chat went on as open")]
-fn a_later_turn_stays_private_although_an_anchor_of_the_previous_release_submits_it() {
-    let mut cluster = recovered_under_version_20();
-    cluster.open(&next_turn(0, 1)).unwrap();
-    let privacy = cluster.act(1, StreamAction::Find).unwrap().privacy.applied();
-    assert_eq!(privacy, Privacy::Private, "the private chat went on as open");
+fn a_note_of_lost_records_that_was_stored_at_version_20_holds_until_the_record_takes_its_place() {
+    let (mut cluster, note) = (Cluster::new(), lost_chats::NOTE_IN_VERSION_20);
+    cluster.state.set_version(20);
+    cluster.apply(Command::Act(note, StreamAction::Erase, AccountId::default(), None));
+    cluster.state.set_version(crate::VERSION);
+    assert_eq!(level(&mut cluster, &next_turn(0, 1)), Privacy::Private);
+
+    cluster.apply(lost_chats::renewal(&cluster.state).unwrap());
+    assert!(lost_chats::renewal(&cluster.state).is_none());
+    cluster.pass_hours(2);
+    assert!(cluster.state.streams().tombstones().get(note).is_none());
+    assert_eq!(level(&mut cluster, &opening(2)), Privacy::Open);
+    assert_eq!(level(&mut cluster, &next_turn(2, 3)), Privacy::Private);
 }
 
 #[test]

@@ -1,0 +1,60 @@
+//! A chat that runs as private because its level is unknown gets a record, which its later turns then prolong.
+
+use protocol::Privacy;
+use serde_json::json;
+
+use crate::client::*;
+use crate::level_of_first_turn;
+use crate::service::*;
+
+/// A turn of the chat that [`opening`] begins.
+fn turn(is_first: bool) -> Request {
+    let roles = ["user", "assistant", "user"].into_iter().take(if is_first { 1 } else { 3 });
+    let messages = roles.map(|role| json!({"role": role, "content": "When do you close?"}));
+    Request::chat(0).with(json!({"messages": Vec::from_iter(messages)}))
+}
+
+async fn privacy_of(request: Request) -> String {
+    request.insist(0).await.privacy().to_owned()
+}
+
+/// Recovers the directory from its own disk. It cannot tell that this has lost nothing.
+fn recover_directory(service: &mut Service) {
+    let disk = service.disks[nodes(DIRECTORY).start as usize].copy();
+    service.recover(DIRECTORY, &disk);
+}
+
+#[test]
+fn a_later_turn_whose_record_the_directory_may_have_lost_gives_its_chat_a_new_one() {
+    for is_keyed in [false, true] {
+        let mut service = with_gateways(Service::apart());
+        recover_directory(&mut service);
+        service.run(async move {
+            eventually(async || (privacy_of(turn(true)).await == "open").then_some(())).await;
+            assert_eq!(level_of_first_turn().await, Some(Privacy::Open));
+            let later = if is_keyed { turn(false).keyed(1) } else { turn(false) };
+            assert_eq!(privacy_of(later).await, "private");
+            assert_eq!(level_of_first_turn().await, Some(Privacy::Private));
+            assert_eq!(privacy_of(Request::chat(1)).await, "open");
+        });
+    }
+}
+
+#[test]
+fn the_directory_hears_afterwards_of_a_turn_that_it_missed() {
+    let mut service = with_gateways(Service::apart());
+    service.cut_power(nodes(DIRECTORY));
+    assert_eq!(service.run(privacy_of(turn(false))), "private");
+    recover_directory(&mut service);
+    service
+        .run(eventually(async || level_of_first_turn().await.filter(|it| *it == Privacy::Private)));
+}
+
+#[test]
+fn a_chat_is_open_again_once_a_directory_that_has_lost_nothing_is_back() {
+    let mut service = with_gateways(Service::apart());
+    service.cut_power(nodes(DIRECTORY));
+    assert_eq!(service.run(privacy_of(turn(false))), "private");
+    service.restart(nodes(DIRECTORY));
+    service.run(eventually(async || (privacy_of(turn(false)).await == "open").then_some(())));
+}
