@@ -1,6 +1,4 @@
-# Bug 1100: an erasure that a cell confirmed on its own is lost
-
-This bug is open.
+# Bug 1100: an erasure that a cell confirmed on its own was lost
 
 ## How it showed
 An independent check of the cells recovered the first cell from an image of before `cells init`, while the directory was paused.
@@ -14,9 +12,13 @@ When the directory reads the cell again, `ImportRecords` keeps the claim that th
 Under ledger version 21, the reading moved each such claim to the cell that was being read. A repeat then got 410, but the second cell still kept the reply.
 That hides the text without erasing it, so the change was not kept. A cell's inventory also lists tombstones and replies alike, so the same rule would replace a reply with one that the cluster had generated a second time.
 
-A fix needs an inventory that tells erasures from replies and from expired replies, and a command with which the directory has another cell erase a stream.
-The directory would also have to remember each such erasure while that cell is down. That design has not been built.
+Carrying erasures over would need an inventory that tells them from replies, and a directory that remembers each one while the other cell is down. That was not built.
+
+## Fix
+The cluster [no longer serves on its own](../one-way-enrolment.md), so the erasure gets 503 until it can reach the reply's cell.
+
+## Cost
+The recovered cell serves nothing until the directory has reached it, and a script that recovers an ordinary cluster needs `--never-a-cell`.
 
 ## Test
-`an_erasure_that_a_cell_confirmed_on_its_own_reaches_the_cell_that_has_the_reply`, in `crates/anchor/tests/cells/changes_on_its_own.rs`, is expected to fail.
-The test beside it makes the same erasure after the directory has taken the cell back, and passes.
+`an_erasure_is_confirmed_only_once_it_can_reach_the_cell_that_has_the_reply` and `a_whole_image_from_before_the_service_is_recovered_only_as_a_cell`.

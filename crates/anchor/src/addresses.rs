@@ -29,7 +29,7 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
     let mut survivors = Record::new("a removal", folder.clone(), Folder::note_survivors);
     let mut layout = Record::new("the layout", folder.clone(), |folder, it| folder.set_layout(&it));
     let mut access = Record::new("what peers may have", folder.clone(), Folder::set_saved_access);
-    let mut layouts = ledger.layout();
+    let (mut layouts, mut has_warned) = (ledger.layout(), false);
     let mut members_in_force = Record::new("the membership", folder, Folder::set_membership);
     loop {
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
@@ -57,6 +57,15 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
             && ledger.has_joined()
         {
             layout.update(latest.verified().clone()).await;
+        }
+        if ledger.has_joined()
+            && ledger.awaits_enrolment()
+            && !std::mem::replace(&mut has_warned, true)
+        {
+            tracing::warn!(
+                "the secrets folder has a service's layout.json, so this cluster takes no requests \
+                 until that service's directory has enrolled it as a cell"
+            );
         }
         drop(timeout(CHECK_EVERY, layouts.changed()).await);
     }

@@ -151,7 +151,7 @@ impl Maintenance {
         let Generation { number, oldest_valid } = generation.unwrap_or_default();
         // No watch may stay borrowed below. The ledger writes them under the lock that those calls take.
         let serving = *self.ledger.serving().borrow();
-        let layout = self.ledger.layout().borrow().clone();
+        let layout = self.ledger.known_layout();
         Inspection {
             generation: number,
             oldest_valid_generation: oldest_valid,
@@ -164,7 +164,7 @@ impl Maintenance {
             voters: listings.iter().filter(|(_, it)| it.voter).map(|(&id, _)| id).collect(),
             sites: listings.iter().map(|(&id, listing)| (id, listing.site.clone())).collect(),
             cluster: self.ledger.id().map(|ledger| ledger.cluster),
-            layout: layout.map(|layout| layout.verified().clone()),
+            layout,
             anchors: listings.into_iter().map(|(id, listing)| (id, listing.address)).collect(),
             witnesses: self.ledger.witnesses().iter().map(|witness| witness.id).collect(),
             is_witness: self.ledger.role() != Role::Anchor,

@@ -195,20 +195,21 @@ impl Cluster {
     /// Runs `draftmesh anchors VERB` on an anchor, such as `drain`, and waits for it to take effect.
     pub async fn administer(&self, verb: &str, name: &str) -> Result<()> {
         let node = self.node(name)?;
-        self.run_anchors(node, [verb, node.flag("--id").context("it has no --id")?]).await
+        self.run_anchors(node, verb, &[node.flag("--id").context("it has no --id")?]).await
     }
 
     /// Runs `draftmesh anchors recover` on the ledger that a node belongs to.
     pub(crate) async fn recover(&self, name: &str) -> Result<()> {
-        self.run_anchors(self.node(name)?, ["recover", "--yes"]).await
+        self.run_anchors(self.node(name)?, "recover", &["--yes", "--never-a-cell"]).await
     }
 
-    async fn run_anchors(&self, node: &Node, [verb, argument]: [&str; 2]) -> Result<()> {
+    async fn run_anchors(&self, node: &Node, verb: &str, arguments: &[&str]) -> Result<()> {
         let secrets = node.flag("--secrets").context("it has no --secrets")?;
         let ledger = self.manifest.nodes.iter().filter(|it| it.flag("--secrets") == Some(secrets));
         let addresses = Vec::from_iter(ledger.filter_map(|it| it.address.as_deref())).join(",");
         let output = Command::new(&node.command[0])
-            .args(["anchors", verb, argument, "--wait=1m"])
+            .args(["anchors", verb, "--wait=1m"])
+            .args(arguments)
             .args(["--anchors", &addresses, "--secrets", secrets])
             .output()
             .await?;

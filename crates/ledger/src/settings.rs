@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
+use protocol::cells::Layout;
 use protocol::cluster::MembershipId;
 use protocol::export::{EmbeddingDigests, Export};
 use protocol::usage::Today;
@@ -50,6 +51,8 @@ pub struct Settings {
     pub export: Export,
     /// Whether that export comes from a backup.
     pub is_restored: bool,
+    /// The layout that the secrets folder held at the start. With one, the cluster never serves on its own.
+    pub recorded_layout: Option<Layout>,
     /// The keys that an earlier release left in the secrets folder, which this anchor commits before it joins.
     pub old_keys: Option<Export>,
     /// See [`replication::Settings::old_formats`].
@@ -131,6 +134,7 @@ impl Settings {
             found: false,
             export: Export::default(),
             is_restored: false,
+            recorded_layout: None,
             old_keys: None,
             old_formats: None,
             trust_disk: false,

@@ -109,7 +109,7 @@ pub struct Inspection {
     pub sites: BTreeMap<AnchorId, Site>,
     /// Its cluster, once it has a ledger.
     pub cluster: Option<ClusterId>,
-    /// The layout in that ledger, unless the cluster is on its own.
+    /// The layout in that ledger, or else in its secrets folder. With none, it would serve on its own.
     pub layout: Option<Layout>,
     /// Whether it is a witness itself, or a node of a directory. It then has no model.
     pub is_witness: bool,

@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod choice;
+mod lone_cells;
 mod withdrawals;
 
 use std::collections::BTreeMap;
@@ -64,7 +65,16 @@ enum Verb {
     /// Drain an anchor, give its vote to another, and stop it. It may be dead already
     Remove { id: u32 },
     /// Resume service without the voters that it is waiting for. Says what could be lost, and asks
-    Recover(Consent),
+    Recover {
+        #[command(flatten)]
+        consent: Consent,
+        // It is off because a cell that served on its own would confirm erasures which no other cell
+        // hears of. There is no gain to measure. See journal/one-way-enrolment.md.
+        /// State that this cluster has never been a cell of a larger service. --yes needs this, unless the
+        /// anchors know that they are a cell
+        #[arg(long)]
+        never_a_cell: bool,
+    },
     /// If the ledger has split or was rolled back, keep the one that this anchor holds, and have the other
     /// anchors and the gateways follow it. Says what would be lost, and asks
     Choose {
@@ -103,7 +113,9 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     };
     let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
-        Verb::Recover(consent) => return bootstrap::recover(order(consent)).await,
+        Verb::Recover { consent, never_a_cell } => {
+            return bootstrap::recover(order(consent), never_a_cell).await;
+        }
         Verb::Choose { id, consent } => return choice::choose(order(consent), AnchorId(id)).await,
         Verb::List => AdminRequest::List,
         Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),

@@ -130,7 +130,12 @@ impl Announcements {
         if let Some(page) = take(&mut self.page).filter(|page| page.revision > 0) {
             return Some(ToGateway::Page(page.verified().clone()));
         }
-        take(&mut self.layout)?.map(|layout| ToGateway::Layout(layout.verified().clone()))
+        let layout = take(&mut self.layout)??;
+        // A cell may have been waiting for this in order to serve.
+        if !self.status.serving {
+            self.serving.mark_changed();
+        }
+        Some(ToGateway::Layout(layout.verified().clone()))
     }
 
     /// Waits for any news. None is lost if the wait is given up.
@@ -149,7 +154,7 @@ impl Announcements {
                 Ok(()) = self.page.changed() => self.page.mark_changed(),
                 Ok(()) = self.layout.changed() => self.layout.mark_changed(),
                 Ok(()) = self.serving.changed() => {
-                    let is_serving = *self.serving.borrow_and_update();
+                    let is_serving = *self.serving.borrow_and_update() && !self.ledger.awaits_enrolment();
                     if let Some(history) = self.next_history(false) {
                         self.serving.mark_changed();
                         return history;

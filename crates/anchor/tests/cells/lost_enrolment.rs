@@ -1,4 +1,5 @@
-//! A cell that is recovered from a copy of before its enrolment serves on its own for a while.
+//! A cell whose servers all start from whole images of before its enrolment cannot know that it is a cell. It serves
+//! on its own until the directory reaches it, and is then read again.
 
 use std::time::Duration;
 

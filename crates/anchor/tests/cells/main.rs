@@ -1,6 +1,5 @@
 //! What a gateway and an operator see of two cells and their directory.
 
-mod changes_on_its_own;
 mod client;
 mod cut_off;
 #[path = "../gateways/earlier_release.rs"]
@@ -9,10 +8,12 @@ mod events;
 mod forgetting;
 mod leases;
 mod lost_changes;
+mod lost_chats;
 mod lost_enrolment;
 mod mixed_releases;
 mod model_names;
 mod one_key;
+mod one_way_enrolment;
 mod orders;
 mod peer_access;
 mod peers;
@@ -95,7 +96,9 @@ fn the_first_cell_is_not_removed_by_an_order_that_crosses_its_addition() {
         operate(CellsRequest::Add(addresses(0))),
         futures::future::join_all((0..30).map(remove_after)),
     ));
-    assert!(removals.iter().all(Result::is_err), "the first cell was removed");
+    let mut refusals = Vec::from_iter(removals.into_iter().map(Result::err));
+    refusals.dedup();
+    assert_eq!(refusals, [CellsError::Unknown(CellId(0)), CellsError::LastDefault].map(Some));
     added.unwrap();
 }
 
@@ -171,10 +174,11 @@ fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_cha
         route(2, 1, None).await
     });
     service.run(async move {
+        assert_eq!(level_of_first_turn().await, Some(Privacy::Trusted));
         let routing = route(1, 0, None).await;
         // With no record it would give no level. A stricter record than this one may have been lost.
         assert_eq!((cell_of(routing), routing.chat_privacy), (1, Some(Privacy::Private)));
-        assert_eq!(level_of_first_turn().await, Some(Privacy::Trusted));
+        assert_eq!(level_of_first_turn().await, Some(Privacy::Private));
         assert_eq!(open(1, opening(2, Some(late))).await, Err(Refusal::Unavailable));
     });
 }
@@ -191,6 +195,6 @@ fn a_chat_keeps_its_level_although_its_cell_is_removed_and_the_directory_then_fo
         })
         .await;
     });
-    assert_eq!(service.run(route(2, 0, None)).chat_privacy, Some(Privacy::Private));
     assert_eq!(service.run(level_of_first_turn()), Some(Privacy::Trusted));
+    assert_eq!(service.run(route(2, 0, None)).chat_privacy, Some(Privacy::Private));
 }

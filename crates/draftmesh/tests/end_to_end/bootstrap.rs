@@ -123,7 +123,10 @@ async fn health_names_the_anchor_that_is_awaited_and_recover_asks_before_it_resu
     // This time the survivor is running, and restarts itself. So may the others, when they return.
     cluster.kill("anchor-1").await.unwrap();
     until_health_says(&cluster, "waiting for 2 of the voters").await;
-    assert!(operate(&nodes[0], &["recover", "--yes"], "").await.unwrap().contains("no standby"));
+    let refusal = operate(&nodes[0], &["recover", "--yes"], "").await.unwrap_err();
+    assert!(refusal.contains("--never-a-cell") && refusal.contains("layout.json"), "{refusal}");
+    let order = ["recover", "--yes", "--never-a-cell"];
+    assert!(operate(&nodes[0], &order, "").await.unwrap().contains("no standby"));
     cluster.restart("anchor-1").unwrap();
     cluster.restart("anchor-2").unwrap();
     until_health_says(&cluster, r#""anchors_serving":3"#).await;

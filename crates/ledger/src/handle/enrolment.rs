@@ -100,6 +100,19 @@ impl Ledger {
         self.local.layout.subscribe()
     }
 
+    /// The ledger's layout, or else the one that the secrets folder held at the start.
+    pub fn known_layout(&self) -> Option<Layout> {
+        let own = self.local.layout.borrow().as_ref().map(|it| it.verified().clone());
+        own.or_else(|| self.settings.recorded_layout.clone())
+    }
+
+    /// Whether this cluster is meant to be a cell, and its ledger does not show that. The cell is new, or its
+    /// ledger is a copy from before it was enrolled. It must take no request until the directory has enrolled it,
+    /// since the other cells would never hear of an erasure or a page that it confirmed.
+    pub fn awaits_enrolment(&self) -> bool {
+        self.settings.recorded_layout.is_some() && self.local.layout.borrow().is_none()
+    }
+
     /// The cell, with all that was committed before the call.
     pub async fn cell_status(&self) -> Result<CellStatus, Refusal> {
         self.catch_up().await?;

@@ -15,6 +15,11 @@ impl Folder {
         serde_json::from_str(&self.read_own(LAYOUT).ok()?).ok()
     }
 
+    /// The same, but a record that cannot be read still shows that there is a service, and gives an empty layout.
+    pub fn service(&self) -> Option<Layout> {
+        self.0.join(LAYOUT).exists().then(|| self.layout().unwrap_or_default())
+    }
+
     /// Records the layout that the ledger has.
     pub fn set_layout(&self, layout: &Layout) -> Result<(), Error> {
         // A new directory must remember whose secrets it has until it has taken that service over.

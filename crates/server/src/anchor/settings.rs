@@ -140,6 +140,7 @@ impl Flags {
             cluster,
             export: export.context("cannot use --secrets")?.context(CORRUPT_KEYS)?,
             is_restored: secrets.is_restored().context("cannot use --secrets")?,
+            recorded_layout: secrets.service(),
             old_keys,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),

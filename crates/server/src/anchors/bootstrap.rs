@@ -13,8 +13,8 @@ use secrets::{Export, Folder};
 use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
+use super::lone_cells::{Answers, confirm_recovery};
 use super::withdrawals::{self, Order, only_in};
-use crate::confirmation::confirm;
 use crate::maintenance::{NoneServes, Session};
 use crate::secrets::imports;
 
@@ -32,7 +32,7 @@ there is any such thing, or how much. It could be:
   - erasures, so that an erased stream can be read again, or runs again;
   - revocations, so that a revoked key or join token works again;
   - new keys, and orders to drain or remove an anchor; or
-  - records of private chats, so for a day no peer will draft a chat's later turns.";
+  - records of private chats, so no peer will draft any chat that is continued within a day.";
 
 pub(super) const UNDO: &str = "\
 Now undo what may have come back:
@@ -146,13 +146,13 @@ async fn listed(links: &Links, anchors: &[Address]) -> Vec<Address> {
 }
 
 /// Says what could be lost, asks, and forces the survivors to resume.
-pub(super) async fn recover(mut order: Order<'_>) -> Result<()> {
+pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<()> {
     let Order { links, anchors, secrets, yes, wait, .. } = order;
     let mut plan = operator::plan_recovery(links, anchors).await?;
     println!("{}", describe(&plan));
     let mut agreed = select_withdrawals(&mut order, &plan).await?;
     println!("{}", imports::add_to(&mut plan, links, secrets).await?);
-    confirm("resume", yes)?;
+    confirm_recovery(links, &plan.addresses, secrets, Answers { yes, never_a_cell }).await?;
     order.save(plan.ledger.cluster, &mut agreed)?;
     let outcome = operator::recover(links, anchors, &plan, wait).await;
     // The source founds the new ledger as soon as every other survivor has answered it.

@@ -130,7 +130,7 @@ async fn a_recovery_keeps_a_revocation_that_only_a_running_gateway_knows_of() {
     let plan =
         async || String::from_utf8(survivor.try_run("anchors recover").await.stdout).unwrap();
     until(async || plan().await.contains("Revoked elsewhere")).await;
-    survivor.run("anchors recover --yes").await;
+    survivor.run("anchors recover --yes --never-a-cell").await;
     assert!(!survivor.run("secrets list DIR").await.contains("leaked"));
     assert_eq!(fetch(survivor, &path, &added).await, 401);
 }

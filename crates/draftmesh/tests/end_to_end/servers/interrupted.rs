@@ -202,13 +202,14 @@ async fn a_recovery_that_is_killed_before_or_after_its_order_can_be_run_again_an
         until(is_planned).await;
 
         run_until(first, "anchors recover", "No answer from").await.kill().await.unwrap();
-        let mut recovering = run_until(first, "anchors recover --yes", "No answer from").await;
+        let mut recovering =
+            run_until(first, "anchors recover --yes --never-a-cell", "No answer from").await;
         sleep(Duration::from_millis(delay_ms)).await;
         recovering.kill().await.unwrap();
         until(async || {
             first.http("GET /health", "", "").await.1["anchors_serving"] == 2
                 || is_planned().await
-                    && first.try_run("anchors recover --yes").await.status.success()
+                    && first.try_run("anchors recover --yes --never-a-cell").await.status.success()
         })
         .await;
         servers[2].start();

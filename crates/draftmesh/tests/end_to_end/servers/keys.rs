@@ -78,7 +78,7 @@ async fn an_old_data_folder_on_a_pilot_revives_no_key_and_a_recovery_brings_the_
     }
     pilot.start();
     until(async || pilot.awaits_recovery().await).await;
-    pilot.run("anchors recover --yes").await;
+    pilot.run("anchors recover --yes --never-a-cell").await;
     until(async || pilot.answers(&later).await == 200).await;
     assert_eq!(pilot.answers(&leaked).await, 401);
     let page = pilot.set_up("GET /operator/page", &operator, "").await;
@@ -119,7 +119,7 @@ async fn a_recovery_from_an_old_log_revives_no_key_that_a_surviving_folder_has_a
     fs::remove_dir_all(second.path("/var/lib/draftmesh")).unwrap();
     [&mut *first, &mut *second].into_iter().for_each(Server::start);
     until(async || first.is_accepted_by(first).await && first.is_accepted_by(second).await).await;
-    first.run("anchors recover --yes").await;
+    first.run("anchors recover --yes --never-a-cell").await;
     until(async || first.answers(&kept).await == 200).await;
     assert_eq!(first.answers(&leaked).await, 401);
 }

@@ -1,7 +1,9 @@
 //! The runbooks for a service that has lost a cell, its directory, or everything.
 
+use std::fs;
+
 use super::restores::Safe;
-use super::rig::{Server, answer_to, until};
+use super::rig::{Server, answer_to, cluster, copy, until};
 use super::service::{Service, ask, names, set_up};
 
 async fn stop(machines: &mut [Server]) {
@@ -151,6 +153,35 @@ async fn a_cell_is_recovered_from_its_witness_by_a_command_in_another_cell() {
     }
     first[0].run("anchors recover --cell 1 --yes").await;
     until(async || first[0].http("GET /health", "", "").await.1["anchors_serving"] == 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_image_from_before_the_service_is_recovered_only_as_a_cell() {
+    const FOLDERS: [&str; 2] = ["etc", "var"];
+    const LAYOUT: &str = "/etc/draftmesh/secrets/layout.json";
+    let (mut first, image) = (cluster("--stand-in").await, tempfile::tempdir().unwrap());
+    let key = first[0].run("secrets add DIR api-key app").await;
+    let root = first[0].path("/");
+    first[0].while_paused(|| copy(&FOLDERS, &root, image.path()));
+    let mut directory = set_up(&mut first[0], "cells init", [""; 3]).await;
+    stop(&mut directory).await;
+    stop(&mut first).await;
+    copy(&FOLDERS, image.path(), &root);
+    first[0].start();
+    until(async || first[0].refusal("anchors recover --yes").await.contains("copy layout.json"))
+        .await;
+    // Any other server knows better than an operator who denies it.
+    let denial = format!("anchors recover --yes --never-a-cell --anchors {}", first[0].address());
+    let refusal = first[1].refusal(&denial).await;
+    assert!(refusal.contains("would serve on its own"), "{refusal}");
+
+    first[0].stop().await;
+    fs::copy(first[1].path(LAYOUT), first[0].path(LAYOUT)).unwrap();
+    first[0].start();
+    until(async || first[0].try_run("anchors recover --yes").await.status.success()).await;
+    assert_eq!(first[0].answers(&key).await, 503);
+    directory.iter_mut().for_each(Server::start);
+    until(async || first[0].answers(&key).await == 200).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

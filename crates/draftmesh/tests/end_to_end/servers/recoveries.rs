@@ -90,7 +90,7 @@ async fn a_chat_whose_record_is_lost_goes_on_in_private(survivors: usize, order:
 
 #[tokio::test]
 async fn continued_chats_stay_private_after_a_recovery() {
-    a_chat_whose_record_is_lost_goes_on_in_private(1, "anchors recover --yes").await;
+    a_chat_whose_record_is_lost_goes_on_in_private(1, "anchors recover --yes --never-a-cell").await;
 }
 
 #[tokio::test]
@@ -142,7 +142,7 @@ async fn a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds(
 
     witness.start();
     until_listed(witness, "anchors recover", "Revoked elsewhere").await;
-    witness.run("anchors recover --yes").await;
+    witness.run("anchors recover --yes --never-a-cell").await;
     assert!(!witness.run("secrets list DIR").await.contains("leaked"));
 }
 
@@ -164,7 +164,8 @@ async fn a_revocation_that_only_a_gateway_carries_after_a_recovery_outlasts_its_
     survivor.stop().await;
     copy(WHOLE, images[0].path(), survivor.root.path());
     survivor.start();
-    until(async || survivor.try_run("anchors recover --yes").await.status.success()).await;
+    until(async || survivor.try_run("anchors recover --yes --never-a-cell").await.status.success())
+        .await;
     signal(carrier.gateway.as_ref().unwrap(), Signal::SIGCONT);
     until(async || serving(carrier).await == Some(1)).await;
     assert_eq!(carrier.answers(&leaked).await, 401);

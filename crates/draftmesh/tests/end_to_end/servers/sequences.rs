@@ -275,7 +275,7 @@ impl World {
         }
         until(async || {
             serving(server).await == Some(survivors.len() as u64)
-                || server.try_run("anchors recover --yes").await.status.success()
+                || server.try_run("anchors recover --yes --never-a-cell").await.status.success()
         })
         .await;
     }

@@ -110,7 +110,7 @@ async fn a_key_that_only_a_folder_has_outlasts_the_revocation_of_whoever_added_i
     copy(&["etc"], late.path(), pilot.root.path());
     pilot.start();
     until(async || pilot.awaits_recovery().await).await;
-    pilot.run("anchors recover --yes").await;
+    pilot.run("anchors recover --yes --never-a-cell").await;
     assert_eq!([status(&pilot, &honest).await, status(&pilot, &bob).await], [200, 401]);
 }
 

@@ -101,7 +101,7 @@ async fn an_anchor_that_joined_after_a_removal_gets_certificates_once_it_is_conf
 }
 
 pub(crate) async fn recover_alone(stolen: &Server) {
-    let recover = format!("anchors recover --yes --anchors {}", stolen.address());
+    let recover = format!("anchors recover --yes --never-a-cell --anchors {}", stolen.address());
     until(async || {
         stolen.try_run(&recover).await;
         stolen.metric("draftmesh_serving").await == 1.0

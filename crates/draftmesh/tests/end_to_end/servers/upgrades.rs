@@ -245,7 +245,7 @@ async fn nothing_changes_until_the_last_voter_is_upgraded_and_the_operator_is_to
         until(async || health(server).await.to_string().contains("cannot be rolled")).await;
     }
     let old_anchor = tokio::spawn(greet_as_the_old_release(&site.servers[2]).await);
-    let refusal = site.servers[0].refusal("anchors recover --yes").await;
+    let refusal = site.servers[0].refusal("anchors recover --yes --never-a-cell").await;
     assert!(refusal.contains("runs another release"), "{refusal}");
     old_anchor.abort();
     site.stop().await;
@@ -264,7 +264,10 @@ async fn a_recovery_upgrades_without_a_voter_which_then_joins_by_itself() {
     site.stop().await;
     site.servers[0].gateway = site.servers[0].command("gateway").spawn().ok();
     site.servers[1..].iter_mut().for_each(Server::start);
-    until(async || site.servers[1].try_run("anchors recover --yes").await.status.success()).await;
+    until(async || {
+        site.servers[1].try_run("anchors recover --yes --never-a-cell").await.status.success()
+    })
+    .await;
     site.assert_nothing_is_lost(0).await;
     site.servers[0].anchor = site.servers[0].command("anchor").spawn().ok();
     site.assert_nothing_is_lost(2).await;
@@ -279,7 +282,10 @@ async fn a_revocation_that_only_a_gateways_machine_holds_reaches_the_new_ledger(
         site.stop().await;
         site.servers[1..].iter_mut().for_each(Server::start);
         let [gateway_only, other, _] = &mut site.servers[..] else { unreachable!() };
-        until(async || other.try_run("anchors recover --yes").await.status.success()).await;
+        until(async || {
+            other.try_run("anchors recover --yes --never-a-cell").await.status.success()
+        })
+        .await;
         let is_listed = async || other.run("secrets list DIR").await.contains("doomed");
         assert!(is_listed().await);
         gateway_only.gateway = gateway_only.command("gateway").spawn().ok();

@@ -65,7 +65,7 @@ async fn a_witness_follows_changes_of_model_keys_and_certificates_and_has_all_th
     }
     servers.iter_mut().for_each(Server::start);
     servers[0].until_status_says("too many voters have lost their disks").await;
-    servers[0].run("anchors recover --yes").await;
+    servers[0].run("anchors recover --yes --never-a-cell").await;
     until_serving(&servers[2], 3).await;
     let request = format!("GET /v1/responses/{}", reply["id"].as_str().unwrap());
     assert_eq!(servers[2].set_up(&request, &key, "").await["output"], reply["output"]);
@@ -84,7 +84,7 @@ async fn a_recovery_on_the_witness_alone_does_not_claim_that_anything_is_served(
     }
     let mut said = String::new();
     until(async || {
-        let output = witness.try_run("anchors recover --yes").await;
+        let output = witness.try_run("anchors recover --yes --never-a-cell").await;
         said = String::from_utf8(output.stdout).unwrap();
         output.status.success()
     })
