@@ -29,6 +29,7 @@ fn with_enrolment_lost<T: 'static>(in_service: impl Future<Output = T> + 'static
         settings.ledger.recorded_layout = has_restarted.then(Layout::default);
     });
     start_gateway(&mut service, EARLY_GATEWAY, 0);
+    service.run(until_linked(EARLY_GATEWAY, 3));
     assert_eq!(service.run(async { save("in the image").insist(EARLY_GATEWAY).await.status }), 204);
     service.sim.crash(gateway(EARLY_GATEWAY));
     service.run(async { sleep(SPREAD).await });
