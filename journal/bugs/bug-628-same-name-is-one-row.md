@@ -1,4 +1,4 @@
-# Bug 628: terminals with one join token and host name are listed as one
+# Bug 628: terminals with one join token and host name were listed as one
 
 **Found by** a review of the terminals before the last release.
 
@@ -8,12 +8,17 @@
 
 **Fix.** Two connections at once are two terminals. Each peer that has joined now has its own row, with its state, version and drafter, in any cell. No message or record changed.
 
-**Still open.** They share one count of tokens, and one that has left has no row while another has its name. That needs an identity which outlasts a connection. Two designs were rejected without being built. A random id in `--cache` is copied with the image, or lost at each nightly wipe, which would add a missing row every night. An id from the network card changes with a dock or a random address, and would give every existing terminal a second row at the upgrade. `--name` tells such terminals apart.
+Those rows still shared one count of tokens, and a terminal that had left had no row while another had its name. That needs an identity which outlasts a connection. So the default name now includes a digest of the UUID in the firmware, which outlasts both imaging and wipes.
+The gateway adds the row that a terminal had under its bare host name to the first row that takes its place. It does that as it reads the list, since a terminal has rows in several cells, and only the gateway sees them all.
 
-No rule can be exact without that identity. Take two clones that are wiped every night, and are never on together. They send the same bytes as one terminal that restarts, so an anchor can neither divide their tokens nor know that one has gone.
-Clones that are on together do show their number, but usually to different anchors. One anchor that kept a row for a departed namesake would list it as missing after it had only joined another, so that was not built either.
+| other identity | why not |
+|---|---|
+| a random id in `--cache` | It is copied with the image, or lost at each nightly wipe |
+| the network card's address | It changes with a dock, or with a random address |
 
-**Cost.** A terminal that joins again before its anchor has noticed that it left has two rows for those few seconds.
+**Cost.** Every terminal's default name changes once. Its earlier tokens leave the list with the old row, after 90 days. Machines whose firmware has no UUID of its own, and peers that run on Linux without root and without the package's unit, still need `--name`.
+A terminal that joins again before its anchor has noticed that it left has two rows for those few seconds.
 
-**Test.** `terminals_with_one_join_token_and_name_are_listed_apart`, `every_terminal_of_a_shared_name_has_its_own_version_wherever_a_page_ends` and
-`peers_that_have_joined_under_one_name_each_have_a_row_and_their_tokens_count_once`. `a_terminal_is_listed_as_missing_although_another_has_its_name` is expected to fail.
+**Test.** `clones_with_one_host_name_are_told_apart_by_their_firmware`, `a_terminal_is_listed_as_missing_although_another_has_its_host_name` and `the_row_that_a_terminal_had_before_its_upgrade_gives_its_tokens_to_one_successor`.
+For terminals that do share a name: `terminals_with_one_join_token_and_name_are_listed_apart` and `every_terminal_of_a_shared_name_has_its_own_version_wherever_a_page_ends`.
+Reading the UUID has not been tried on Windows or macOS, or under systemd.

@@ -14,6 +14,7 @@ mod connection;
 mod dialer;
 mod download;
 mod hours;
+mod machine_name;
 mod main_loop;
 mod model_cache;
 mod model_thread;

@@ -59,7 +59,8 @@ struct Flags {
     /// If no model is given or offered: how often the stand-in agrees with the anchors, from 0 to 1
     #[arg(long, default_value_t = 0.8)]
     agreement: f32,
-    /// What anchors call this machine in their logs and pages [default: its host name]
+    /// What anchors call this machine in their logs and pages [default: its host name, and a digest of
+    /// its firmware's UUID]
     #[arg(long)]
     name: Option<String>,
     // The desktop is left alone at other times. It is off because the peer then drafts less, and
@@ -162,7 +163,7 @@ impl Flags {
             std::fs::create_dir_all(self.cache()).ok();
         }
         let join_token = self.joining.token()?;
-        let name = self.name.clone().unwrap_or(gethostname::gethostname().display().to_string());
+        let name = self.name.clone().unwrap_or_else(crate::machine_name::of_this_machine);
         // The main loop fills these in once a model is loaded. Downloading takes only the join token.
         let (vocabulary, ready) = (Fingerprint([0; 16]), Ready::default());
         let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket: None, ready };

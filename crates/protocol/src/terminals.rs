@@ -27,6 +27,19 @@ pub fn max_names(limits: KeyLimits) -> u32 {
     limits.terminals.map_or(MAX_NAMES, |count| (2 * count.get().min(MAX_NAMES) + 10).min(MAX_NAMES))
 }
 
+/// What a terminal calls itself if it is given no name, such as `desk-12 (3f9a01c7)`. Clones of one image may share
+/// a host name, and differ only in the UUID that their firmware has. The result has at most 64 characters.
+pub fn default_name(host_name: &str, firmware_uuid: u128) -> String {
+    let mark = u32::from_le_bytes(digest("draftmesh terminal's firmware", &firmware_uuid));
+    format!("{host_name:.53} ({mark:08x})")
+}
+
+/// The host name in a [`default_name`].
+pub fn host_name_in(name: &str) -> Option<&str> {
+    let (host_name, mark) = name.strip_suffix(')')?.rsplit_once(" (")?;
+    (mark.len() == 8 && mark.bytes().all(|it| it.is_ascii_hexdigit())).then_some(host_name)
+}
+
 /// Says why a peer is not joining. The anchor sends no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckIn {
@@ -209,7 +222,7 @@ impl TokenBatch {
 /// The two places that have rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ListSource {
-    /// The terminals that the anchor has heard from lately, with the tokens that the ledger lacks.
+    /// The terminals that the anchor has heard from lately. Only the ledger gives their tokens.
     Memory,
     /// The cluster's list.
     Ledger,

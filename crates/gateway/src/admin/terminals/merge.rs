@@ -4,7 +4,9 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::keys::{Grant, Grants};
-use protocol::terminals::{self, Absence, ListRow, Presence, Retirement, TerminalId, max_names};
+use protocol::terminals::{
+    self, Absence, ListRow, Presence, Retirement, TerminalId, host_name_in, max_names,
+};
 use protocol::{AnchorId, CellId, JoinTokenId};
 
 use super::list::{Filter, List, State, Terminal};
@@ -93,6 +95,7 @@ impl Merger {
             let branch = names.get(&id.token).map_or("(unknown)", String::as_str);
             news.merge_into(by_branch.entry((branch, id.name)), now_ms);
         }
+        retire_former_names(&mut by_branch);
         let mut branches = Vec::from_iter(by_branch.keys().map(|&(branch, _)| branch));
         branches.dedup();
         let mut rows = Vec::from_iter(by_branch.into_iter().flat_map(|((branch, _), news)| {
@@ -124,9 +127,34 @@ impl Merger {
     }
 }
 
+/// A terminal of release 0.3 or earlier goes by its host name alone, and takes a new name when it is upgraded. Its
+/// former row would be listed as missing, so that is added to the first row that has taken its place.
+fn retire_former_names(rows: &mut BTreeMap<(&str, [u8; 8]), News>) {
+    let renamings = rows.iter().filter_map(|(&key @ (branch, _), news)| {
+        let former = TerminalId::new(news.row.id.token, host_name_in(&news.row.terminal.name)?);
+        Some((key, (branch, former.name)))
+    });
+    for (key, former_key) in Vec::from_iter(renamings) {
+        let is_retired = rows.get(&key).zip(rows.get(&former_key)).is_some_and(|(new, former)| {
+            let terminals::Terminal { version, last_seen_ms, .. } = &former.row.terminal;
+            ["protocol ", "0.2.", "0.3."].iter().any(|release| version.starts_with(release))
+                && *last_seen_ms <= new.row.terminal.last_seen_ms
+                && (former.row.presence == Presence::Gone || former.is_only_awaited())
+        });
+        if is_retired && let Some(former) = rows.remove(&former_key) {
+            rows.entry(key).and_modify(|new| {
+                // The two rows' inherited tokens are not copies of each other, so they add up.
+                new.row.terminal.tokens += former.tokens_supplied();
+                new.other_ids.extend(former.other_ids.into_iter().chain([former.row.id]));
+            });
+        }
+    }
+}
+
 /// Puts `desk-9` before `desk-10`.
 fn sort_key(Terminal { branch, name, .. }: &Terminal) -> (&str, &str, usize, &str) {
-    (branch, name.trim_end_matches(|c: char| c.is_ascii_digit()), name.len(), name)
+    let host = host_name_in(name).unwrap_or(name);
+    (branch, host.trim_end_matches(|c: char| c.is_ascii_digit()), host.len(), name)
 }
 
 impl News {
@@ -176,6 +204,10 @@ impl News {
         (self.row.presence, self.row.terminal.absence) == (Presence::Waiting, Absence::Unknown)
     }
 
+    fn tokens_supplied(&self) -> u64 {
+        self.row.terminal.tokens + self.row.terminal.inherited_tokens.values().sum::<u64>()
+    }
+
     fn into_rows(mut self, branch: &str, is_revoked: bool) -> Vec<(Terminal, Vec<Retirement>)> {
         let namesakes = std::mem::take(&mut self.namesakes).into_iter().map(|namesake| {
             let (terminal, _) = namesake.into_row(branch, is_revoked);
@@ -187,8 +219,8 @@ impl News {
     }
 
     fn into_row(self, branch: &str, is_revoked: bool) -> (Terminal, Vec<Retirement>) {
+        let tokens_supplied = self.tokens_supplied();
         let ListRow { id, terminal, presence } = self.row;
-        let tokens_supplied = terminal.tokens + terminal.inherited_tokens.values().sum::<u64>();
         let terminals::Terminal { name, version, drafter, last_seen_ms, absence, .. } = terminal;
         let (state, reason) = explain(presence, absence, is_revoked);
         let terminal = Terminal {

@@ -1,6 +1,6 @@
 use protocol::keys::{Grant, KeyLimits, Kind};
 use protocol::report::{PeerState, PeerStats};
-use protocol::terminals::{Absence, ListRow, Notice, Presence, Terminal, TerminalId};
+use protocol::terminals::{Absence, ListRow, Notice, Presence, Terminal, TerminalId, default_name};
 use protocol::{AnchorId, Privacy};
 
 use super::list::State;
@@ -141,4 +141,30 @@ fn the_tokens_of_a_leaving_cell_count_once_however_often_they_are_handed_over() 
         let list = merger.finish(&Default::default()).select(&Filter::default());
         assert_eq!(list.terminals[0].tokens_supplied, 3);
     }
+}
+
+#[test]
+fn the_row_that_a_terminal_had_before_its_upgrade_gives_its_tokens_to_one_successor() {
+    let grants = [token("east")];
+    let listed = |version: &str, last_seen_s| {
+        let mut former = gone(&grants[0], "desk", last_seen_s);
+        former.terminal.version = version.into();
+        let clones = [1, 2].map(|uuid| gone(&grants[0], &default_name("desk", uuid), 20));
+        let list = merge(clones.into_iter().chain([former]), &grants).select(&Filter::default());
+        let mut tokens = Vec::from_iter(list.terminals.iter().map(|it| it.tokens_supplied));
+        tokens.sort();
+        tokens
+    };
+    assert_eq!(listed("0.3.0", 10), [1, 2]);
+    // These are other terminals: a clone that has yet to be upgraded, and one that was given the name.
+    assert_eq!([listed("0.3.0", 30), listed("0.4.0", 10)], [[1, 1, 1]; 2]);
+}
+
+#[test]
+fn terminals_are_in_the_order_of_their_host_names_numbers() {
+    let grants = [token("east")];
+    let names = [default_name("desk-9", 1), "desk-10".into(), default_name("desk-11", 2)];
+    let rows = names.iter().rev().map(|name| gone(&grants[0], name, 1));
+    let list = merge(rows, &grants).select(&Filter::default());
+    assert!(list.terminals.iter().map(|it| &it.name).eq(&names));
 }
