@@ -10,6 +10,7 @@ mod runner;
 mod speed;
 mod stalls;
 mod status;
+mod uncommitted;
 mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +38,7 @@ use self::runner::Runner;
 use self::speed::SpeedMeter;
 use self::stalls::{StallDetector, Watched};
 pub use self::status::{StatusClient, StatusRecorder};
+use self::uncommitted::Uncommitted;
 use self::watchdog::{Watchdog, watch_copy};
 use crate::kv_transfer::{Event, KvTransfer};
 use crate::peers::{CostMeter, OtherCells, PeerEvent};
@@ -110,6 +112,7 @@ pub fn start(
             interrupted,
             redirects,
             peer_access: None,
+            uncommitted: Uncommitted::default(),
             saved_tokens,
             peer_costs,
             sharing: CellSharing::new(other_cells),
@@ -140,6 +143,7 @@ struct MainLoop {
     redirects: Redirects,
     /// What peers may have, as the engine was last told.
     peer_access: Option<PeerAccess>,
+    uncommitted: Uncommitted,
     saved_tokens: watch::Receiver<u64>,
     peer_costs: CostMeter,
     sharing: CellSharing,
@@ -194,6 +198,7 @@ impl MainLoop {
             self.peer_costs.count_pass(&progress.counts);
             self.status.count_pass(progress.time_use);
             self.report_load();
+            self.uncommitted.add(&progress.verified, progress.suppliers);
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified);
             if time > SLOW_PASS {
@@ -319,6 +324,7 @@ impl MainLoop {
             OwnershipChange::Take { owned, standby, cached_at } => {
                 let stream = owned.stream;
                 self.apply_peer_access();
+                self.uncommitted.release(stream, now());
                 self.engine.take(owned, now());
                 self.set_standby(stream, standby);
                 self.kv_transfer.fetch(stream, cached_at, self.engine.kv_cache());
@@ -326,6 +332,7 @@ impl MainLoop {
             OwnershipChange::Standby { stream, standby } => self.set_standby(stream, standby),
             OwnershipChange::Release { stream, new_owner } => {
                 new_owner.inspect(|&owner| self.send_drafters(stream, owner));
+                self.uncommitted.release(stream, now());
                 self.engine.release(stream, now());
                 self.kv_transfer.set_standby(stream, None);
             }
@@ -340,6 +347,7 @@ impl MainLoop {
     fn maintain(&mut self) {
         self.apply_peer_access();
         self.engine.tidy(now());
+        self.credit_peers();
         self.erase_copies();
         self.stand_by();
         self.kv_transfer.observe(self.engine.kv_cache());

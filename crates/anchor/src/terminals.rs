@@ -32,7 +32,7 @@ use crate::draft_models::DraftModels;
 const BATCH_ROWS: usize = 512;
 /// The last batch of an anchor that is stopping has room for as many peers as an anchor usually takes.
 const LAST_BATCH_ROWS: usize = 4096;
-/// The longest that anything waits for the file of counts. A gateway waits twice as long for a page.
+/// The longest that anything waits for the file of counts.
 const DISK_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_EVERY: Duration = Duration::from_secs(1);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
@@ -150,7 +150,7 @@ impl Terminals {
     ) -> Result<Vec<ListRow>, Refusal> {
         match request {
             _ if source == ListSource::Ledger => ledger.answer_about_terminals(request).await,
-            ListRequest::Read(after) => Ok(self.page(after).await),
+            ListRequest::Read(after) => Ok(self.recent().page(after, self.now_ms())),
             ListRequest::Forget(operator, _) if !ledger.grants().borrow().is_operator(operator) => {
                 Err(Refusal::Revoked)
             }
@@ -159,13 +159,6 @@ impl Terminals {
                 Ok(Vec::new())
             }
         }
-    }
-
-    /// Counts are written before they are shown, so that no crash lowers one that an operator has seen.
-    async fn page(&self, after: Option<TerminalId>) -> Vec<ListRow> {
-        let rows = self.recent().page(after, self.now_ms());
-        self.write_counts().await;
-        rows
     }
 
     fn now_ms(&self) -> u64 {

@@ -194,6 +194,10 @@ impl Local {
             Event::Aborted(stream) => {
                 tracing::error!(%stream, "ended, since it crashes its owners; please report this");
             }
+            Event::Appended(anchor, stream, epoch, end) if anchor == self.anchor => {
+                self.outbox.note_committed(stream, epoch, end)
+            }
+            Event::Appended(..) => {}
             Event::Alarm(anchor, stream, alarm) => {
                 tracing::error!(%anchor, %stream, ?alarm, "refused an append that cannot be right");
             }

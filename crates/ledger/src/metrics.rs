@@ -86,7 +86,7 @@ impl Metrics {
 
     pub(crate) fn count(&self, event: Event) {
         let counter = match event {
-            Event::Joined(_) | Event::Left(_) => return,
+            Event::Joined(_) | Event::Left(_) | Event::Appended(..) => return,
             Event::Evicted(_) => &self.evictions,
             Event::Moved(_) => &self.moved_streams,
             Event::Aborted(_) | Event::TimedOut(_) => &self.aborted_streams,

@@ -7,7 +7,7 @@ use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
 use model::MAX_TOP_LOGPROBS;
-use protocol::{AnchorId, Append, LoadReport, PeerSupply, StreamId};
+use protocol::{AnchorId, Append, Epoch, LoadReport, PeerSupply, Position, StreamId};
 use tokio::sync::Notify;
 
 use crate::command::{Heartbeat, Load};
@@ -42,6 +42,8 @@ struct Contents {
     /// The ledger's revision of this anchor's streams that the scheduler has been told of so far.
     handed_out: u64,
     mirrored: BTreeMap<StreamId, AnchorId>,
+    /// How far the ledger has accepted the appends that were sent, until the pass loop has been told.
+    committed: BTreeMap<(StreamId, Epoch), Position>,
 }
 
 impl Outbox {
@@ -54,6 +56,15 @@ impl Outbox {
             contents.add(appends);
             self.urgent.notify_one();
         }
+    }
+
+    pub(crate) fn note_committed(&self, stream: StreamId, epoch: Epoch, end: Position) {
+        let committed = &mut self.contents().committed;
+        committed.entry((stream, epoch)).and_modify(|it| *it = end.max(*it)).or_insert(end);
+    }
+
+    pub(crate) fn take_committed(&self) -> BTreeMap<(StreamId, Epoch), Position> {
+        take(&mut self.contents().committed)
     }
 
     pub(crate) fn is_backlogged(&self) -> bool {
@@ -205,7 +216,6 @@ fn split_front(append: &mut Append, count: usize) -> Append {
 mod tests {
     use futures::FutureExt;
     use model::Token;
-    use protocol::{Epoch, Position};
 
     use super::*;
 

@@ -108,6 +108,8 @@ pub(crate) enum Event {
     /// The stream was ended because no anchor has given it a token for a whole retention.
     TimedOut(StreamId),
     Alarm(AnchorId, StreamId, Alarm),
+    /// The owner of this epoch of the stream has committed its tokens up to that position.
+    Appended(AnchorId, StreamId, protocol::Epoch, protocol::Position),
 }
 
 impl State {

@@ -31,6 +31,8 @@ use crate::verify::{Outcome, Part, PassOutput, PassPlan, TokenCounts, source_of}
 pub struct Progress {
     /// The new tokens, to be committed to the ledger.
     pub verified: Vec<Append>,
+    /// For each of those appends, the peer that drafted each token that a peer supplied.
+    pub suppliers: Vec<Vec<PeerId>>,
     /// What the pass's tokens were, for the metrics.
     pub counts: TokenCounts,
     /// Where the pass's time went, for the operator's dashboard.
@@ -262,7 +264,7 @@ impl Engine {
         let work: Duration = outcomes.iter().map(|outcome| outcome.time).sum();
         self.scheduler.sampling.record(work.into(), sampling.into());
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
-        let mut own_tokens = Vec::new();
+        let (mut own_tokens, mut suppliers) = (Vec::new(), Vec::new());
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
         for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
             weight += part.weight * f32::from(segment.samples);
@@ -274,7 +276,8 @@ impl Engine {
             let accepted = gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
             counts.add(segment, &sources[..accepted]);
             counts.add_unaided(part, &path[..accepted]);
-            self.peers.count_accepted(path[..accepted].iter().filter_map(|&it| part.peers[it]));
+            let peers = path[..accepted].iter().filter_map(|&it| part.peers[it]);
+            suppliers.extend(gained.is_some().then(|| peers.collect()));
             let own = path[..accepted].iter().filter(|&&draft| part.are_own[draft]).count();
             own_tokens.extend(gained.is_some().then_some(own));
             verified.extend(gained);
@@ -302,7 +305,7 @@ impl Engine {
         let time_use = time.report(&counts);
         self.speed_up.without_drafts += time_use.waited_without_drafts as f32;
         self.speed_up.taken += time_use.waited as f32;
-        Progress { verified, counts, time_use }
+        Progress { verified, suppliers, counts, time_use }
     }
 
     fn advance_stream(

@@ -134,7 +134,7 @@ impl Peers {
         self.scored_under = conditions;
     }
 
-    /// A pass has accepted one draft token from each of `authors`.
+    /// One draft token from each of `authors` has been accepted and committed.
     pub(crate) fn count_accepted(&mut self, authors: impl IntoIterator<Item = PeerId>) {
         authors.into_iter().for_each(|peer| self.pool.count_accepted(peer));
     }

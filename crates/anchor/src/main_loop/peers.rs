@@ -30,12 +30,18 @@ impl MainLoop {
         }
     }
 
+    /// Counts the peers' tokens that the ledger has accepted since the last call.
+    pub(super) fn credit_peers(&mut self) {
+        let committed = self.ledger.take_committed_appends();
+        self.engine.count_accepted(self.uncommitted.settle(&committed, now()));
+    }
+
     /// An anchor is not removed while it has peers. So it reports at least one until the ledger has
     /// the count of every token that they supplied.
     fn peer_supply(&self) -> PeerSupply {
         let supplied: u64 = self.engine.join_tokens().values().map(|it| it.accepted_tokens).sum();
-        let (supply, has_unsaved) =
-            (self.engine.peer_supply(), supplied > *self.saved_tokens.borrow());
+        let has_unsaved = supplied > *self.saved_tokens.borrow() || self.uncommitted.are_expected();
+        let supply = self.engine.peer_supply();
         PeerSupply { connected: supply.connected.max(has_unsaved.into()), ..supply }
     }
 

@@ -58,9 +58,11 @@ impl Entry {
         }
     }
 
-    /// The rows for a gateway: one for each peer in the pool, and at least one. The first has all the tokens.
+    /// The rows for a gateway: one for each peer in the pool, and at least one. They have no tokens, since
+    /// only a count that the ledger has can never be lost.
     pub(super) fn to_rows(&self, id: TerminalId, now_ms: u64) -> Vec<ListRow> {
-        let (presence, mut terminal) = (self.presence(now_ms), self.terminal.clone());
+        let presence = self.presence(now_ms);
+        let mut terminal = Terminal { tokens: 0, ..self.terminal.clone() };
         if presence == Presence::Gone {
             terminal.absence = self.lasting_absence();
         }
@@ -69,11 +71,10 @@ impl Entry {
         };
         let to_row = |Connection { version, drafter, stats, .. }: &Connection| {
             let presence = Presence::Joined(1, (*stats)?);
-            let tokens = std::mem::take(&mut terminal.tokens);
             let (version, drafter) = (version.clone(), drafter.clone());
             Some(ListRow {
                 id,
-                terminal: Terminal { version, drafter, tokens, ..terminal.clone() },
+                terminal: Terminal { version, drafter, ..terminal.clone() },
                 presence,
             })
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledger::TerminalList;
 use protocol::report::{PeerState, PeerStats};
 use protocol::terminals::{
-    Notice, PAGE_ROWS, Presence, Retirement, Sighting, Terminal, TerminalId,
+    Notice, PAGE_ROWS, Presence, Retirement, Sighting, Terminal, TerminalId, default_name,
 };
 use protocol::{JoinTokenId, Privacy};
 
@@ -254,7 +254,7 @@ fn tokens_that_a_slow_pass_accepts_after_their_terminal_has_left_are_counted() {
     recent.take_sample(PoolSample::default(), |_| String::new(), 2_000);
     let late = PoolSample { accepted_tokens: [(PeerId(0), 7)].into(), ..PoolSample::default() };
     recent.take_sample(late, |_| String::new(), 3_000);
-    assert_eq!(recent.page(None, 3_000)[0].terminal.tokens, 7);
+    assert_eq!(Vec::from_iter(recent.unsent_tokens()), [(peer(1, "desk").id, 7)]);
 }
 
 #[test]
@@ -287,37 +287,42 @@ fn every_terminal_of_a_shared_name_has_its_own_version_wherever_a_page_ends() {
         let mut versions: Vec<u64> =
             rows.iter().map(|it| it.terminal.version.parse().unwrap()).collect();
         versions.sort();
-        assert_eq!(rows.iter().map(|it| it.terminal.tokens).sum::<u64>(), connections.end);
+        assert_eq!(recent.unsent_tokens().map(|it| it.1).sum::<u64>(), connections.end);
         assert!(connections.eq(versions), "with {sharing} to a name");
     }
 }
 
 #[test]
-#[should_panic(expected = "the missing terminal has no row")]
-fn a_terminal_is_listed_as_missing_although_another_has_its_name() {
-    let cluster = &mut Cluster::default();
-    (0..2).for_each(|it| cluster.anchors[0].join(PeerId(it), peer(1, "desk"), 0));
+fn a_terminal_is_listed_as_missing_although_another_has_its_host_name() {
+    let (cluster, names) = (&mut Cluster::default(), [1, 2].map(|uuid| default_name("desk", uuid)));
+    (0..).zip(&names).for_each(|(it, name)| cluster.anchors[0].join(PeerId(it), peer(1, name), 0));
+    cluster.accept(0, 5);
     cluster.run(60);
     cluster.anchors[0].leave(PeerId(1), Absence::LostConnection, cluster.now_ms);
     cluster.run(60);
     let rows = cluster.anchors[0].page(None, cluster.now_ms);
-    assert!(
-        rows.iter().any(|row| row.presence == Presence::Gone),
-        "the missing terminal has no row"
-    );
+    let missing = rows.iter().filter(|row| row.presence == Presence::Gone);
+    assert!(missing.map(|row| &row.terminal.name).eq([&names[1]]));
+    assert_eq!(names.map(|name| cluster.saved(1, &name).tokens), [5, 0]);
 }
 
 #[test]
-#[should_panic(expected = "a crash lost tokens")]
 fn a_busy_anchor_that_is_lost_with_its_disk_loses_no_count_that_the_list_has_shown() {
     let mut cluster = Cluster::default();
+    // A gateway adds what the anchors say to the ledger's count.
+    let shown = |it: &Cluster| {
+        let rows = it.anchors.iter().flat_map(|anchor| anchor.page(None, it.now_ms));
+        it.saved(1, "desk").tokens + rows.map(|row| row.terminal.tokens).sum::<u64>()
+    };
     cluster.anchors[0].join(PeerId(0), peer(1, "desk"), 0);
-    for _ in 0..2 {
+    for seconds in [30, REFRESH_S, 30] {
         cluster.accept(0, 5);
-        cluster.run(30);
+        cluster.run(seconds);
     }
+    let before = shown(&cluster);
     cluster.anchors[0] = Recent::default();
-    assert_eq!(cluster.saved(1, "desk").tokens, 10, "a crash lost tokens");
+    assert_eq!(shown(&cluster), before, "a crash lost tokens");
+    assert_eq!(before, 10);
 }
 
 #[test]

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::Address;
 use protocol::integrity::checksum;
 use protocol::serving::Refusal;
 use protocol::terminals::{
     ListChanges, ListRequest, ListRow, PAGE_ROWS, Presence, Sighting, TokenBatch,
 };
 use protocol::usage::{BatchId, Supply};
+use protocol::{Address, Epoch, Position, StreamId};
 use replication::Preview;
 
 use super::Ledger;
@@ -43,6 +43,11 @@ impl Ledger {
         let supply = Supply { terminals: batch.to_changes(), ..Supply::default() };
         let command = Command::NoteSupply(batch.id, supply);
         self.try_commit(command).await.map(drop).ok_or(Refusal::Unavailable)
+    }
+
+    /// How far the ledger has accepted this anchor's own appends, for those that it has since the last call.
+    pub fn take_committed_appends(&self) -> BTreeMap<(StreamId, Epoch), Position> {
+        self.local.outbox.take_committed()
     }
 
     /// Whether any other anchor had peers when it was last heard from.

@@ -278,8 +278,11 @@ impl Parts {
     fn heartbeat(&mut self, heartbeat: Heartbeat, events: &mut Vec<Event>) -> Outcome {
         let Heartbeat { anchor, session, intent, .. } = heartbeat;
         for append in &heartbeat.appends {
-            if let Err(Rejection::Alarm(alarm)) = self.append(anchor, append) {
-                events.push(Event::Alarm(anchor, append.stream, alarm));
+            let (stream, end) = (append.stream, append.from + append.tokens.len());
+            match self.append(anchor, append) {
+                Ok(()) => events.push(Event::Appended(anchor, stream, append.epoch, end)),
+                Err(Rejection::Alarm(alarm)) => events.push(Event::Alarm(anchor, stream, alarm)),
+                Err(Rejection::Stale) => {}
             }
         }
         if self.anchors.session(anchor) != Some(session) {

@@ -165,6 +165,11 @@ impl Engine {
         self.peers.join_tokens()
     }
 
+    /// Counts one token for each of these [suppliers](crate::Progress::suppliers), now that it is committed.
+    pub fn count_accepted(&mut self, suppliers: Vec<PeerId>) {
+        self.peers.count_accepted(suppliers);
+    }
+
     /// How many of each peer's draft tokens have been accepted since this was last asked.
     pub fn take_accepted_tokens(&mut self) -> BTreeMap<PeerId, u64> {
         self.peers.take_accepted_tokens()

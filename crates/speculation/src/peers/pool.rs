@@ -276,7 +276,7 @@ impl Pool {
         }
     }
 
-    /// A pass has accepted one of a peer's draft tokens.
+    /// One of a peer's draft tokens has been accepted and committed.
     pub(super) fn count_accepted(&mut self, id: PeerId) {
         let departed = || self.departed.iter().find(|it| it.0 == id).map(|&(_, token)| token);
         if let Some(token) = self.get(id).map(|it| it.credentials.join_token).or_else(departed) {

@@ -1,5 +1,7 @@
 //! What `draftmesh terminals` says of real peers, while they and the servers come and go.
 
+mod counts;
+
 use std::process::Output;
 use std::sync::Arc;
 
@@ -89,18 +91,28 @@ impl Library {
         self.until_saved_rows(3 * self.list(&[]).await.matching).await;
     }
 
-    /// The daily totals count the same tokens, but by branch. `name` must have supplied them all.
-    async fn until_daily_totals_agree_with(&self, name: &str) {
+    /// The daily totals count the same tokens as the list, but by branch, and are saved every few seconds.
+    async fn daily_total(&self) -> u64 {
         let mut command = self.command(PROGRAM);
         command.args(["usage", "--json", "--data"]).arg(self.folder.path());
+        let usage: Value = serde_json::from_slice(&command.output().await.unwrap().stdout).unwrap();
+        usage["total"]["terminal_tokens"].as_u64().unwrap_or_default()
+    }
+
+    async fn until_daily_total_exceeds(&self, tokens: u64) -> u64 {
+        let began = Instant::now();
         loop {
-            let usage: Value =
-                serde_json::from_slice(&command.output().await.unwrap().stdout).unwrap();
-            if usage["total"]["terminal_tokens"]
-                == self.until_row(name, |_| true).await.tokens_supplied
-            {
-                return;
+            match self.daily_total().await {
+                total if total > tokens => return total,
+                _ => assert!(began.elapsed() < TIMEOUT, "the total never passed {tokens}"),
             }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// `name` must have supplied all the tokens.
+    async fn until_daily_totals_agree_with(&self, name: &str) {
+        while self.daily_total().await != self.until_row(name, |_| true).await.tokens_supplied {
             sleep(Duration::from_millis(100)).await;
         }
     }
@@ -151,7 +163,7 @@ async fn missing_terminals_stay_listed_with_their_reasons_through_a_crash_of_eve
     assert!(peers[2].wait().await.unwrap().success());
     assert!(missing[0].version.starts_with(env!("CARGO_PKG_VERSION")), "{missing:?}");
     let (_working, load) = (library.named("working").spawn().unwrap(), library.load());
-    library.until_row("working", |it| it.tokens_supplied >= 50).await;
+    library.until_daily_total_exceeds(49).await;
     assert_exact(load).await;
     library.until("no stream", |seen| seen.sum("draftmesh_ledger_running_streams") == 0.0).await;
     library.until_saved().await;
@@ -275,13 +287,13 @@ async fn a_terminal_that_changes_cells_is_one_row_and_a_list_that_lacks_a_cell_s
     let before = library.until_row("desk", |it| it.tokens_supplied > 0 && it.cell.is_some()).await;
     let (first, second) = (before.cell.unwrap(), CellId(1 - before.cell.unwrap().0));
     library.cluster.operate_cells(CellsRequest::Change(first, CellChange::Drain)).await.unwrap();
-    let moved =
-        library.until_row("desk", |it| it.cell == Some(second) && it.measured.is_some()).await;
-    library.until_row("desk", |it| it.tokens_supplied > moved.tokens_supplied + 20).await;
+    library.until_row("desk", |it| it.cell == Some(second) && it.measured.is_some()).await;
+    library.until_daily_total_exceeds(library.daily_total().await + 20).await;
     assert_exact(load).await;
     signal(&desk, Signal::SIGTERM);
     library.until_shown("desk", State::Missing, "was stopped").await;
     library.until_saved_rows(6).await;
+    timeout(TIMEOUT, library.until_daily_totals_agree_with("desk")).await.unwrap();
     assert_eq!(names(&library.list(&[]).await), ["desk"]);
 
     for node in library.cluster.manifest().nodes {
@@ -318,85 +330,28 @@ async fn a_missing_terminal_keeps_its_row_and_its_tokens_when_its_cell_is_remove
     assert_eq!(library.until_row("desk", |_| true).await, before);
 }
 
-/// Has a terminal supply tokens until its anchor is saving some up, and then pause. Returns its process,
-/// its count and that anchor's name.
-async fn terminal_with_unsaved_tokens(library: &Library) -> (Child, u64, String) {
-    let pause_file = library.folder.path().join("pause");
-    let desk = library.named("desk").arg("--pause-file").arg(&pause_file).spawn().unwrap();
-    let load = library.load();
-    library.until_row("desk", |it| it.tokens_supplied > 0).await;
-    library.until_saved().await;
-    let saved = library.until_row("desk", |_| true).await.tokens_supplied;
-    let row = library
-        .until_row("desk", |it| it.tokens_supplied > saved + 50 && it.anchor.is_some())
-        .await;
-    load.stop().await;
-    fs::write(&pause_file, "").unwrap();
-    let tokens = library.until_shown("desk", State::Paused, "").await.tokens_supplied;
-    let anchor = library.cluster.manifest().nodes.remove(row.anchor.unwrap().0 as usize);
-    (desk, tokens, anchor.name)
-}
-
+#[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
-async fn removing_an_anchor_loses_none_of_the_tokens_that_its_terminals_supplied() {
-    let library = Library::relying_on_peers(3, Topology::default()).await;
-    let (_desk, tokens, anchor) = terminal_with_unsaved_tokens(&library).await;
-    library.cluster.administer("remove", &anchor).await.unwrap();
-    library.cluster.until_exited(&anchor).await.unwrap();
-    assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn stopping_every_anchor_in_turn_loses_none_of_the_tokens_that_terminals_supplied() {
-    let library = Library::relying_on_peers(3, Topology::default()).await;
-    let (_desk, tokens, last) = terminal_with_unsaved_tokens(&library).await;
-    let mut anchors = library.cluster.manifest().nodes;
-    anchors.retain(|node| node.role == Role::Anchor);
-    anchors.sort_by_key(|node| node.name == last);
-    for anchor in &anchors {
-        library.cluster.signal(&anchor.name, Signal::SIGTERM).unwrap();
-        library.cluster.until_exited(&anchor.name).await.unwrap();
-    }
-    anchors.iter().for_each(|anchor| library.cluster.restart(&anchor.name).unwrap());
-    library.cluster.until_serving().await;
-    assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_idle_anchor_that_crashes_has_saved_the_tokens_that_its_terminals_supplied() {
-    let library = Library::relying_on_peers(3, Topology::default()).await;
-    let (_desk, tokens, anchor) = terminal_with_unsaved_tokens(&library).await;
-    library.until("no streams", |seen| seen.sum("vllm:num_requests_running") == 0.0).await;
-    let node = library.cluster.manifest().nodes.into_iter().find(|it| it.name == anchor).unwrap();
-    for name in ["first", "second"] {
-        let mut marker = library.paused(name);
-        let _marker =
-            marker.env("DRAFTMESH_PEER_JOIN", node.flag("--peer-listen").unwrap()).spawn().unwrap();
-        library.until_shown(name, State::Paused, "").await;
-        library.until_saved_rows(3 * library.list(&[]).await.matching).await;
-    }
-    library.cluster.kill(&anchor).await.unwrap();
-    assert!(library.until_row("desk", |_| true).await.tokens_supplied >= tokens);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_busy_anchors_crash_loses_no_count_that_the_list_has_shown() {
-    let library = Library::relying_on_peers(3, Topology::default()).await;
-    let (mut desk, _load) = (library.named("desk").spawn().unwrap(), library.load());
-    library.until_row("desk", |it| it.tokens_supplied > 0).await;
-    library.until_saved().await;
-    let until_above = async |tokens| {
-        library.until_row("desk", |it| it.tokens_supplied > tokens).await.tokens_supplied
+async fn clones_with_one_host_name_are_told_apart_by_their_firmware() {
+    let library = Library::open(1).await;
+    let start_clone = |number: u8| {
+        let folder = library.folder.path().join(format!("clone-{number}"));
+        let uuid = format!("4c4c4544-0042-3510-8052-b4c04f4e303{number}\n");
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join("firmware-uuid"), uuid).unwrap();
+        library.peer().env("RUNTIME_DIRECTORY", folder).spawn().unwrap()
     };
-    let shown = until_above(until_above(0).await + 50).await;
-    // The list waits only a second for a slow disk, so wait until the file has had more time than that.
-    until_above(until_above(shown).await).await;
-    // A terminal that had gone would have its count saved, and one that went on would add to it.
-    signal(&desk, Signal::SIGSTOP);
-    let mut anchors = library.cluster.manifest().nodes;
-    anchors.retain(|node| node.role == Role::Anchor);
-    anchors.iter().for_each(|it| library.cluster.signal(&it.name, Signal::SIGSTOP).unwrap());
-    desk.kill().await.unwrap();
-    library.kill_and_restart_every_server().await;
-    until_above(shown).await;
+    let are_in = |list: &List, states: [State; 2]| {
+        let count = |state| list.terminals.iter().filter(|it| it.state == state).count();
+        list.terminals.len() == 2
+            && states.into_iter().all(|state| count(state) > 0)
+            && list.terminals.iter().all(|it| states.contains(&it.state))
+    };
+    let clones = [0, 1].map(start_clone);
+    let before = library.until_list(|list| are_in(list, [State::Idle; 2])).await;
+    signal(&clones[1], Signal::SIGTERM);
+    library.until_list(|list| are_in(list, [State::Idle, State::Missing])).await;
+    let _again = start_clone(1);
+    let after = library.until_list(|list| are_in(list, [State::Idle; 2])).await;
+    assert_eq!(names(&after), names(&before));
 }
