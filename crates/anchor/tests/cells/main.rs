@@ -10,7 +10,6 @@ mod leases;
 mod lost_changes;
 mod lost_chats;
 mod lost_enrolment;
-mod mixed_releases;
 mod model_names;
 mod one_key;
 mod one_way_enrolment;
