@@ -8,8 +8,8 @@ A cell that was still joining was removed at once, as if it had no replies. But 
 The gateways then treated it as forgotten, and so its replies as erased. The service was left with no cell, although the command promises to lose nothing.
 
 ## Fix
-The directory refuses to remove the first cell while no cell has joined, with the error that it gives for the last default cell a moment later. The check is outside the ledger, so it also holds under version 20.
-An independent check then removed the cell with an order that was checked before its addition and committed after it. An order to remove a cell that is not yet listed is now refused at once.
+The directory refuses to remove the first cell while no cell has joined, with the error that it gives for the last default cell a moment later.
+An independent check then removed the cell with an order that was checked before its addition and committed after it. Every order is now committed only if the layout is still the one by which it was judged, and is otherwise judged again.
 
 ## Cost
 A first cell that cannot finish joining must be given up with `cells forget`, which says what is lost and asks. That command now accepts such a cell although it answers.
@@ -17,4 +17,4 @@ A first cell that cannot finish joining must be given up with `cells forget`, wh
 A later cell that is joining is still removed at once, since the service sends it no request.
 
 ## Test
-`the_first_cell_is_not_removed_while_it_joins_and_can_be_forgotten` and `the_first_cell_is_not_removed_by_an_order_that_crosses_its_addition`. The seed passes with the fix.
+`the_first_cell_is_not_removed_while_it_joins_and_can_be_forgotten` and `the_first_cell_is_not_removed_by_an_order_that_crosses_its_addition`. The second accepts only two refusals, in order: that there is no such cell, and that it is the last. The seed passed with the first fix.

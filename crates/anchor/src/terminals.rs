@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 use ledger::Ledger;
 use protocol::drafting::DrafterId;
 use protocol::serving::Refusal;
-use protocol::terminals::{Absence, ListChanges, ListRequest, ListRow, ListSource, TerminalId};
+use protocol::terminals::{Absence, ListChanges, ListRequest, ListRow, ListSource};
 use speculation::PeerId;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::task::spawn_blocking;

@@ -34,12 +34,8 @@ pub type CensusExchange = Box<dyn Fn(Census) -> Option<(AnchorId, PeerFigures)> 
 
 /// Answers each request, until the link ends.
 pub async fn serve(ledger: Ledger, exchange: CensusExchange, link: Link) {
-    let relays_access = link.version() >= crate::peer_access::LINK_VERSION;
     let (mut replies, mut requests) = link.split::<_, ToCell>();
     while let Ok(message) = requests.recv().await {
-        if !relays_access && matches!(message.request, CellRequest::Peers(_)) {
-            ledger.expect_no_cells_access().await;
-        }
         let reply = answer(&ledger, &exchange, message, &mut replies).await;
         let reply = reply.unwrap_or_else(|error| CellReply::Failed(error.to_string()));
         if replies.send(&reply).await.is_err() {
@@ -60,9 +56,6 @@ async fn answer(
         return Err(Error::OtherCluster);
     }
     Ok(match request {
-        CellRequest::Commit(update) if ledger.version() < update.first_ledger_version() => {
-            CellReply::Outdated
-        }
         CellRequest::Status => CellReply::Status(ledger.cell_status().await?),
         CellRequest::Commit(update) => {
             ledger.update_cell(generation, *update).await?;

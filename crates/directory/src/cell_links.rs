@@ -10,10 +10,10 @@ use ledger::{DirectoryCommand, Ledger};
 use link::{Link, Links, Purpose, Sender};
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records, ToCell};
 use protocol::cells::leases::{LeaseReport, LeaseRequest};
-use protocol::cells::operating::CellsError;
+use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout};
 use protocol::export::Export;
-use protocol::{Address, ClusterId};
+use protocol::{Address, CellId, ClusterId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -67,28 +67,37 @@ impl CellLinks {
     }
 
     /// Commits a change to the directory.
-    pub(crate) async fn change(&self, mut command: DirectoryCommand) -> Result<(), CellsError> {
-        if self.ledger.version() >= 21 {
-            command = DirectoryCommand::Under(self.generation, command.into());
-        }
-        self.ledger.change_directory(command).await
+    pub(crate) async fn change(&self, command: DirectoryCommand) -> Result<(), CellsError> {
+        self.ledger.change_directory(DirectoryCommand::Under(self.generation, command.into())).await
     }
 
     /// The same, unless the layout has changed since it was `layout`. Returns whether the change was made.
     pub(crate) async fn change_at(
         &self,
         layout: &Layout,
-        mut command: DirectoryCommand,
+        command: DirectoryCommand,
     ) -> Result<bool, CellsError> {
-        if self.ledger.version() >= 21 {
-            command = DirectoryCommand::AtRevision(layout.revision, command.into());
-        }
-        let outcome = self.change(command).await;
+        let outcome =
+            self.change(DirectoryCommand::AtRevision(layout.revision, command.into())).await;
         let has_changed = self.ledger.directory().layout.revision != layout.revision;
         match outcome {
             Err(CellsError::Importing) if has_changed && !self.is_superseded() => Ok(false),
             outcome => outcome.map(|()| true),
         }
+    }
+
+    /// Does the same with an operator's order, which was judged by `layout`.
+    pub(crate) async fn order_at(
+        &self,
+        layout: &Layout,
+        cell: CellId,
+        change: CellChange,
+    ) -> Result<bool, CellsError> {
+        let is_made = self.change_at(layout, DirectoryCommand::Change(cell, change)).await?;
+        if is_made {
+            self.ledger.count_write().await?;
+        }
+        Ok(is_made)
     }
 
     pub(crate) async fn status(&self, cell: &CellDescription) -> Result<CellStatus, Failure> {
@@ -141,14 +150,14 @@ impl CellLinks {
                 link.recv().await
             };
             let outcome = exchange.await;
-            if let Ok(_) | Err(Failure::Outdated) = outcome {
+            if outcome.is_ok() {
                 self.idle().insert(cell.cluster, link);
             }
             outcome
         };
         let idle = self.idle().remove(&cell.cluster);
         if let Some(link) = idle
-            && let outcome @ (Ok(_) | Err(Failure::Outdated)) = ask(link).await
+            && let outcome @ Ok(_) = ask(link).await
         {
             return outcome;
         }
@@ -221,7 +230,6 @@ pub(crate) struct CellLink {
     address: Address,
     cluster: Option<ClusterId>,
     generation: u64,
-    pub(crate) version: u8,
     requests: Sender<ToCell>,
     replies: mpsc::Receiver<Result<CellReply, link::Error>>,
     /// The link is read even while it is idle. Otherwise its keep-alives would seem to have been delayed.
@@ -230,17 +238,13 @@ pub(crate) struct CellLink {
 
 impl CellLink {
     fn new(link: Link, address: Address, cluster: Option<ClusterId>, generation: u64) -> Self {
-        let version = link.version();
         let ((requests, mut incoming), (received, replies)) = (link.split(), mpsc::channel(1));
         let mut reading = JoinSet::new();
         reading.spawn(async move { while received.send(incoming.recv().await).await.is_ok() {} });
-        Self { address, cluster, generation, version, requests, replies, _reading: reading }
+        Self { address, cluster, generation, requests, replies, _reading: reading }
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
-        if self.version < request.first_link_version() {
-            return Err(Failure::Outdated);
-        }
         let message = ToCell { cluster: self.cluster, generation: self.generation, request };
         let sent = timeout(ANSWER_TIMEOUT, self.requests.send(&message)).await;
         sent.or(Err(Failure::Late))?.map_err(|error| failure_at(&self.address, error))

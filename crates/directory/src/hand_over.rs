@@ -55,7 +55,7 @@ pub(crate) async fn forget(
         }
         // Clients are told that the cell's replies are erased as soon as the change is committed.
         takers.give_records_without(Some(id)).await?;
-        if cells.change_at(&view.layout, DirectoryCommand::Change(id, change)).await? {
+        if cells.order_at(&view.layout, id, change).await? {
             break;
         }
     }

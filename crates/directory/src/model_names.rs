@@ -1,12 +1,12 @@
 //! Keeps a cell from serving another model under a name that is in use.
 //!
 //! The directory's state decides which model has each name, and a cell whose model has changed starts no stream
-//! until it is told that it may. Cells of an earlier release are only compared with a new one as that is added.
+//! until it is told that it may.
 
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use protocol::CellId;
-use protocol::cells::enrolment::{CellReply, CellRequest, CellUpdate, ModelReport, Permission};
+use protocol::cells::enrolment::{CellReply, CellRequest, CellUpdate, ModelReport};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
 
@@ -19,18 +19,13 @@ pub(crate) async fn settle(
     id: CellId,
     cell: &CellDescription,
 ) -> Result<(), Failure> {
-    if cells.ledger.version() < 21 {
-        return Err(Failure::Outdated);
-    }
     let report = model_of(cells, cell).await?;
     let permitted = || cells.ledger.permitted_model(id).filter(|(it, _)| *it == report.model);
     // The note comes before the drain, or a directory that was lost between the two would leave no reason for it.
     let mut is_noted = report.is_withheld;
-    if !is_noted && permitted().is_none() && would_withhold(cells, id, &report) {
-        is_noted = match cells.commit(cell, CellUpdate::NoteWithheld(true)).await {
-            Err(Failure::Outdated) => false,
-            outcome => outcome.map(|_| true)?,
-        };
+    if !is_noted && permitted().is_none() && cells.ledger.would_withhold(id, &report) {
+        cells.commit(cell, CellUpdate::NoteWithheld(true)).await?;
+        is_noted = true;
     }
     let named = match permitted().is_none() || cells.ledger.directory().withheld.contains(&id) {
         true => cells.change(DirectoryCommand::NameModel(id, report.clone())).await,
@@ -53,17 +48,6 @@ pub(crate) async fn settle(
         }
     }
     Ok(named?)
-}
-
-/// Whether the cell serves, and has a new model whose name the directory has given to another.
-fn would_withhold(cells: &CellLinks, id: CellId, report: &ModelReport) -> bool {
-    let view = cells.ledger.directory();
-    let others = view.layout.cells.keys().filter(|&&other| other != id);
-    let mut models = others.filter_map(|&other| cells.ledger.permitted_model(other));
-    report.permission == Permission::Lacking
-        && view.unread.is_empty()
-        && view.layout.stage(id) == Some(Stage::Serving)
-        && models.any(|(model, _)| model.clashes_with(&report.model))
 }
 
 pub(crate) async fn model_of(
@@ -96,10 +80,6 @@ async fn clash(
     other: &CellDescription,
 ) -> Result<bool, Failure> {
     let ask = |cell| promptly(model_of(cells, cell));
-    match tokio::try_join!(ask(one), ask(other)) {
-        Ok((one, other)) => Ok(one.model.clashes_with(&other.model)),
-        // An earlier release tells only of its vocabulary.
-        Err(Failure::Outdated) => Ok(one.peers.vocabulary != other.peers.vocabulary),
-        Err(failure) => Err(failure),
-    }
+    let (one, other) = tokio::try_join!(ask(one), ask(other))?;
+    Ok(one.model.clashes_with(&other.model))
 }

@@ -11,7 +11,6 @@ use protocol::cells::operating::{
     CellChange, CellsError, CellsRequest, LostKeys, SecretsOrigin, ServiceStatus,
 };
 use protocol::{Address, CellId, ClusterId};
-use serde::Serialize;
 
 use crate::cell_links::{CellLinks, CurrentLinks, Failure, promptly};
 use crate::{copies, hand_over, model_names};
@@ -20,11 +19,6 @@ type Answer = Result<ServiceStatus, CellsError>;
 
 /// Sends an operator's request over a link to a node of the directory, and returns the answer.
 pub async fn operate(link: Link, request: &CellsRequest) -> Result<Answer, link::Error> {
-    if link.version() < LostKeys::FIRST_LINK_VERSION {
-        let (mut requests, mut answers) = link.split();
-        requests.send(request).await?;
-        return answers.recv().await;
-    }
     let (mut requests, mut answers) = link.split::<_, Result<(ServiceStatus, LostKeys), _>>();
     requests.send(request).await?;
     Ok(answers.recv().await?.map(|(status, lost_keys)| ServiceStatus { lost_keys, ..status }))
@@ -36,25 +30,11 @@ pub(crate) async fn serve(cells: &CurrentLinks, origin: SecretsOrigin, link: Lin
         let lost_keys = std::mem::take(&mut status.lost_keys);
         (status, lost_keys)
     };
-    match link.version() < LostKeys::FIRST_LINK_VERSION {
-        true => converse(cells, origin, link, |status| status).await,
-        false => converse(cells, origin, link, with_lost_keys).await,
-    }
-}
-
-async fn converse<Message: Serialize>(
-    cells: &CurrentLinks,
-    origin: SecretsOrigin,
-    link: Link,
-    message: impl Fn(ServiceStatus) -> Message,
-) {
-    let version = link.version();
     let (mut answers, mut requests) = link.split();
     while let Ok(request) = requests.recv().await
         && let answer = answer(&cells.get(), origin, request).await
-        && answers.send(&answer.map(&message).map_err(|it| it.for_link(version))).await.is_ok()
-    {
-    }
+        && answers.send(&answer.map(with_lost_keys)).await.is_ok()
+    {}
 }
 
 async fn answer(cells: &CellLinks, origin: SecretsOrigin, request: CellsRequest) -> Answer {
@@ -67,7 +47,7 @@ async fn answer(cells: &CellLinks, origin: SecretsOrigin, request: CellsRequest)
         CellsRequest::List => {}
         _ if cells.ledger.directory().is_rolled_back => return Err(CellsError::RolledBack),
         CellsRequest::Add(anchors) => added = Some(add(cells, origin, &anchors).await?),
-        CellsRequest::Change(cell, order) => change(cells, cell, order).await?,
+        CellsRequest::Change(cell, order) => while !try_order(cells, cell, order).await? {},
         CellsRequest::ForgetAcceptingRepeats(cell) => {
             forget(cells, cell, CellChange::Forget, true).await?
         }
@@ -75,13 +55,13 @@ async fn answer(cells: &CellLinks, origin: SecretsOrigin, request: CellsRequest)
     Ok(survey(cells, added, is_change).await)
 }
 
-async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(), CellsError> {
+/// Judges an order by the present layout. Returns `false` if that changed before the order could be committed.
+async fn try_order(
+    cells: &CellLinks,
+    cell: CellId,
+    change: CellChange,
+) -> Result<bool, CellsError> {
     let view = cells.ledger.directory();
-    // The checks below cannot judge a cell that is added before the order is committed.
-    let is_known = view.layout.stage(cell).is_some() || view.layout.has_forgotten(cell);
-    if change == CellChange::Remove && !is_known {
-        return Err(CellsError::Unknown(cell));
-    }
     // The first cell takes requests while it joins, so its replies would be lost if it went at once.
     let is_first = view.layout.is_founding() && view.layout.cells.keys().next() == Some(&cell);
     if change == CellChange::Remove && is_first {
@@ -91,7 +71,7 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
     let may_be_taker =
         view.layout.stage(cell) == Some(Stage::Joining) && view.imported.contains(&cell);
     if change == CellChange::Forget || change == CellChange::Remove && may_be_taker {
-        return forget(cells, cell, change, false).await;
+        return forget(cells, cell, change, false).await.map(|()| true);
     }
     if change == CellChange::Resume
         && let Some(listed) = view.layout.cells.get(&cell)
@@ -100,12 +80,14 @@ async fn change(cells: &CellLinks, cell: CellId, change: CellChange) -> Result<(
     {
         return Err(error);
     }
-    cells.change(DirectoryCommand::Change(cell, change)).await?;
+    if !cells.order_at(&view.layout, cell, change).await? {
+        return Ok(false);
+    }
     // A later directory would otherwise resume the cell by itself. The leader tells it if this fails.
     if let Some(listed) = view.layout.cells.get(&cell).filter(|_| view.withheld.contains(&cell)) {
         _ = promptly(model_names::settle(cells, cell, &listed.description)).await;
     }
-    Ok(())
+    Ok(true)
 }
 
 async fn forget(
@@ -178,10 +160,8 @@ async fn add(
         }
     }
     let command = match promptly(model_names::model_of(cells, &description)).await {
-        Ok(report) if cells.ledger.version() >= 21 => {
-            DirectoryCommand::AddWithModel(description, enrolled, report.model)
-        }
-        _ => DirectoryCommand::Add { description, enrolled },
+        Ok(report) => DirectoryCommand::AddWithModel(description, enrolled, report.model),
+        Err(_) => DirectoryCommand::Add { description, enrolled },
     };
     cells.change(command).await?;
     Ok(cluster)

@@ -13,9 +13,6 @@ use protocol::{Address, ClusterId, PeerAccess};
 
 use crate::cell_links::{CellLink, CellLinks, Failure};
 
-/// The version of the link that added these messages.
-pub(crate) const LINK_VERSION: u8 = 15;
-
 /// What each anchor that is answering last said of its cell.
 #[derive(Default)]
 pub(crate) struct AccessRelay(Mutex<BTreeMap<(ClusterId, Address), PeerAccess>>);
@@ -28,11 +25,6 @@ impl AccessRelay {
         anchor: (ClusterId, Address),
         link: &mut CellLink,
     ) -> Result<(), Failure> {
-        if link.version < LINK_VERSION {
-            // The settings of an earlier release's anchor bind only that anchor.
-            self.heard().insert(anchor, PeerAccess::FULL);
-            return Ok(());
-        }
         let is_complete = ledger.is_directory_whole();
         let (heard, choices) = (self.by_cell(), ledger.cell_choices());
         link.send(CellRequest::PeerAccess { heard, choices, is_complete }).await?;
@@ -71,11 +63,9 @@ impl AccessRelay {
 /// Takes in a cell's record of what operators have chosen, so that a directory which is whole has them all.
 pub(crate) async fn import(cells: &CellLinks, cell: &CellDescription) -> Result<(), Failure> {
     let (heard, choices) = (BTreeMap::new(), cells.ledger.cell_choices());
-    match cells.ask(cell, CellRequest::PeerAccess { heard, choices, is_complete: false }).await {
-        Ok(CellReply::PeerAccess(_, choices)) => {
-            cells.ledger.merge_access(BTreeMap::new(), choices).await.or(Err(Failure::Late))
-        }
-        Err(Failure::Outdated) => Ok(()),
-        outcome => outcome.and(Err(Failure::WrongReply)),
-    }
+    let request = CellRequest::PeerAccess { heard, choices, is_complete: false };
+    let CellReply::PeerAccess(_, choices) = cells.ask(cell, request).await? else {
+        return Err(Failure::WrongReply);
+    };
+    cells.ledger.merge_access(BTreeMap::new(), choices).await.or(Err(Failure::Late))
 }

@@ -28,13 +28,8 @@ pub(crate) async fn check(
         return Err(CellsError::RolledBack.into());
     }
     let status = cells.status(cell).await?;
-    match status.copy.filter(|_| cells.ledger.version() >= 21) {
-        Some(copy) if copy.generation == cells.generation => {
-            match compare_writes(cells, cell).await {
-                Err(Failure::Outdated) => {}
-                outcome => outcome?,
-            }
-        }
+    match status.copy {
+        Some(copy) if copy.generation == cells.generation => compare_writes(cells, cell).await?,
         Some(copy) => compare_generations(cells, &status.description, copy).await?,
         None => {}
     }

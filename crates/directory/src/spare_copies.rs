@@ -154,10 +154,8 @@ pub(crate) async fn recover(
 ) -> Result<(), Failure> {
     let mut first = 0;
     loop {
-        let copies = match cells.ask(keeper, CellRequest::Claims(first)).await {
-            Ok(CellReply::Claims(copies)) => copies,
-            Err(Failure::Outdated) => Vec::new(),
-            outcome => return outcome.and(Err(Failure::WrongReply)),
+        let CellReply::Claims(copies) = cells.ask(keeper, CellRequest::Claims(first)).await? else {
+            return Err(Failure::WrongReply);
         };
         let Some(&(last, _)) = copies.last() else { return Ok(()) };
         first = last + 1;

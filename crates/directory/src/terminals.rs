@@ -22,9 +22,8 @@ pub(crate) async fn run(cells: &CellLinks) -> Infallible {
     sleep(FIRST_COPY_AFTER).await;
     loop {
         let layout = cells.ledger.directory().layout;
-        let listed = layout.cells.iter().filter(|_| cells.ledger.version() >= 21);
         // The upkeep of a cell that does not answer logs that already.
-        join_all(listed.map(|(&id, cell)| copy(cells, id, &cell.description))).await;
+        join_all(layout.cells.iter().map(|(&id, cell)| copy(cells, id, &cell.description))).await;
         sleep(COPY_EVERY).await;
     }
 }

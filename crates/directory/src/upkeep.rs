@@ -91,7 +91,7 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
     }
     // This precedes the import, so that a directory which is whole knows of every name that is in use.
     let named = match model_names::settle(cells, id, &cell.description).await {
-        Ok(()) | Err(Failure::Outdated | Failure::Directory(CellsError::Importing)) => Ok(()),
+        Ok(()) | Err(Failure::Directory(CellsError::Importing)) => Ok(()),
         taken @ Err(Failure::Directory(CellsError::NameTaken(_))) => taken,
         failure => return failure,
     };
@@ -121,10 +121,10 @@ async fn enrol(
     // A cell that a recovery has taken back to before its enrolment has lost its fences too. The floor
     // must cover every claim that it can have fenced, even if this node has been replaced as leader.
     cells.ledger.catch_up().await.or(Err(Failure::Late))?;
-    // Such a cell may also have served on its own. Once it is enrolled nothing shows that, so the need to
-    // read it again is committed first, for whichever leader takes the next step.
+    // If its servers were started from whole images, it has also served on its own. Once it is enrolled nothing
+    // shows that, so the need to read it again is committed first, for whichever leader takes the next step.
     let counts_as_read = cells.ledger.directory().imported.contains(&id);
-    if is_on_its_own && counts_as_read && cells.ledger.version() >= 21 {
+    if is_on_its_own && counts_as_read {
         cells.change(DirectoryCommand::MarkUnread(id)).await?;
     }
     let DirectoryView { layout, ancestors, next_claim: floor, .. } = cells.ledger.directory();
@@ -174,17 +174,10 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
 
 /// Lets this generation take cells over from all those that its predecessors had replaced.
 async fn import_ancestors(cells: &CellLinks, cell: &CellDescription) -> Result<(), Failure> {
-    if cells.ledger.version() < 21 {
-        return Ok(());
-    }
-    match cells.ask(cell, CellRequest::Ancestors).await {
-        Ok(CellReply::Ancestors(earlier)) => {
-            Ok(cells.change(DirectoryCommand::ImportAncestors(earlier)).await?)
-        }
-        Ok(_) => Err(Failure::WrongReply),
-        Err(Failure::Outdated) => Ok(()),
-        Err(failure) => Err(failure),
-    }
+    let CellReply::Ancestors(earlier) = cells.ask(cell, CellRequest::Ancestors).await? else {
+        return Err(Failure::WrongReply);
+    };
+    Ok(cells.change(DirectoryCommand::ImportAncestors(earlier)).await?)
 }
 
 /// Lets a new cell serve, once an older one knows of it. A directory that is recovered from an old copy

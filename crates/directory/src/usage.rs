@@ -23,8 +23,7 @@ pub(crate) async fn run(cells: &CellLinks) -> Infallible {
         for round in 1..=ROUNDS_PER_FULL_COPY {
             sleep(COPY_EVERY).await;
             let view = cells.ledger.directory();
-            let listed = view.layout.cells.iter().filter(|_| cells.ledger.version() >= 21);
-            let copies = listed.map(|(&id, cell)| {
+            let copies = view.layout.cells.iter().map(|(&id, cell)| {
                 let known = view.usage_copied_until.get(&id).copied();
                 copy(cells, id, &cell.description, known.filter(|_| round < ROUNDS_PER_FULL_COPY))
             });

@@ -19,7 +19,7 @@ use self::standby_prefill::StandbyPrefill;
 use crate::constants::passes::LONGEST_PREFILL;
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
-use crate::peers::{Peers, ProbeText};
+use crate::peers::{PeerId, Peers, ProbeText};
 use crate::policy::Policy;
 use crate::scheduler::Scheduler;
 use crate::seconds::Seconds;

@@ -125,3 +125,23 @@ fn a_chat_stays_private_if_a_new_directory_reads_cells_that_were_rolled_back() {
         assert_eq!(second_turn(0).keyed("next").insist(0).await.privacy(), "private");
     });
 }
+
+#[test]
+fn a_directory_that_has_lost_only_one_order_finds_that_it_was_rolled_back() {
+    for order in [CellChange::Drain, CellChange::Forget] {
+        let mut service = Service::joined();
+        let images = images(&service);
+        service.run(async move {
+            change(1, order).await;
+            // The first cell then notes the directory's latest write.
+            sleep(Duration::from_secs(1)).await;
+        });
+        roll_back(&mut service, &images);
+        let refusal = service.run(async {
+            insist(DIRECTORY, CellsRequest::List).await;
+            sleep(Duration::from_secs(2)).await;
+            operate(CellsRequest::Change(CellId(1), CellChange::Resume)).await.err()
+        });
+        assert_eq!(refusal, Some(CellsError::RolledBack), "{order:?}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
-use protocol::cells::enrolment::{NamedModel, Records};
+use protocol::cells::enrolment::{ModelReport, NamedModel, Records};
 use protocol::cells::operating::{CellsError, LostKeys};
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::holdings::{LOST_CELL, LOST_CHATS};
@@ -92,6 +92,12 @@ impl Ledger {
         self.local.state().directory()?.permitted_model(cell)
     }
 
+    /// Whether this replica would withhold a cell that reported this model.
+    pub fn would_withhold(&self, cell: CellId, report: &ModelReport) -> bool {
+        let directory = self.local.state().directory().cloned();
+        directory.is_some_and(|it| it.would_withhold(cell, report.clone()))
+    }
+
     /// The record of a chat, if it has been stricter than its key.
     pub fn private_chat(&self, chat: ChatId) -> Option<Privacy> {
         self.local.state().settings().private_chats().get(chat).map(|it| *it.verified())
@@ -168,6 +174,12 @@ impl Ledger {
             Some(Outcome::CellsChanged(outcome)) => outcome,
             _ => Err(CellsError::Unavailable),
         }
+    }
+
+    /// Adds a write to the history, by which a rollback is noticed. The ledger does not count a change that is made
+    /// at a given revision, although an operator may be told of it.
+    pub async fn count_write(&self) -> Result<(), CellsError> {
+        self.try_commit(Command::Route(Vec::new())).await.map(drop).ok_or(CellsError::Unavailable)
     }
 
     /// Answers each request, with one commit for all of them, or none if they only read.

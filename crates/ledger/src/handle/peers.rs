@@ -129,19 +129,6 @@ impl Ledger {
         self.local.has_heard_of_access.store(true, Ordering::Release);
     }
 
-    /// Stops waiting to hear of the other cells' settings. A directory of an earlier release passes
-    /// none on, and under it each cell goes by its own.
-    pub async fn expect_no_cells_access(&self) {
-        let mut unknown = self.other_cells();
-        unknown.retain(|cell, _| {
-            self.local.state().access_table().is_some_and(|it| !it.cells.contains_key(cell))
-        });
-        let unknown = unknown.into_keys().map(|cell| (cell, PeerAccess::FULL)).collect();
-        if self.merge_access(unknown, CellChoices::new()).await.is_ok() {
-            self.note_access_is_current();
-        }
-    }
-
     /// This ledger's record of what has been chosen in each cell.
     pub fn cell_choices(&self) -> CellChoices {
         let own = self.id().filter(|_| self.settings.role != Role::Directory);

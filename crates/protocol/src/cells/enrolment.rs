@@ -107,38 +107,6 @@ pub enum CellUpdate {
     NoteWithheld(bool),
 }
 
-impl CellRequest {
-    /// The link version from which an anchor understands this.
-    pub fn first_link_version(&self) -> u8 {
-        match self {
-            Self::Status
-            | Self::Inventory
-            | Self::Sweep { .. }
-            | Self::Peers(_)
-            | Self::Leases(_) => 14,
-            Self::Commit(update) if update.first_ledger_version() <= 20 => 14,
-            _ => 15,
-        }
-    }
-}
-
-impl CellUpdate {
-    /// The ledger version from which a cell can commit this.
-    pub fn first_ledger_version(&self) -> u32 {
-        match self {
-            Self::Enrol { .. }
-            | Self::Copy(..)
-            | Self::RaiseFloor(_)
-            | Self::TakeOver(_)
-            | Self::Leases(_) => 20,
-            Self::NoteWrite(_)
-            | Self::PermitModel(..)
-            | Self::NoteWithheld(_)
-            | Self::KeepClaims(..) => 21,
-        }
-    }
-}
-
 /// An anchor's answer, which it gives only once it has caught up with its ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CellReply {
@@ -164,7 +132,7 @@ pub enum CellReply {
     Model(ModelReport),
     /// The latest write that this generation of the directory has had it note.
     LastWrite(WriteId),
-    /// The cell has made no change, since its ledger's version is too early for that.
+    /// The cell has made no change, since its ledger is still at version 20. Only release 0.3 answers so.
     Outdated,
     /// The next copies, each with its number. It is empty at the end.
     Claims(Vec<(u64, ClaimCopy)>),

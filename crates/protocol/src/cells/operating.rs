@@ -81,9 +81,6 @@ pub struct ServiceStatus {
 pub struct LostKeys(pub Vec<CellId>);
 
 impl LostKeys {
-    /// The first link version that has it.
-    pub const FIRST_LINK_VERSION: u8 = 15;
-
     /// What an operator is told of each cell.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         self.0.iter().map(|cell| {
@@ -176,24 +173,4 @@ pub enum CellsError {
          or forget it first"
     )]
     KeeperSilent(CellId),
-}
-
-impl CellsError {
-    /// The nearest error that a link of this version can carry.
-    pub fn for_link(self, version: u8) -> Self {
-        match self {
-            Self::NotHandedOver(_)
-            | Self::SeveralClusters(_)
-            | Self::NotFirst
-            | Self::HasErasedReplies(_)
-            | Self::NameTaken(_)
-            | Self::RolledBack
-            | Self::KeeperSilent(_)
-                if version < 15 =>
-            {
-                Self::Unreachable(self.to_string())
-            }
-            _ => self,
-        }
-    }
 }

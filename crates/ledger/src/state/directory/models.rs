@@ -113,6 +113,11 @@ impl Directory {
         Ok(())
     }
 
+    /// Whether the cell is withheld once this copy of the directory has had its `report`.
+    pub(crate) fn would_withhold(mut self, id: CellId, report: ModelReport) -> bool {
+        self.name_model(id, report).is_err() && self.withheld().contains(&id)
+    }
+
     /// Notes that an operator has drained, resumed or removed a cell, which only an operator may undo.
     pub(super) fn note_ordered_stage(&mut self, id: CellId) {
         self.edit_models(|it| it.withheld.remove(&id));
