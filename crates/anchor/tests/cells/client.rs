@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use link::{Identity, Io, Network, Simulated};
 use prometheus_client::registry::Registry;
+use protocol::keys::Grant;
 use secrets::Keyring;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -24,13 +25,23 @@ pub(crate) fn start_gateways(service: &mut Service) {
 
 /// Starts the gateway that has this `number`, and tells it only of the nodes of `group`.
 pub(crate) fn start_gateway(service: &mut Service, number: u16, group: u16) {
+    start_gateway_with_keys(service, number, group, Vec::new());
+}
+
+/// The same, for a gateway whose secrets folder has these `keys`.
+pub(crate) fn start_gateway_with_keys(
+    service: &mut Service,
+    number: u16,
+    group: u16,
+    keys: Vec<Grant>,
+) {
     let layout = watch::Sender::default();
     service.sim.host(gateway(number), move || {
-        let layout = layout.clone();
+        let (layout, keys) = (layout.clone(), Keyring::of(keys.clone()));
         async move {
             let seed = turmoil::sim_elapsed().unwrap().as_micros() as u64 + u64::from(number);
             let listen = format!("{}:80", gateway(number));
-            let usual = gateway::Settings::new(listen, addresses(group), Keyring::default(), seed);
+            let usual = gateway::Settings::new(listen, addresses(group), keys, seed);
             let (settings, never) = (gateway::Settings { layout, ..usual }, std::future::pending());
             let (network, mut registry) = (Arc::new(Simulated), Registry::default());
             Ok(gateway::run(settings, network, Identity::unchecked(), &mut registry, never).await?)

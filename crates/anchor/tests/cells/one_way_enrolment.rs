@@ -39,7 +39,7 @@ fn with_enrolment_lost<T: 'static>(in_service: impl Future<Output = T> + 'static
     let outcome = service.run(in_service);
     service.cut_power(nodes(DIRECTORY));
     service.recover(0, &old);
-    start_gateway(&mut service, LATE_GATEWAY, 0);
+    start_gateway_with_keys(&mut service, LATE_GATEWAY, 0, vec![key(), operator()]);
     service.run(async { sleep(SPREAD).await });
     (service, outcome)
 }

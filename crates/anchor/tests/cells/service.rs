@@ -329,10 +329,13 @@ pub(crate) fn limited_key(at_once: u32) -> Grant {
     Grant::new(&format!("key-{at_once}"), Kind::ApiKey, limits, &at_once.to_string())
 }
 
-/// Adds an operator key whose secret is "op".
+/// The operator key whose secret is "op".
+pub(crate) fn operator() -> Grant {
+    Grant::new("op", Kind::OperatorKey, KeyLimits::default(), "op")
+}
+
 pub(crate) fn with_operator(_: u16, settings: &mut Settings) {
-    let operator = Grant::new("op", Kind::OperatorKey, KeyLimits::default(), "op");
-    settings.ledger.export.keys.merge([operator]);
+    settings.ledger.export.keys.merge([operator()]);
 }
 
 /// What the first cell is founded with.
