@@ -56,6 +56,9 @@ async fn answer(
         return Err(Error::OtherCluster);
     }
     Ok(match request {
+        CellRequest::Commit(update) if ledger.version() < update.first_ledger_version() => {
+            CellReply::Outdated
+        }
         CellRequest::Status => CellReply::Status(ledger.cell_status().await?),
         CellRequest::Commit(update) => {
             ledger.update_cell(generation, *update).await?;

@@ -1,6 +1,7 @@
 //! What the directory and a cell say to each other. Each request can be repeated without harm.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use model::Fingerprint;
@@ -105,6 +106,29 @@ pub enum CellUpdate {
     KeepClaims(Vec<ClaimCopy>, Duration),
     /// Notes whether the cell is drained only because another model has its model's name.
     NoteWithheld(bool),
+    /// A `Copy` with only the changes between two [revisions](Export::revision) of the keys and the page. A cell
+    /// ignores it if it has not reached the first.
+    CopyChanges(Layout, Box<Export>, Range<u64>),
+}
+
+impl CellRequest {
+    /// The link version from which an anchor understands this.
+    pub fn first_link_version(&self) -> u8 {
+        match self {
+            Self::Commit(update) if update.first_ledger_version() > 21 => 16,
+            _ => 15,
+        }
+    }
+}
+
+impl CellUpdate {
+    /// The ledger version from which a cell can commit this.
+    pub fn first_ledger_version(&self) -> u32 {
+        match self {
+            Self::CopyChanges(..) => 22,
+            _ => 21,
+        }
+    }
 }
 
 /// An anchor's answer, which it gives only once it has caught up with its ledger.
@@ -132,7 +156,7 @@ pub enum CellReply {
     Model(ModelReport),
     /// The latest write that this generation of the directory has had it note.
     LastWrite(WriteId),
-    /// The cell has made no change, since its ledger is still at version 20. Only release 0.3 answers so.
+    /// The cell has made no change, since its ledger's version is too early for that.
     Outdated,
     /// The next copies, each with its number. It is empty at the end.
     Claims(Vec<(u64, ClaimCopy)>),

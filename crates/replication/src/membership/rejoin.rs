@@ -19,6 +19,8 @@
 //! promises. So after a short wait for all, a voter makes do with hearing a quorum. It may then have
 //! forgotten a vote for a candidate that it did not hear. That candidate cannot win once a later entry
 //! is committed, so the voter does not serve, and its disk counts as old, until it has seen such a commit.
+//! A witness's cluster assumes that only one disk at a time is old. Any other checks it: a voter leaves out only
+//! those that the lock names, and only if the rest are *sound*, which means that no disk of theirs counts as old.
 //!
 //! With [`Settings::trust_disk`], the operator promises that no disk is an old copy. A disk that
 //! has ever reached its floor then holds all its promises, so its voter does not wait for the
@@ -31,15 +33,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
-use protocol::cluster::Awaited;
+use protocol::Address;
+use protocol::cluster::{Awaited, LedgerId};
 use tokio::time::{Instant, sleep};
 
 use crate::ancestry::Ancestry;
 use crate::founding::orders::{self, Orders};
 use crate::founding::plan;
-use crate::membership::description;
 use crate::membership::rollbacks::Writes;
 use crate::membership::survey::{Admission, Survey};
+use crate::membership::{description, last_copies};
 use crate::node::Node;
 use crate::rpc::dispatch::through_leader;
 use crate::rpc::messages::{Founding, Order, Registered, Registration, Reply, Request};
@@ -69,6 +72,8 @@ const AWAIT_ORDER_FOR: Duration = Duration::from_secs(2);
 enum Step {
     TakePart(Admission),
     MoveTo(Ancestry),
+    /// Give up its own ledger for the one that is served at this address, as on an operator's order.
+    Choose(LedgerId, Address),
     /// Found a ledger from the log that it has inherited.
     Found(Box<Founding>),
     FoundAlone,
@@ -86,6 +91,10 @@ pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Err
         let has_founded = match step {
             Ok(Step::TakePart(admission)) => break admission,
             Ok(Step::MoveTo(next)) => orders::move_to(node, next).await.map(|()| false)?,
+            Ok(Step::Choose(ledger, address)) => {
+                survey = Survey::new(node);
+                orders::choose(node, ledger, address).await.map(|_| false)?
+            }
             Ok(Step::Found(founding)) => orders::found(node, *founding).await?,
             Ok(Step::FoundAlone) => orders::found_alone(node).await.map(|()| true)?,
             Err((order, obeyed)) => {
@@ -241,6 +250,13 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
             Some(next) => node.log.set_ancestry(next),
             None => {}
         }
+        if let Some((ledger, address)) = last_copies::superseding_ledger(node, survey).await? {
+            return Ok(Step::Choose(ledger, address));
+        }
+        let is_superseded = matches!(survey.writes, Writes::Superseded);
+        if is_superseded && last_copies::presume_all_committed(node).await? {
+            continue;
+        }
         let is_new = !settings.join.is_empty() && node.log.summary().last.is_none();
         let members = &survey.best().members;
         if is_new && members.get_node(&settings.id).is_some() && !survey.is_outdated() {
@@ -253,7 +269,7 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
         node.keeps_lost_writes.store(is_stopped && is_lost, Ordering::Relaxed);
         let step = match () {
             () if matches!(survey.writes, Writes::GivenUp) => return Err(Error::GivenUp),
-            () if matches!(survey.writes, Writes::Superseded) => return Err(Error::Superseded),
+            () if is_superseded => return Err(Error::Superseded),
             () if !survey.may_go_on() => None,
             () if survey.is_alone() && survey.best().last.is_none() => Some(Step::FoundAlone),
             () if survey.best().is_inherited => {
@@ -342,7 +358,7 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
                 record_joining(node, Some(as_of)).await;
                 Ok(None)
             }
-            Registered::Removed => Err(Error::Removed),
+            Registered::Removed => Err(last_copies::after_removal(node).await?),
             Registered::Closed => Err(Error::Closed),
         };
     }
