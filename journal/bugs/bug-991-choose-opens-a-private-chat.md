@@ -10,7 +10,7 @@ The commands repeated only revocations and erasures. Only a directory had a rule
 Both commands copy the records of every other ledger that they read. Where records may be in no such log, the ledger gets the record that stands for lost ones, as a directory does, and later turns run as private until it expires after a day.
 An anchor commits that itself before it serves a ledger that was just recovered or had stopped for a rival, since the command would come too late. The command commits it after a rollback, and for a side that still serves or has a silent voter.
 
-Such a turn leaves no record of its own. Recording it was not built: an application whose first message never changes would have stayed private for good. So a chat whose record was lost is open after that day, unless a turn asks for privacy again.
+Such a turn at first left no record of its own, so its chat was open after that day. [Bug 1340](bug-1340-private-chat-opens-a-day-after-a-loss.md) changed that.
 
 It costs peers' drafts of later turns for a day. A cell does not pay that, since its directory has the records.
 
@@ -40,6 +40,6 @@ The one other field that makes that release run a turn as private is a cell's ro
 | a recovery shuts out release 0.2, by raising the ledger's version | a survivor that ran 0.2 could then neither take part nor rejoin, just when the cluster had lost its quorum. The next release shut it out from the start |
 
 ## Test
-`a_chat_that_was_private_on_the_side_that_is_given_up_stays_private`, `continued_chats_stay_private_after_a_recovery`, `continued_chats_stay_private_after_a_rollback_is_accepted` and `later_turns_are_private_for_as_long_as_lost_records_would_have_lasted_and_no_longer`.
-Under version 20: `continued_chats_stay_private_after_a_recovery_whichever_release_founded_the_ledger` and `a_note_of_lost_records_from_before_the_upgrade_lasts_until_the_record_takes_its_place`.
+`a_chat_that_was_private_on_the_side_that_is_given_up_stays_private`, `continued_chats_stay_private_after_a_recovery`, `continued_chats_stay_private_after_a_rollback_is_accepted` and `a_chat_whose_record_may_be_lost_stays_private_for_as_long_as_it_goes_on`.
+Under version 20: `continued_chats_stay_private_after_a_recovery_whichever_release_founded_the_ledger` and `a_note_of_lost_records_that_was_stored_at_version_20_holds_until_the_record_takes_its_place`.
 `an_anchor_refuses_to_start_beside_release_0_2_and_leaves_its_files_as_they_were` covers the refusal.

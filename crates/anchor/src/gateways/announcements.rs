@@ -131,7 +131,12 @@ impl Announcements {
         if let Some(page) = take(&mut self.page).filter(|page| page.revision > 0) {
             return Some(ToGateway::Page(page.verified().clone()));
         }
-        take(&mut self.layout)?.map(|layout| ToGateway::Layout(layout.verified().clone()))
+        let layout = take(&mut self.layout)??;
+        // A cell may have been waiting for this in order to serve.
+        if !self.status.serving {
+            self.serving.mark_changed();
+        }
+        Some(ToGateway::Layout(layout.verified().clone()))
     }
 
     /// Waits for any news. None is lost if the wait is given up.
@@ -145,39 +150,39 @@ impl Announcements {
             let is_serving = self.status.serving;
             let is_cell = !self.status.model.is_empty() && self.layout.borrow().is_some();
             tokio::select! {
-                            biased;
-                            Ok(()) = self.grants.changed() => self.grants.mark_changed(),
-                            Ok(()) = self.page.changed() => self.page.mark_changed(),
-                            Ok(()) = self.layout.changed() => self.layout.mark_changed(),
-                            Ok(()) = self.serving.changed() => {
-                                let is_serving = *self.serving.borrow_and_update();
-                                if let Some(history) = self.next_history(false) {
-                                    self.serving.mark_changed();
-                                    return history;
-                                }
-                                self.status.serving = is_serving;
-                                return self.status();
-                            }
-                            Ok(()) = self.awaited.changed() => return self.status(),
-                            Ok(()) = self.full.changed() => return self.status(),
-                            // Pass on the list of anchors only while serving. Otherwise this replica's list may
-                            // be out of date.
-                            Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
-                            () = sleep_until(self.say_load), if is_serving && is_cell => {
-                                self.say_load = Instant::now() + SAY_LOAD_EVERY;
-                                return ToGateway::Load(self.ledger.cell_load());
-                            }
-                            () = sleep_until(self.review), if is_serving => {
-                                self.review = Instant::now() + REVIEW_EVERY;
-                                if self.is_membership_outdated() {
-                                    return self.status();
-                                }
-                                let news = self.next_witnesses().or_else(|| self.next_ledger_version());
-            if let Some(news) = news.or_else(|| self.next_history(true)) {
-                                    return news;
-                                }
-                            }
-                        }
+                biased;
+                Ok(()) = self.grants.changed() => self.grants.mark_changed(),
+                Ok(()) = self.page.changed() => self.page.mark_changed(),
+                Ok(()) = self.layout.changed() => self.layout.mark_changed(),
+                Ok(()) = self.serving.changed() => {
+                    let is_serving = *self.serving.borrow_and_update();
+                    if let Some(history) = self.next_history(false) {
+                        self.serving.mark_changed();
+                        return history;
+                    }
+                    self.status.serving = is_serving && !self.ledger.awaits_enrolment();
+                    return self.status();
+                }
+                Ok(()) = self.awaited.changed() => return self.status(),
+                Ok(()) = self.full.changed() => return self.status(),
+                // Pass on the list of anchors only while serving. Otherwise this replica's list may
+                // be out of date.
+                Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
+                () = sleep_until(self.say_load), if is_serving && is_cell => {
+                    self.say_load = Instant::now() + SAY_LOAD_EVERY;
+                    return ToGateway::Load(self.ledger.cell_load());
+                }
+                () = sleep_until(self.review), if is_serving => {
+                    self.review = Instant::now() + REVIEW_EVERY;
+                    if self.is_membership_outdated() {
+                        return self.status();
+                    }
+                    let news = self.next_witnesses().or_else(|| self.next_ledger_version());
+                    if let Some(news) = news.or_else(|| self.next_history(true)) {
+                        return news;
+                    }
+                }
+            }
         }
     }
 
