@@ -22,7 +22,7 @@ use self::relay::Relays;
 use self::scan::Pieces;
 use crate::check::{Expected, Report, Rule};
 use crate::client::Client;
-use crate::cluster::{self, Cluster, Topology};
+use crate::cluster::{self, Cluster, Node, Topology};
 use crate::faults::{CellFault, GATEWAYS, Kind};
 use crate::history::{Chat, HistoryFiles, Load, Millis, Observation, Record, Recorder, Setup, now};
 use crate::oracle;
@@ -76,7 +76,11 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     layout.anchor_flags.push(format!("--retention={}s", RETENTION / 1_000));
     let mut relays = Relays::default();
     let mut cluster = if layout.topology == Topology::default() {
-        Cluster::start_rewired(&layout, |nodes| relays.interpose(nodes)).await?
+        let interpose = |nodes: &mut [Node]| {
+            relays = Relays::default();
+            relays.interpose(nodes)
+        };
+        Cluster::start_rewired(&layout, interpose).await?
     } else {
         // Any round trip gives the cluster relays of its own, which also carry links between cells.
         layout.topology.round_trip.get_or_insert_default();

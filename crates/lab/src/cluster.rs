@@ -41,6 +41,8 @@ use crate::scrape::Metrics;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// The same limit with a real model, which first tests itself on about a thousand tokens.
 const REAL_START_TIMEOUT: Duration = Duration::from_secs(900);
+/// How often a start is begun, if other programs take the ports that were chosen.
+const START_ATTEMPTS: usize = 4;
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(50);
 
@@ -63,11 +65,27 @@ impl Cluster {
     }
 
     /// Like [`Self::start`], but `rewire` may first change the nodes' commands.
+    ///
+    /// No reservation stops a program that asks for a port by its number. If one does so before a node listens
+    /// there, the start begins again with other ports, and `rewire` is called again.
     pub async fn start_rewired(
+        settings: &Settings,
+        mut rewire: impl FnMut(&mut [Node]) -> Result<()>,
+    ) -> Result<Self> {
+        cli::raise_file_limit();
+        for _ in 1..START_ATTEMPTS {
+            match Self::try_to_start(settings, &mut rewire).await {
+                Err(error) if ports::was_taken(&error) => {}
+                outcome => return outcome,
+            }
+        }
+        Self::try_to_start(settings, rewire).await
+    }
+
+    async fn try_to_start(
         settings: &Settings,
         rewire: impl FnOnce(&mut [Node]) -> Result<()>,
     ) -> Result<Self> {
-        cli::raise_file_limit();
         let mut layout = layout::lay_out(settings)?;
         rewire(&mut layout.manifest.nodes)?;
         let relays = match settings.topology.round_trip {
@@ -87,24 +105,35 @@ impl Cluster {
             watchdog: Some(Watchdog::start()?),
             ports: Some(layout.ports),
         };
-        for role in [Role::Anchor, Role::Witness, Role::Directory, Role::Gateway] {
-            cluster.nodes(role).try_for_each(|node| cluster.spawn(node))?;
+        let outcome = cluster.start_nodes(settings, layout.peers).await;
+        if outcome.is_err() {
+            // Another attempt needs their folders.
+            for name in cluster.manifest.nodes.iter().map(|node| &node.name) {
+                cluster.kill(name).await.ok();
+            }
         }
-        cluster.starting("the cluster to be founded", cluster.found()).await??;
+        outcome.map(|()| cluster)
+    }
+
+    /// `peers` is the number of simulated peers.
+    async fn start_nodes(&self, settings: &Settings, peers: usize) -> Result<()> {
+        for role in [Role::Anchor, Role::Witness, Role::Directory, Role::Gateway] {
+            self.nodes(role).try_for_each(|node| self.spawn(node))?;
+        }
+        self.starting("the cluster to be founded", self.found()).await??;
         // One at a time, so that the directory numbers them as the manifest does.
         for cell in 0..settings.topology.cells.filter(|_| settings.adds_cells).map_or(0, Into::into)
         {
-            let adding = cluster.operate_cells(CellsRequest::Add(cluster.anchors_of(Some(cell))));
-            cluster.starting("a cell to be added", adding).await??;
+            let adding = self.operate_cells(CellsRequest::Add(self.anchors_of(Some(cell))));
+            self.starting("a cell to be added", adding).await??;
         }
-        cluster.starting("the cluster to serve", cluster.until_serving()).await?;
+        self.starting("the cluster to serve", self.until_serving()).await?;
         // Peers start last. They would otherwise back off while the anchors refuse them, and a
         // turncoat would count down to its turn before the service had begun.
-        cluster.nodes(Role::Fleet).try_for_each(|node| cluster.spawn(node))?;
-        cluster.nodes(Role::Peer).try_for_each(|node| cluster.spawn(node))?;
-        cluster.starting("the peers to join", cluster.until_joined(layout.peers)).await?;
-        cluster.write_manifest()?;
-        Ok(cluster)
+        self.nodes(Role::Fleet).try_for_each(|node| self.spawn(node))?;
+        self.nodes(Role::Peer).try_for_each(|node| self.spawn(node))?;
+        self.starting("the peers to join", self.until_joined(peers)).await?;
+        self.write_manifest()
     }
 
     /// A cluster that is already running, here or elsewhere. It can be read, but not stopped.
@@ -209,6 +238,8 @@ impl Cluster {
         let addresses = Vec::from_iter(ledger.filter_map(|it| it.address.as_deref())).join(",");
         let output = Command::new(&node.command[0])
             .args(["anchors", verb, argument, "--wait=1m"])
+            // The node may run the previous release, which would refuse this as a flag.
+            .env("DRAFTMESH_ANCHORS_REPLIES", "keep")
             .args(["--anchors", &addresses, "--secrets", secrets])
             .output()
             .await?;

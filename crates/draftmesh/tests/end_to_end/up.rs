@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use cli::shared_memory;
-use lab::cluster::{Manifest, Node};
+use lab::cluster::{Cluster, Manifest, Node, Settings};
 use lab::scrape::Metrics;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -244,5 +244,20 @@ fn a_bad_setting_is_named() {
     ] {
         let complaint = complaint(&flags);
         assert!(complaint.contains(flags[0]), "{complaint}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_starts_although_a_port_is_taken_before_its_node_listens_there() {
+    for flag in ["--listen", "--peer-listen", "--metrics-listen"] {
+        let (folder, mut taken) = (tempfile::tempdir().unwrap(), None);
+        let take_one_port = |nodes: &mut [Node]| {
+            let address = nodes[2].flag(flag).unwrap();
+            taken.get_or_insert_with(|| TcpListener::bind(address).unwrap());
+            Ok(())
+        };
+        let settings = Settings::new(env!("CARGO_BIN_EXE_draftmesh"), folder.path());
+        let cluster = Cluster::start_rewired(&settings, take_one_port).await.unwrap();
+        assert!(cluster.is_running("anchor-2"), "{flag}");
     }
 }

@@ -4,7 +4,8 @@
 //! connections too, and thousands of peers soon take the one that a killed node needs back. So
 //! these ports come from below that range. Each is reserved by holding the *UDP* port of the same
 //! number, which keeps other clusters away, leaves the TCP port free for the node, and lapses by
-//! itself when this process ends.
+//! itself when this process ends. On Linux the TCP port is also held, bound but not listening. The node
+//! can then listen there, and the kernel gives it to no other connection, whatever its range is.
 
 use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -23,7 +24,7 @@ const RANGE: Range<u16> = 10_300..16_384;
 /// The ports of the one cluster that runs in a folder.
 pub(super) struct Ports {
     next: usize,
-    reservations: Vec<UdpSocket>,
+    reservations: Vec<(UdpSocket, Option<TcpSocket>)>,
     _folder_lock: File,
 }
 
@@ -49,9 +50,9 @@ impl Ports {
             self.next = (self.next + 1) % RANGE.len();
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, RANGE.start + self.next as u16));
             if let Ok(reservation) = UdpSocket::bind(address)
-                && probe(address).is_ok()
+                && let Ok(bound) = probe(address)
             {
-                self.reservations.push(reservation);
+                self.reservations.push((reservation, cfg!(target_os = "linux").then_some(bound)));
                 return Ok(address);
             }
         }
@@ -67,10 +68,16 @@ impl Ports {
 ///
 /// It binds without listening. A process that another thread is just starting holds a copy of every
 /// socket for a moment, and a listening copy would keep the node from taking the port.
-pub(super) fn probe(address: SocketAddr) -> io::Result<()> {
+pub(super) fn probe(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    socket.bind(address)
+    socket.bind(address).map(|()| socket)
+}
+
+/// Whether a start has failed because an address was in use. A node can say so only in its log, which the
+/// `error` quotes.
+pub(super) fn was_taken(error: &anyhow::Error) -> bool {
+    format!("{error:#}").contains(&io::Error::from(nix::errno::Errno::EADDRINUSE).to_string())
 }
 
 #[cfg(test)]
@@ -100,6 +107,17 @@ mod tests {
             std::net::TcpListener::bind(ports.take().unwrap()).unwrap();
             ports.reservations.clear();
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_reserved_port_cannot_become_the_source_of_a_connection() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut ports = Ports::claim(folder.path()).unwrap();
+        let address = ports.take().unwrap();
+        let error = TcpSocket::new_v4().unwrap().bind(address).unwrap_err();
+        assert!(was_taken(&error.into()));
+        std::net::TcpListener::bind(address).unwrap();
     }
 
     #[test]

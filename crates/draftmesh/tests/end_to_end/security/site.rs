@@ -20,11 +20,11 @@ pub(crate) struct Site {
 
 impl Site {
     /// With no peers. `rewire` may change each node's command.
-    pub(crate) async fn start(anchors: usize, rewire: impl Fn(&mut Node)) -> Self {
+    pub(crate) async fn start(anchors: usize, mut rewire: impl Fn(&mut Node)) -> Self {
         let data = tempfile::tempdir().unwrap();
         let settings = Settings { anchors, fleet: None, ..Settings::new(PROGRAM, data.path()) };
         let rewire = |nodes: &mut [Node]| {
-            nodes.iter_mut().for_each(rewire);
+            nodes.iter_mut().for_each(&mut rewire);
             Ok(())
         };
         let cluster = Cluster::start_rewired(&settings, rewire).await.unwrap();

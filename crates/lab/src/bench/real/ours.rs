@@ -62,7 +62,7 @@ impl<'a> Ours<'a> {
                 ..Settings::new(&program, folder)
             };
             let data = fs::canonicalize(ledger.path())?.join("anchor-0");
-            let rewire = |nodes: &mut [Node]| rewire(nodes, options, arm, &peers, data);
+            let rewire = |nodes: &mut [Node]| rewire(nodes, options, arm, &peers, data.clone());
             Cluster::start_rewired(&settings, rewire).await?
         };
         let ours = Self { options, program, cluster, _ledger: ledger };
