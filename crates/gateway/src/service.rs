@@ -173,6 +173,11 @@ impl Service {
         self.clusters().iter().filter_map(|cluster| cluster.awaited()).max()
     }
 
+    /// Whether any cluster is restarting with another model, or is about to.
+    pub(crate) fn is_changing_model(&self) -> bool {
+        self.clusters().iter().any(|cluster| cluster.is_changing_model())
+    }
+
     /// The chat page's settings, with every change that succeeded before the call.
     pub(crate) async fn page(&self) -> Result<Arc<KnownPage>, Refusal> {
         self.catch_up().await.map(|()| self.known_page())

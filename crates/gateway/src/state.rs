@@ -68,6 +68,13 @@ impl Gateway {
             Some(_) if self.service.anchors_serving() > 0 => {
                 ApiError::unreachable("the directory is not answering")
             }
+            _ if self.service.is_changing_model() => {
+                let awaited = self.service.awaited().map(|it| format!(". One says: {it}"));
+                ApiError::unreachable(format!(
+                    "no anchor is serving: the model is being changed, and they are restarting{}",
+                    awaited.unwrap_or_default()
+                ))
+            }
             _ => ApiError::unavailable(self.service.awaited()),
         }
     }

@@ -155,6 +155,11 @@ impl Upstream {
         self.router().awaited()
     }
 
+    /// Whether the anchors are restarting with another model, or are about to.
+    pub(crate) fn is_changing_model(&self) -> bool {
+        self.router().is_changing_model
+    }
+
     /// The name of the anchors' model, if any has ever been heard from.
     pub(crate) fn known_model(&self) -> Option<String> {
         self.router().model.clone()

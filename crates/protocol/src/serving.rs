@@ -465,6 +465,9 @@ pub enum ToGateway {
     /// The keys whose revocations an operator has declined through this anchor, while the ledger's version could
     /// not record that in its history. From link version 15 on.
     Declined(BTreeSet<CallerId>),
+    /// Whether the anchors are about to restart with another model. From link version 16 on, it is sent a few
+    /// times a second while that is so, and once when it no longer is.
+    ChangingModel(bool),
 }
 
 impl ToGateway {

@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// The link version from which a gateway is told of the ledger's history.
 const FIRST_WITH_HISTORY: u8 = 15;
+/// The link version from which a gateway is told of a change of model.
+const FIRST_WITH_MODEL_CHANGES: u8 = 16;
 /// How often an anchor looks for new writes, and a lone one for a change of its membership.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often an anchor says how busy its cell is. A gateway hears that from each of the cell's anchors.
@@ -35,6 +37,8 @@ pub(crate) struct Announcements {
     witnesses: Vec<Address>,
     /// As they were last sent.
     declined: BTreeSet<CallerId>,
+    /// As it was last sent.
+    is_changing_model: bool,
     link_version: u8,
     /// The ledger knows of these for as long as they are kept here.
     reported_revocations: Arc<Vec<Grant>>,
@@ -61,6 +65,7 @@ impl Announcements {
             history: None,
             witnesses: Vec::new(),
             declined: BTreeSet::new(),
+            is_changing_model: false,
             link_version: *link::VERSIONS.start(),
             reported_revocations: Arc::default(),
             review: Instant::now(),
@@ -120,6 +125,14 @@ impl Announcements {
         (is_news && self.link_version >= FIRST_WITH_HISTORY).then_some(ToGateway::Declined(now))
     }
 
+    /// It is repeated, since a gateway takes the change to be over whenever any anchor begins to serve.
+    fn next_model_change(&mut self) -> Option<ToGateway> {
+        let now = self.ledger.is_changing_model();
+        let is_news = std::mem::replace(&mut self.is_changing_model, now) || now;
+        (is_news && self.link_version >= FIRST_WITH_MODEL_CHANGES)
+            .then_some(ToGateway::ChangingModel(now))
+    }
+
     fn next_setting(&mut self) -> Option<ToGateway> {
         fn take<T: Clone>(watched: &mut watch::Receiver<T>) -> Option<T> {
             watched.has_changed().unwrap_or(false).then(|| watched.borrow_and_update().clone())
@@ -172,7 +185,7 @@ impl Announcements {
                         return self.status();
                     }
                     let news = self.next_witnesses().or_else(|| self.next_declined());
-                    if let Some(news) = news.or_else(|| self.next_history(true)) {
+                    if let Some(news) = news.or_else(|| self.next_history(true)).or_else(|| self.next_model_change()) {
                         return news;
                     }
                 }

@@ -431,6 +431,7 @@ impl Gateway {
             ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::History(_)
             | ToGateway::Writes(_)
+            | ToGateway::ChangingModel(_)
             | ToGateway::Witnesses(_)
             | ToGateway::Declined(_) => {}
             ToGateway::Deliveries(deliveries) => {

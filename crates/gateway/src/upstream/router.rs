@@ -70,6 +70,8 @@ pub(super) struct AnchorRouter {
     /// The length of the model's context, as it was last heard.
     pub(super) context_tokens: u32,
     pub(super) load: Option<CellLoad>,
+    /// The anchors have said that they would restart with another model, and none has begun to serve since.
+    pub(super) is_changing_model: bool,
     /// Since when no anchor has served.
     pub(super) unserved_since: Option<Instant>,
     /// This cluster's part of the gauge of serving anchors.
@@ -104,6 +106,7 @@ impl AnchorRouter {
             model: None,
             context_tokens: 0,
             load: None,
+            is_changing_model: false,
             unserved_since: Some(Instant::now()),
             gauged: 0,
             shared,
@@ -208,7 +211,10 @@ impl AnchorRouter {
                 if status.serving || self.context_tokens == 0 {
                     self.context_tokens = status.context_tokens;
                 }
+                let was_serving = self.connections[connection.0].serving().is_some();
                 self.handle_status(connection, status);
+                self.is_changing_model &=
+                    was_serving || self.connections[connection.0].serving().is_none();
                 self.follow_missed_acceptance();
             }
             // The request was sent before the loss showed.
@@ -311,6 +317,7 @@ impl AnchorRouter {
                 }
             }
             ToGateway::Load(load) => self.load = Some(load),
+            ToGateway::ChangingModel(is_changing) => self.is_changing_model = is_changing,
             ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Witnesses(addresses) => self.witnesses = addresses,
             ToGateway::Migrated(migrations) => {

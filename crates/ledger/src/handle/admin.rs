@@ -95,6 +95,15 @@ impl Ledger {
         self.local.state().settings().target().intended()
     }
 
+    /// Whether this anchor is about to restart for a change of model, which has not been postponed.
+    pub fn is_changing_model(&self) -> bool {
+        let state = self.local.state();
+        let target = state.settings().target();
+        let is_replaced =
+            target.previous.is_some() && target.model != Some(self.local.model_id(target));
+        is_replaced || (target.change.is_some() && !target.is_postponed)
+    }
+
     /// The id under which the ledger knows this anchor's model.
     pub fn model_id(&self) -> Fingerprint {
         self.local.model_id(self.local.state().settings().target())

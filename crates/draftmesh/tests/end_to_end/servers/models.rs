@@ -178,6 +178,28 @@ async fn a_change_of_model_lets_the_replies_that_are_running_reach_their_end() {
     tokio::join!(client(1000), client(1500), changing);
 }
 
+#[tokio::test]
+async fn every_refusal_during_a_change_of_model_names_that_change() {
+    let (mut pilot, key) = pilot().await;
+    let mut change = pilot.command(&format!("model {}", small_model())).spawn().unwrap();
+    let hello = json!({"model": "default", "max_tokens": 1, "messages": [{"role": "user", "content": "Hello."}]});
+    let ask = async |pilot: &Server| {
+        pilot.http("POST /v1/chat/completions", &key, &hello.to_string()).await
+    };
+    let mut statuses = std::collections::BTreeSet::new();
+    while change.try_wait().unwrap().is_none() {
+        let (status, answer) = ask(&pilot).await;
+        assert!(status == 200 || answer.to_string().contains("model is being changed"), "{answer}");
+        statuses.insert(status);
+    }
+    assert!(statuses.contains(&429), "{statuses:?}");
+
+    until(async || ask(&pilot).await.0 == 200).await;
+    pilot.anchor.take().unwrap().kill().await.unwrap();
+    let (status, answer) = ask(&pilot).await;
+    assert!(status == 503 && !answer.to_string().contains("being changed"), "{answer}");
+}
+
 /// Orders a change to the small model, which waits for a reply. Returns the command and the reply.
 async fn waiting_change(pilot: &Server, key: &str) -> (Child, HeldReply) {
     let reply = HeldReply::at(pilot, key).await;
