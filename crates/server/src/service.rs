@@ -5,7 +5,6 @@ mod directory;
 mod layouts;
 pub(crate) mod list;
 pub(crate) mod targets;
-mod usage_gaps;
 
 pub(crate) use self::changes::{Changes, silence};
 pub(crate) use self::directory::Directory;

@@ -9,7 +9,6 @@ use protocol::{Address, CellId};
 use tokio::time::{Instant, sleep};
 
 use super::directory::Directory;
-use super::usage_gaps;
 use crate::confirmation::confirm;
 use crate::maintenance::LONGEST_SILENCE;
 
@@ -122,19 +121,9 @@ impl Changes {
                      now or later. Only a backup may have the cell's totals, and for a day no peer would draft."
                 );
             }
-            let has_no_totals = self.directory.runs_earlier_release().await;
-            if has_no_totals {
-                println!(
-                    "The directory runs release 0.2, which keeps no copy of a cell's daily totals. All that \
-                     {cell} has counted would be lost, unless a backup has it."
-                );
-            }
             confirm("forget it", yes)?;
-            if has_no_totals && listed.stage != Stage::Joining {
-                usage_gaps::note(self.directory.links(), &status, cell).await?;
-            }
         }
-        if accepts_repeats && !self.directory.runs_earlier_release().await {
+        if accepts_repeats {
             return self.directory.send(&CellsRequest::ForgetAcceptingRepeats(cell)).await;
         }
         self.order(cell, CellChange::Forget).await

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::{join_all, select_ok};
+use futures::future::select_ok;
 use link::{Links, Purpose};
 use protocol::Address;
 use protocol::cells::operating::{CellsError, CellsRequest, ServiceStatus};
@@ -32,16 +32,6 @@ impl Directory {
              names one that is running"
         );
         Ok(Self { links, nodes })
-    }
-
-    pub(super) fn links(&self) -> &Links {
-        &self.links
-    }
-
-    /// Whether any node that answers runs release 0.2. That node may be the one to carry out a request.
-    pub(super) async fn runs_earlier_release(&self) -> bool {
-        let links = self.nodes.iter().map(|node| self.links.dial(node, Purpose::Directory));
-        join_all(links).await.into_iter().flatten().any(|link| link.version() < 15)
     }
 
     /// Has one node carry out `request`. It is repeated for as long as an election could explain a failure.
