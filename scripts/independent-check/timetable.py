@@ -103,7 +103,7 @@ class Timetable(Machine):
     def recover(self):
         self.health("^503 .*(wait|await)")
         self.outage_ends()
-        self.admin("recover", "--yes")
+        self.admin("recover", "--yes", "--replies=keep")
 
 
 class Actions:

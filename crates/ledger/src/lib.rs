@@ -48,7 +48,7 @@ pub use handle::{DirectoryView, Inventory, Ledger};
 pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
-pub use placement::expiry::TOMBSTONE_LIFE;
+pub use placement::expiry::{TOMBSTONE_LIFE, may_forget_erasure_within};
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
 pub use state::ModelRecord;

@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod choice;
+mod replies;
 mod withdrawals;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use protocol::{Address, AnchorId, CellId};
 use secrets::remote::Reading;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::replies::Replies;
 use self::withdrawals::Order;
 use crate::maintenance::{self, LONGEST_SILENCE, Session};
 use crate::service;
@@ -87,6 +89,10 @@ struct Consent {
     /// `erasures` [default: all, but it asks if a revoked operator key or certificate could have made them]
     #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
     repeat: Vec<String>,
+    /// What to do with the ledger's running and stored replies [default: keep, but it asks if their erasures
+    /// may have been lost]
+    #[arg(long, value_name = "WHAT")]
+    replies: Option<Replies>,
 }
 
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
@@ -97,9 +103,9 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let anchors = &service::addresses_of(part, &flags.anchors, &flags.secrets).await?;
     let secrets = crate::secrets::keys::open(&flags.secrets)?;
     let (links, wait) = (maintenance::links(&flags.secrets)?, flags.wait);
-    let order = |Consent { yes, repeat }| {
+    let order = |Consent { yes, repeat, replies }| {
         let (links, secrets, secrets_path) = (&links, &secrets, flags.secrets.clone());
-        Order { links, anchors, secrets, secrets_path, yes, repeat, wait }
+        Order { links, anchors, secrets, secrets_path, yes, repeat, replies, wait }
     };
     let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,

@@ -1,6 +1,6 @@
 //! Asks the operator before an order that may lose something.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, ensure};
 
@@ -21,4 +21,9 @@ pub(crate) fn ask(prompt: &str) -> Result<String> {
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     Ok(answer.trim().into())
+}
+
+/// Whether a person can answer a question that `--yes` does not.
+pub(crate) fn is_at_terminal() -> bool {
+    io::stdin().is_terminal() && io::stdout().is_terminal()
 }

@@ -10,6 +10,11 @@ use crate::state::State;
 /// How long the ledger remembers that a stream was erased, and so refuses a repeat of its request.
 /// With the default retention, the ledger stops growing after three quarters of an hour.
 pub const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
+
+/// Whether a ledger that serves can forget an erasure while its log grows by this many `entries`.
+pub fn may_forget_erasure_within(entries: u64) -> bool {
+    entries >= TOMBSTONE_LIFE.as_secs() / super::round_timer::LONGEST_ROUND.as_secs()
+}
 /// How long after a private chat's last turn the ledger still makes its further turns private.
 const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long a refusal is kept for the anchor that submitted the request. It must be longer than

@@ -17,7 +17,7 @@ use crate::state::State;
 pub(super) const LONGEST_TICK: Duration = Duration::from_millis(100);
 /// An anchor stops serving when nothing has been committed for this long. The rest of a longer round is
 /// taken to have been an outage, as is a round with an election in it.
-const LONGEST_ROUND: Duration = Duration::from_secs(3);
+pub(super) const LONGEST_ROUND: Duration = Duration::from_secs(3);
 /// If the round before took this long too, the disks are slow, and no outage is assumed.
 const SLOW_ROUND: Duration = Duration::from_secs(1);
 /// The rest of a longer round is an outage, however slow the disks are.

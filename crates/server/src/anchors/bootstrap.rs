@@ -12,8 +12,9 @@ use replication::operator::{self, Recovery, Refusal};
 use secrets::{Export, Folder};
 use tokio::time::{Instant, sleep};
 
-use super::POLL_INTERVAL;
+use super::replies::Replies;
 use super::withdrawals::{self, Order, only_in};
+use super::{POLL_INTERVAL, replies};
 use crate::confirmation::confirm;
 use crate::maintenance::{NoneServes, Session};
 use crate::secrets::imports;
@@ -42,6 +43,10 @@ Now undo what may have come back:
 
 pub(super) const UNDO_ORDERS: &str =
     "Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
+
+const IF_DISKS_ARE_OLD: &str = "\
+These anchors have every erasure, unless their disks were restored from copies. If they were, give
+--replies erase, or replies that have been erased since will come back.";
 
 const NO_MODEL: &str =
     "A witness has no model, so nothing is served until an anchor returns or joins.";
@@ -152,6 +157,17 @@ pub(super) async fn recover(mut order: Order<'_>) -> Result<()> {
     println!("{}", describe(&plan));
     let mut agreed = select_withdrawals(&mut order, &plan).await?;
     println!("{}", imports::add_to(&mut plan, links, secrets).await?);
+    // A revocation that only another copy has shows that the survivors' disks are old.
+    let expects_loss =
+        plan.may_lack_commits || agreed.revoked.revision() > 0 || !agreed.declined.is_empty();
+    // Reading a large ledger would lengthen the outage, so it is done only if replies may have to be erased.
+    if order.replies.map_or(expects_loss, |decision| decision == Replies::Erase) {
+        let kept = order.read_logs(&plan.addresses[..1]).await?;
+        replies::settle(&order, &kept, expects_loss, &mut agreed)?;
+    }
+    if !expects_loss && order.replies.is_none() {
+        println!("{IF_DISKS_ARE_OLD}");
+    }
     confirm("resume", yes)?;
     order.save(plan.ledger.cluster, &mut agreed)?;
     let outcome = operator::recover(links, anchors, &plan, wait).await;

@@ -1,19 +1,20 @@
 //! `draftmesh anchors choose`: keeps one ledger of a cluster, and gives up whatever it lacks.
 
+use std::collections::BTreeSet;
 use std::slice::from_ref;
 
 use anyhow::Result;
-use protocol::AnchorId;
 use protocol::cluster::names;
 use protocol::holdings::{Fate, Holdings, Withdrawals, lost_chats};
+use protocol::{AnchorId, StreamId};
 use replication::operator::{self, Choice, Side};
 use secrets::Export;
 use secrets::remote::repeat;
 use tokio::time::{Instant, sleep};
 
-use super::POLL_INTERVAL;
 use super::bootstrap::{UNDO, UNDO_ORDERS};
 use super::withdrawals::{self, Order, only_in};
+use super::{POLL_INTERVAL, replies};
 use crate::confirmation::confirm;
 use crate::maintenance::LONGEST_SILENCE;
 use crate::secrets::keys;
@@ -35,13 +36,16 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
     let choice = plan(&order, keeper).await?;
     println!("Ledger {}, which {keeper} at {} holds, would be kept.", choice.kept, choice.address);
     let kept = order.read_logs(from_ref(&choice.address)).await?;
-    let found = list_differences(&order, &choice, &kept).await?;
+    let (found, known_elsewhere) = list_differences(&order, &choice, &kept).await?;
     let mut agreed = order.select(found.clone(), &kept.export.keys)?;
     agreed.confirmed = list_rolled_back(&order, &choice, &kept).await?;
     if may_miss_commits(&choice) {
         println!("{CHATS_IN_DOUBT}");
         agreed.private_chats.extend(lost_chats());
     }
+    let repeats_erasures = agreed.erased.len() >= found.erased.len();
+    let lost_erasures = may_have_lost_erasures(&choice, &kept, &known_elsewhere);
+    replies::settle(&order, &kept, lost_erasures, &mut agreed)?;
     confirm("give that up", order.yes)?;
 
     // A ledger that serves has gone on while the operator read the list.
@@ -52,7 +56,7 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
             "nothing was changed, since ledger {} has just revoked another key; run this again",
             side.ledger
         );
-        if agreed.erased.len() >= found.erased.len() {
+        if repeats_erasures {
             agreed.erased.append(&mut late.erased);
         }
     }
@@ -98,6 +102,22 @@ fn may_miss_commits(Choice { given_up, unheard, .. }: &Choice) -> bool {
         || given_up.iter().any(|side| side.is_serving || side.has_silent_voter)
 }
 
+/// Whether a reply in `kept` may have been erased in a copy that the command could not read, or so long ago that
+/// no copy remembers it. `known_elsewhere` are the replies and tombstones in the copies that it has read.
+fn may_have_lost_erasures(
+    choice: &Choice,
+    kept: &Holdings,
+    known_elsewhere: &BTreeSet<StreamId>,
+) -> bool {
+    let Choice { given_up, unheard, .. } = choice;
+    let has_unknown_reply =
+        kept.replies.iter().any(|(id, fate)| *fate == Fate::Kept && !known_elsewhere.contains(id));
+    let may_hide_one = |side: &Side| {
+        side.has_silent_voter || (has_unknown_reply && ledger::may_forget_erasure_within(side.lost))
+    };
+    given_up.is_empty() || !unheard.is_empty() || given_up.iter().any(may_hide_one)
+}
+
 /// Prints and returns the keys and the page that `kept` itself once had, going by its anchors' secrets folders.
 /// An anchor does not serve from a ledger that lacks what its folder has.
 async fn list_rolled_back(order: &Order<'_>, choice: &Choice, kept: &Holdings) -> Result<Export> {
@@ -115,13 +135,14 @@ async fn list_rolled_back(order: &Order<'_>, choice: &Choice, kept: &Holdings) -
     Ok(lost)
 }
 
-/// Prints all that the other copies have and `kept` lacks, and returns the part that can be repeated.
+/// Prints all that the other copies have and `kept` lacks, and returns the part that can be repeated. Also
+/// returns every reply of which they have a record.
 async fn list_differences(
     order: &Order<'_>,
     choice: &Choice,
     kept: &Holdings,
-) -> Result<Withdrawals> {
-    let mut found = Withdrawals::default();
+) -> Result<(Withdrawals, BTreeSet<StreamId>)> {
+    let (mut found, mut known) = (Withdrawals::default(), BTreeSet::new());
     for side in &choice.given_up {
         if side.ledger == choice.kept {
             let holders = names(&side.anchors);
@@ -130,6 +151,7 @@ async fn list_differences(
             println!("{}", describe(side));
         }
         let other = order.read_copies(&side.addresses).await?;
+        known.extend(other.replies.keys());
         print_losses(&other, kept);
         let only_there = only_in(&other, kept);
         withdrawals::print("only there", &only_there);
@@ -159,7 +181,7 @@ async fn list_differences(
     if found.revoked.revision() > 0 || !found.erased.is_empty() {
         println!("Those revocations and erasures would be repeated in the ledger that is kept.");
     }
-    Ok(found)
+    Ok((found, known))
 }
 
 fn describe(Side { ledger, anchors, is_serving, shared, lost, .. }: &Side) -> String {

@@ -17,7 +17,8 @@ use secrets::remote::{read_folders, read_gateways, read_holdings, repeat, repeat
 use secrets::{Export, Folder, Grant, Grants, Kind, write_private};
 use tokio::time::Instant;
 
-use crate::confirmation::ask;
+use super::replies::Replies;
+use crate::confirmation::{ask, is_at_terminal};
 use crate::maintenance::LONGEST_SILENCE;
 use crate::secrets::keys::{describe, patiently};
 
@@ -33,6 +34,8 @@ pub(super) struct Order<'a> {
     pub yes: bool,
     /// The operator's `--repeat`.
     pub repeat: Vec<String>,
+    /// The operator's `--replies`.
+    pub replies: Option<Replies>,
     pub wait: Duration,
 }
 
@@ -96,7 +99,10 @@ impl Order<'_> {
             let doubt = "an operator key or a certificate that has since been revoked could have made \
                 those revocations or erasures";
             let answers = "`all`, `none`, or a list of keys' names and `erasures`, with commas";
-            ensure!(!self.yes, "nothing was changed, since {doubt}; give --repeat {answers}");
+            ensure!(
+                !self.yes || is_at_terminal(),
+                "nothing was changed, since {doubt}; give --repeat {answers}"
+            );
             let answer =
                 ask(&format!("Note that {doubt}.\nWhich are to be repeated? Type {answers}"))?;
             ensure!(!answer.is_empty(), "nothing was changed; answer, or give --repeat");
@@ -301,6 +307,7 @@ mod tests {
             secrets_path: path.path().into(),
             yes: true,
             repeat: Vec::new(),
+            replies: None,
             wait: Duration::ZERO,
         };
         let save = |cluster, mut agreed| {
