@@ -29,4 +29,4 @@ We listed what each party holds, and what must match for it to go on working unc
 - A surviving secrets folder is combined with the backup and not replaced, because it may have later revocations. That also makes every step safe to repeat.
 - A note in `/etc/draftmesh` names the restore until the cluster serves. Without it, a repeat would take its own new ledger for a reason to refuse.
 
-A backup cannot know of later revocations. So the command lists every key that will work, and `--revoke` withdraws one before the cluster serves a single request.
+A backup cannot know of later revocations. So the command lists every key, and [the operator says which are to work](bugs/bug-1350-restore-revives-revoked-keys.md) before the cluster serves a single request.

@@ -80,3 +80,11 @@ Six kills of the leader paused replies for 0.43 to 0.61 s. The witness took 56 t
 - **A witness would have given a quorum to an anchor with the wrong model**, since it votes beside any. So it takes no proposals while it leads, and a starting anchor counts it on the other side.
 - **It hung up on gateways**, which find its address in the secrets folder. During an outage they dialled it twenty times a second and filled their logs. It now leaves such a link open.
 - One of 100 simulated seeds broke the rule that every anchor gets one of the last twenty streams. Its retired anchors had been erased and started with `--join`, and so had joined again. The twenty streams went to eleven of twelve anchors. That was left as it is.
+
+## A witness by default
+A library will meet power cuts and overlapping reboots, and three servers with no witness need an operator after both. No default can supply a fourth machine. So `init` and `restore` refuse three servers unless they get `--witness` or `--no-witness`, and ask instead at a terminal.
+
+- `invite` does the same for the server that makes a growing cluster three. The witness can be invited once there are two. It does not ask when a server is replaced, since that is urgent, and the choice was made before.
+- `up` is left alone. Its nodes share one machine, so a witness would survive no fault that the anchors do not. It has `--witness` for trials.
+- The compose file serves for a witness too, with only its `anchor` service started.
+- `cells invite` is left alone, since the other cells serve while one waits. `invite --witness` works in a cell.

@@ -1,4 +1,5 @@
-# One server: an anchor and a gateway. Every server has this same file. See docs/containers.md.
+# One server: an anchor and a gateway. Every server has this same file, and so does the witness, which
+# starts only `anchor`. See docs/containers.md.
 
 x-node: &node
   image: localhost/draftmesh:latest

@@ -7,7 +7,7 @@ An independent check of the fix of bug 965 revoked a key after a backup, and res
 The gateway keeps every revocation that it has heard of, and `restore` did not ask gateways.
 
 ## Fix
-A surviving gateway keeps dialling the lost servers, so `restore` hears it as a witness would, in the 2 s for which it already listens for anchors. It also asks each new anchor what gateways have reported,
+A surviving gateway keeps dialling the lost servers, so `restore` hears it as a witness would. It also asks each new anchor what gateways have reported,
 and reads the revocations that this server's own gateway carries. Those keys are named, and are revoked in what the founding imports. As with `recover`, nothing that a gateway says is written before the operator has agreed.
 
 Repeating the revocations after the founding was rejected: the key would have worked for a moment, and the list would have been wrong.
@@ -18,12 +18,20 @@ A gateway that is stopped or cut off during the restore cannot be heard. It goes
 No key works that the list leaves out, but a listed key fails at that gateway, so the list is not exact. The command cannot know of a revocation that only a silent machine holds.
 The gateway could take the restored ledger's word, but then a revoked key would work again with no one asked, which was [bug 965](bug-965-restarted-gateway-forgets-a-revocation.md).
 
+## The race of 2 s
+The command first listened for 2 s. A running gateway on a busy machine could miss that, and two tests were loosened to hide it. The command has no list of gateways, so only time can tell it that all have spoken.
+It now listens for 10 s, which is how long any node may be silent before the commands count it as dead. So a gateway is missed only if it has failed by the measure that applies everywhere else. The two tests are as they first were.
+
+## An attempt to make the list exact
+- **Record the gateways in the backup, and wait for each.** A gateway that was started after the backup is not on that list, and it is as likely as any to hold the revocation. Most of those on the list were lost with their servers, so the operator would have to waive them.
+- **Have the restored ledger commit a late report by itself.** The key would then be refused everywhere, and the list would still have been wrong. Anyone who took over a gateway could also revoke every key.
+- **Have the gateway treat `--keep` as declining the revocation.** The list would be exact. But the operator answered without knowing of that revocation, so a leaked key would work at the one place that knew better.
+
+The argument stands. A silent gateway and a dead one look alike, and the 401 is the safe answer.
+
 ## Cost
-A restore of several servers takes 2 s longer.
+A restore takes 10 s longer.
 
 ## Test
-`a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does_not_list_that_key`, `a_restore_hears_a_gateway_that_dials_only_another_server` and `a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key`.
-`a_key_that_a_restore_lists_works_at_a_gateway_that_it_could_not_hear` shows what is left, and is expected to fail.
-
-The first two once needed the gateway to report within the 2 s, which a busy machine cannot promise. The first now begins a restore again until the gateway has got through, and the second starts the last anchor only once the gateway has reported.
-The build checks that a gateway's pause between dials fits into the 2 s at least ten times.
+`a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does_not_list_that_key`, `a_restore_hears_a_gateway_that_dials_only_another_server`, `a_restore_hears_a_gateway_that_stalls_for_some_seconds`,
+`a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key` and `a_revoked_key_stays_refused_at_a_gateway_that_a_restore_could_not_hear`.

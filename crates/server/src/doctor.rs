@@ -22,6 +22,7 @@ use protocol::maintenance::Inspection;
 use protocol::{Address, AnchorId};
 
 use self::findings::Findings;
+pub(crate) use self::requests::is_doctors_key;
 use crate::anchor;
 use crate::maintenance::{self, Session};
 

@@ -19,6 +19,7 @@ mod saved_terminals;
 mod saved_usage;
 mod sites;
 mod waiting;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -80,6 +81,8 @@ pub(crate) struct Invite {
     /// Make it a witness, which only keeps the ledger and votes. Any small machine will do
     #[arg(long)]
     witness: bool,
+    #[command(flatten)]
+    declining: witness::Declining,
     #[command(flatten)]
     priority: sites::Priority,
     #[command(flatten)]
@@ -181,10 +184,12 @@ impl Init {
             "https://{}:{GATEWAY_PORT}",
             self.host.first().unwrap_or(&self.cluster.servers[0].name)
         );
-        let properties = format!(
-            "ADDRESS={} TOKEN={token}",
-            addresses(&self.cluster.servers, PEER_PORT).join(",")
-        );
+        let for_terminals = match self.host.first() {
+            // That name will still lead to a server when the pilot has grown, or has been replaced.
+            Some(host) if self.cluster.no_standby => format!("{host}:{PEER_PORT}"),
+            _ => addresses(&self.cluster.servers, PEER_PORT).join(","),
+        };
+        let properties = format!("ADDRESS={for_terminals} TOKEN={token}");
         let version = env!("CARGO_PKG_VERSION");
         println!(
             "\nThe cluster is serving.\n\n\
@@ -224,7 +229,8 @@ async fn new_id(
 }
 
 /// Hands this server's settings, secrets and models to one more.
-pub(crate) async fn invite(Invite { server, witness, priority, inviting }: Invite) -> Result<()> {
+pub(crate) async fn invite(flags: Invite) -> Result<()> {
+    let Invite { server, witness, declining, priority, inviting } = flags;
     let Machine { name: server, site } = server;
     check_host(&server)?;
     check_resolves(&server)?;
@@ -257,6 +263,13 @@ pub(crate) async fn invite(Invite { server, witness, priority, inviting }: Invit
         "a witness cannot stand in for a lone server; first invite a second server"
     );
     let witness = was_witness.unwrap_or(witness);
+    // Only a cluster that is growing is asked. One that replaces a server has made its choice.
+    let is_growing = known.is_none()
+        && BTreeSet::from_iter(installation::anchors_in(&own)).len() <= listed.len();
+    let would_lack_witness = !witness && witnesses.is_empty() && installation::has_model(&own);
+    if is_growing && would_lack_witness && listed.len() + 1 == witness::SERVERS {
+        declining.check("First add any small machine with `draftmesh invite --witness NAME`")?;
+    }
     let site = site_of(site, known.and_then(|(id, _)| sites.get(id)), &sites)?;
     if witness || !witnesses.is_empty() {
         let before = Vec::from_iter(sites.values().filter(|_| !witnesses.is_empty()).cloned());
@@ -282,9 +295,7 @@ pub(crate) async fn invite(Invite { server, witness, priority, inviting }: Invit
     let invitation = Invitation::new(server, adapt)?;
     invitation::hand_out(&here, inviting.listen, &name, vec![invitation], None).await?;
     let work = if has_model { "load the model" } else { "copy the ledger" };
-    println!(
-        "Waiting for it to {work}. `journalctl -u draftmesh-anchor` there shows how far it is."
-    );
+    println!("Waiting for it to start, and to {work}. {} there shows how far it is.", here.log());
     let has_joined = |it: &Inspection| it.peer_address.is_some() || (it.is_witness && it.serving);
     tokio::select! {
         joined = await_anchor(&links, &address, has_joined) => drop(joined?),
@@ -314,6 +325,6 @@ fn site_of(
 /// Fetches this server's settings, secrets and models, and starts its services.
 pub(crate) async fn join(Join { address, invitation, installation }: Join) -> Result<()> {
     joining::accept(&installation, &address, &invitation).await?;
-    println!("This server is set up, and its services have started.");
+    println!("This server is set up.");
     Ok(())
 }

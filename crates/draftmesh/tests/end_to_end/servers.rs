@@ -7,6 +7,7 @@ mod certificates;
 mod choices;
 mod corrupt_keys;
 mod embeddings;
+mod erased_replies;
 mod files;
 mod held_reply;
 mod interrupted;
@@ -33,6 +34,7 @@ mod stalls;
 mod stolen;
 mod upgrades;
 mod usage;
+mod without_systemd;
 mod witness;
 
 use std::fs;

@@ -258,11 +258,3 @@ fn a_crash_loop_takes_few_sheets_and_spoils_neither_an_accepted_rollback_nor_the
         assert_eq!(after_restore(original, image, 2, 1), 103);
     }
 }
-
-#[test]
-#[should_panic(expected = "the backup replaced a later count")]
-fn a_backup_adds_to_the_day_of_a_crash_loop_after_a_rollback_that_no_one_accepted() {
-    let original = after_a_crash_loop();
-    let image = rolled_back(&original, false);
-    assert_eq!(after_restore(original, image, 2, 1), 103, "the backup replaced a later count");
-}

@@ -22,6 +22,13 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A new key reaches every gateway well within this time.
 const KEY_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_MODEL: &str = "default";
+const KEY_PREFIX: &str = "doctor-";
+
+/// Whether `name` is that of a key which this check makes for itself, and revokes when it is done.
+pub(crate) fn is_doctors_key(name: &str) -> bool {
+    name.strip_prefix(KEY_PREFIX)
+        .is_some_and(|it| it.len() == 4 && u16::from_str_radix(it, 16).is_ok())
+}
 
 /// Asks the gateway on each of `servers` by each of `names`, and then asks wherever the names lead.
 /// With no names, patrons use the servers' own. In a service of several models, it then asks each by name.
@@ -152,7 +159,7 @@ impl Caller<'_> {
         let (_, secret) = match &mut self.key {
             Some(key) => key,
             none => {
-                let name = format!("doctor-{:04x}", rand::random::<u16>());
+                let name = format!("{KEY_PREFIX}{:04x}", rand::random::<u16>());
                 let (secret, _) = self.keys.add(&name, Kind::ApiKey, KeyLimits::default()).await?;
                 none.insert((name, secret))
             }

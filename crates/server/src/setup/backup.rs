@@ -14,6 +14,7 @@ use super::backup_file::{Backup, Certificates};
 use super::installation::{JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
 use super::named_files::{self, SavedFile};
 use super::{earlier_backup, environment, restrictions, saved_usage};
+use crate::doctor::is_doctors_key;
 use crate::maintenance::links;
 use crate::secrets::keys::Keys;
 use crate::service;
@@ -86,12 +87,13 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
         }
         backup.save(&file).with_context(|| format!("cannot write {}", file.display()))?;
     }
-    let (all, in_force) = (backup.export.keys.iter().count(), backup.export.keys.in_force().len());
+    let keys = &backup.export.keys;
+    let in_force = keys.in_force().len();
+    let revoked = keys.iter().filter(|it| !it.is_in_force() && !is_doctors_key(&it.name)).count();
     eprintln!(
         "Saved the certificates, the settings, the daily totals, and the keys and tokens: {in_force} \
-         in force and {} revoked.\nKeep the backup off the servers, and as secret as they are. It has \
-         no models.",
-        all - in_force
+         in force and {revoked} revoked.\nKeep the backup off the servers, and as secret as they are. It has \
+         no models."
     );
     if backup.authority_key.is_some() {
         eprintln!("It also holds the authority's key, which is still on this server.");

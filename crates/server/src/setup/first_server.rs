@@ -19,6 +19,7 @@ use super::invitation::{self, Invitation};
 use super::machine::{self, Machine};
 use super::sites::Priority;
 use super::waiting::{self, await_anchor};
+use super::witness::{self, Declining};
 use crate::maintenance::{Session, retrying};
 use crate::models;
 
@@ -41,6 +42,8 @@ pub(super) struct FirstServer {
     /// any three of the four then serve after a power cut
     #[arg(long, value_name = "NAME", conflicts_with = "no_standby")]
     witness: Option<Machine>,
+    #[command(flatten)]
+    declining: Declining,
     #[command(flatten)]
     priority: Priority,
     /// The model that answers. docs/real-models.md says which ones work
@@ -105,6 +108,9 @@ impl FirstServer {
         );
         ensure!(self.servers.len() == 1 || !self.no_standby, "--no-standby is only for one server");
         check_resolves(&self.servers[0].name)?;
+        if self.servers.len() == witness::SERVERS && self.witness.is_none() {
+            self.declining.check("Name any small fourth machine with --witness NAME")?;
+        }
         models::check_family(self.model.as_deref(), &self.draft_model)
     }
 
@@ -172,7 +178,8 @@ impl FirstServer {
             invitation::hand_out(here, *listen, &servers[0].name, others, None).await?;
         }
         println!(
-            "Waiting for the anchors to load the model. `journalctl -u draftmesh-anchor` shows how far they are."
+            "Waiting for the anchors to load the model. {} shows how far they are.",
+            here.log()
         );
         Ok(())
     }

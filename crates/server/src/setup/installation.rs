@@ -155,9 +155,22 @@ impl Installation {
         Ok([folder, trees])
     }
 
-    /// Starts the services, now and at every boot.
+    /// Where an operator reads what an anchor is doing, as the subject of a sentence.
+    pub(super) fn log(&self) -> &'static str {
+        if self.no_systemd { "The anchor's log" } else { "`journalctl -u draftmesh-anchor`" }
+    }
+
+    /// Starts the services, now and at every boot, or else says how to.
     pub(super) fn start(&self) -> Result<()> {
+        let services = if has_model(&self.read_settings()?) { &SERVICES } else { &SERVICES[..1] };
         if self.no_systemd {
+            println!(
+                "This command starts no service. Unless a supervisor does, start or restart these here:"
+            );
+            for command in services.iter().map(|service| service.replace('-', " ")) {
+                println!("    {command} --config {}", self.file(SETTINGS).display());
+            }
+            println!();
             return Ok(());
         }
         if self.root.is_none() {
@@ -165,7 +178,6 @@ impl Installation {
             // The services must be able to read these files, whatever root's umask was.
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
         }
-        let services = if has_model(&self.read_settings()?) { &SERVICES } else { &SERVICES[..1] };
         run(Command::new("systemctl").args(["enable", "--quiet"]).args(services))?;
         if self.root.is_none() {
             // None of those programs syncs what it changes.
@@ -177,7 +189,9 @@ impl Installation {
                 "/etc/systemd",
             ]))?;
         }
-        run(Command::new("systemctl").arg("restart").args(services))
+        run(Command::new("systemctl").arg("restart").args(services))?;
+        println!("This server's services have started.\n");
+        Ok(())
     }
 }
 

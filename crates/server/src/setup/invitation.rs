@@ -71,8 +71,8 @@ pub(super) struct NewCluster {
     pub models: Option<Vec<(PathBuf, String)>>,
 }
 
-/// What follows a [`Bundle`], where release 0.2 ignores it.
-#[derive(Default, Serialize, Deserialize)]
+/// What follows a [`Bundle`] in the same message.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Additions {
     /// The files that the settings name.
     pub files: BTreeMap<String, SavedFile>,

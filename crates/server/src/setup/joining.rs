@@ -45,7 +45,8 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     let length = io.read_u32().await.ok().context("that invitation is wrong, or has been used, or the command that printed it says why it failed")?;
     let mut message = vec![0; length as usize];
     io.read_exact(&mut message).await?;
-    let bundle: Bundle = protocol::decode(&message).context("install the same release on both")?;
+    let (bundle, additions): (Bundle, Additions) =
+        protocol::decode(&message).context("install the same release on both")?;
     bundle.check_names()?;
     let offered = here
         .secrets()
@@ -60,14 +61,20 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
          empty /etc/draftmesh and /var/lib/draftmesh, and run this again"
     );
     check_ledger(here, &offered, &settings, bundle.needs_bare_server).await?;
-    let Additions { files, restored } = additions_in(&message, &settings);
+    let Additions { files, restored } = with_named_files(additions, &settings);
     if !offered.awaits_founding() {
         check_keys(here, &offered)?;
     } else if restored.is_some() && !bundle.needs_bare_server {
         // The old cluster may know this server's address, and not the inviter's.
         let name = own_name(&settings).unwrap_or_default();
         let own = old_cluster::listen_address(&name, Ipv4Addr::UNSPECIFIED.into());
-        old_cluster::check_no_anchor_calls(&offered.identity, &own, true).await?;
+        old_cluster::check_no_anchor_calls(
+            &offered.identity,
+            &own,
+            old_cluster::CALLING_TIME,
+            true,
+        )
+        .await?;
     }
     let (present, environment) =
         (here.read_settings().unwrap_or_default(), environment::read(here)?);
@@ -134,10 +141,8 @@ fn take_operator_key(here: &Installation, offered: &str) -> Result<()> {
     Ok(write_private(&path, offered)?)
 }
 
-/// What follows the [`Bundle`] in `message`, with only the files that `settings` name.
-fn additions_in(message: &[u8], settings: &Table) -> Additions {
-    let sent = protocol::decode::<(Bundle, Additions)>(message);
-    let Additions { mut files, restored } = sent.map(|(_, it)| it).unwrap_or_default();
+/// Leaves out the files that `settings` do not name.
+fn with_named_files(Additions { mut files, restored }: Additions, settings: &Table) -> Additions {
     files.retain(|name, _| {
         named_files::is_named(settings, name)
             && ![SETTINGS, environment::FILE].contains(&name.as_str())

@@ -24,15 +24,16 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::installation::LINK_PORT;
-use crate::maintenance::Session;
+use crate::maintenance::{LONGEST_SILENCE, Session};
 
 /// An anchor keeps a silent connection open for longer than this.
 const LISTENING_TIME: Duration = Duration::from_millis(700);
 /// An anchor that is starting, or whose machine is busy, may miss a question or two.
 const ATTEMPTS: usize = 3;
-/// A running anchor or gateway dials each missing member several times within this.
+/// A running anchor dials each missing member several times within this. A gateway may be the only holder of a
+/// revocation, so a restore gives those as long as any node gets before it counts as dead.
 pub(super) const CALLING_TIME: Duration = Duration::from_secs(2);
-const _: () = assert!(CALLING_TIME.as_millis() >= 10 * gateway::REDIAL_AFTER.as_millis());
+const _: () = assert!(LONGEST_SILENCE.as_millis() >= 10 * gateway::REDIAL_AFTER.as_millis());
 const MAX_CALLERS: usize = 256;
 
 /// The address of every member of the cluster, or of its service, that `folder` knows.
@@ -114,18 +115,20 @@ pub(super) fn listen_addresses<'a>(
 }
 
 /// Fails if `check_is_lost` does, or if an anchor calls at one of those addresses in `own` that this machine has.
-/// Returns the revocations that gateways which called there have reported.
+/// Returns the revocations that gateways have reported there within `time`.
 pub(super) async fn ask_and_listen(
     identity: &Identity,
     own: &BTreeSet<Address>,
+    time: Duration,
     check_is_lost: impl AsyncFn() -> Result<bool>,
 ) -> Result<Grants> {
     let listen = |empty_anchors_run| {
         try_join_all(
-            own.iter().map(move |it| check_no_anchor_calls(identity, it, empty_anchors_run)),
+            own.iter().map(move |it| check_no_anchor_calls(identity, it, time, empty_anchors_run)),
         )
     };
     let (oldest_valid, empty_anchors_run) = (identity.oldest_valid(), check_is_lost().await?);
+    println!("Listening for the old cluster's anchors and gateways.");
     let reported = match listen(empty_anchors_run).await {
         Ok(reported) => reported,
         Err(call) => {
@@ -138,12 +141,13 @@ pub(super) async fn ask_and_listen(
     Ok(Vec::from_iter(reported.into_iter().flat_map(Vec::from)).into())
 }
 
-/// Fails if an anchor dials this server at `own`. That finds the servers which joined after a backup was
+/// Fails if an anchor dials this server at `own` within `time`. That finds the servers which joined after a backup was
 /// made, and whose addresses were lost with this one's disk. If `empty_anchors_run`, those call too, and
 /// so only a caller that has a ledger counts. Returns the revocations that gateways have reported meanwhile.
 pub(super) async fn check_no_anchor_calls(
     identity: &Identity,
     own: &Address,
+    time: Duration,
     empty_anchors_run: bool,
 ) -> Result<Grants> {
     let (links, oldest_valid) =
@@ -168,7 +172,7 @@ pub(super) async fn check_no_anchor_calls(
         .buffer_unordered(MAX_CALLERS)
         .any(async |it| it);
     ensure!(
-        timeout(CALLING_TIME, called).await.is_err(),
+        timeout(time, called).await.is_err(),
         "an anchor that the backup does not list is calling this server, and may have the ledger, so \
          nothing was changed. On a server that was added later, run `draftmesh anchors recover` if it \
          does not serve, and `draftmesh invite` for this one. If none has a ledger, stop them"

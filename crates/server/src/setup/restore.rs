@@ -4,6 +4,8 @@
 //! report. It never touches a ledger, so it can be interrupted and run again.
 
 mod guards;
+mod kept_keys;
+mod only_usage;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -14,8 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use link::{Links, Tcp};
-use protocol::keys::KeyAction;
-use protocol::usage::latest_copies;
+use protocol::usage::{Day, latest_copies};
 use secrets::remote::{Reading, close_folders, pool_access_choices, read_gateways};
 use secrets::{Export, Folder, Grants, SavedUsage, is_later, write_private};
 use tokio::time::{Instant, sleep};
@@ -25,6 +26,7 @@ pub(super) use self::guards::UNFINISHED;
 use self::guards::{
     Unfinished, check_cluster_is_lost, check_no_ledger, holds_ledger, latest_identity,
 };
+use self::kept_keys::KeptKeys;
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
 use super::installation::{
@@ -32,8 +34,7 @@ use super::installation::{
 };
 use super::restrictions::Restrictions;
 use super::waiting::{self, await_anchor};
-use super::{earlier_backup, environment, named_files, old_cluster, saved_usage};
-use crate::confirmation::confirm;
+use super::{earlier_backup, environment, named_files, old_cluster};
 use crate::maintenance::{LONGEST_SILENCE, Session};
 use crate::secrets::keys::{self, describe, patiently};
 
@@ -45,14 +46,11 @@ pub(crate) struct Restore {
     /// What `draftmesh backup` wrote
     #[arg(value_name = "FILE")]
     file: PathBuf,
-    /// Revoke this key or token before it can be used. Repeat this for each that was revoked after the
-    /// backup was made
-    #[arg(long, value_name = "NAME")]
-    revoke: Vec<String>,
-    // A script can then restore. It is off because a backup can bring back keys that have been revoked
-    // since, so a person should first read their names. Turn it on where that has been done. There is no
-    // gain to measure. See journal/backups.md.
-    /// Do not ask
+    #[command(flatten)]
+    keys: KeptKeys,
+    // A script can then restore. It is off because a person should first read the backup's age and its keys.
+    // There is no gain to measure. See journal/backups.md.
+    /// Do not ask for confirmation. A script also needs --keep or --revoke
     #[arg(long)]
     yes: bool,
     /// Only make this secrets folder, for a cluster that is set up by hand
@@ -62,8 +60,12 @@ pub(crate) struct Restore {
     // It brings back the totals of a cell that was lost. It is off because a restore is usually of a whole
     // cluster. There is no gain to measure. See journal/usage-totals.md.
     /// Only add the backup's daily totals to the running service that uses --secrets. None counts twice
-    #[arg(long, requires = "secrets", conflicts_with = "revoke")]
+    #[arg(long, requires = "secrets", conflicts_with_all = ["keep", "revoke"])]
     only_usage: bool,
+    /// With --only-usage, let the backup's totals for these days replace earlier versions in the service
+    #[arg(long, requires = "only_usage", value_delimiter = ',', value_name = "YYYY-MM-DD,..")]
+    #[arg(value_parser = only_usage::parse_day)]
+    replace_day: Vec<Day>,
     #[command(flatten)]
     cluster: FirstServer,
 }
@@ -73,22 +75,12 @@ pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
     let backup = Backup::load(&flags.file);
     let backup = backup.with_context(|| format!("cannot restore {}", flags.file.display()))?;
     match &flags.secrets {
-        Some(path) if flags.only_usage => restore_usage(&backup, path).await,
+        Some(path) if flags.only_usage => {
+            only_usage::restore(&backup, path, &flags.replace_day).await
+        }
         Some(path) => flags.restore_folder(&backup, path).await,
         None => flags.restore_cluster(&backup).await,
     }
-}
-
-async fn restore_usage(backup: &Backup, secrets: &Path) -> Result<()> {
-    let authority = Folder::at(secrets).authority().context("cannot use --secrets")?;
-    let is_ours = backup.identity()?.has_authority(&authority);
-    ensure!(is_ours, "it is a backup of another service, so nothing was changed");
-    let adding = saved_usage::add(secrets, &backup.daily_totals.0);
-    adding
-        .await
-        .context("the totals were not all added; run this again when the cluster serves")?;
-    println!("The service has all the backup's daily totals.");
-    Ok(())
 }
 
 impl Restore {
@@ -104,7 +96,8 @@ impl Restore {
         // This machine has no settings, so it may have the address of any member.
         let own = old_cluster::listen_addresses(backup.anchors.iter().chain(&members));
         let check = async || check_cluster_is_lost(backup, &identity, &members).await;
-        let mut reported = old_cluster::ask_and_listen(&identity, &own, check).await?;
+        let mut reported =
+            old_cluster::ask_and_listen(&identity, &own, LONGEST_SILENCE, check).await?;
         // Where an anchor with an empty disk is running, the gateways have called that instead.
         let anchors = Vec::from_iter(backup.anchors.iter().chain(&members).cloned());
         let links = Links::new(Arc::new(Tcp), identity);
@@ -157,7 +150,8 @@ impl Restore {
         let machines =
             Vec::from_iter(self.cluster.machines().into_iter().map(|it| (it.name, it.site)));
         let models = format!("{model:?} {draft_model:?} {share_model:?}");
-        let flags = (BTreeSet::from_iter(&self.revoke), machines, servers.len(), models);
+        let keys = [&self.keys.keep, &self.keys.revoke].map(BTreeSet::from_iter);
+        let flags = (keys, machines, servers.len(), models);
         blake3::hash(&protocol::encode(&(backup, flags))).to_string()
     }
 
@@ -183,7 +177,9 @@ impl Restore {
         };
         let own =
             old_cluster::listen_address(&cluster.servers[0].name, cluster.inviting.listen.ip());
-        let reported = old_cluster::ask_and_listen(&identity, &[own].into(), &check).await?;
+        // A pilot founds its cluster as it starts, so only now can it hear the gateways.
+        let time = if cluster.no_standby { LONGEST_SILENCE } else { old_cluster::CALLING_TIME };
+        let reported = old_cluster::ask_and_listen(&identity, &[own].into(), time, &check).await?;
         named_files::report_differences(here, &backup.files, "the backup's");
         let export = self.agree(backup, &folder, reported)?;
         cluster.prepare()?;
@@ -249,29 +245,13 @@ impl Restore {
             reported.merge(Vec::from(folder.gateway_keys().carried));
         }
         add_reported(&mut export, reported);
-        for name in &self.revoke {
-            let is_known = export.keys.iter().any(|grant| grant.name == *name);
-            ensure!(is_known, "--revoke: no key or token is named {name:?}; nothing was changed");
-        }
-        let export = self.with_revocations(export);
-        self.list_and_confirm(&export).map(|()| export)
+        self.keys.check_names(&export.keys)?;
+        self.keys.settle(&mut export.keys, self.yes).map(|()| export)
     }
 
     fn with_revocations(&self, mut export: Export) -> Export {
-        for name in &self.revoke {
-            // This fails only if no key of that name is in force.
-            export.keys.apply(&KeyAction::Revoke(name.clone())).ok();
-        }
+        self.keys.revoke_named(&mut export.keys);
         export
-    }
-
-    fn list_and_confirm(&self, export: &Export) -> Result<()> {
-        println!(
-            "\nThese will work, even if they have been revoked since. --revoke NAME prevents that."
-        );
-        export.keys.in_force().iter().for_each(|grant| println!("  {}", describe(grant)));
-        println!("Any that were added since will not. No chat or stored response comes back.\n");
-        confirm("restore", self.yes)
     }
 
     /// Gathers in this server's folder all that has survived in the other machines', a witness's included.
@@ -299,11 +279,12 @@ impl Restore {
         let own = self.cluster.inviting.installation.secrets();
         own.add_for_founding(export.clone())?;
         // A gateway may know only the address of the machine that has started last.
-        sleep(old_cluster::CALLING_TIME).await;
+        println!("Listening for gateways that know of later revocations.");
+        sleep(LONGEST_SILENCE).await;
         add_reported(&mut export, read_gateways(links, &machines).await);
         if export.keys.in_force() != listed.keys.in_force() {
             println!("Another machine has later changes, so this replaces the list above.");
-            self.list_and_confirm(&export).context("no cluster was founded")?;
+            self.keys.settle(&mut export.keys, self.yes).context("no cluster was founded")?;
         }
         // After the question, since a gateway faces the public, and only an operator may act on its word.
         own.add_for_founding(export.clone())?;

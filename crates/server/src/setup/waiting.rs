@@ -72,16 +72,31 @@ pub(super) async fn await_anchor(
 
 /// Why the anchor at `address` does not serve, in its own words if it can be asked.
 async fn obstacle_at(links: &Links, address: &Address) -> String {
-    if let Err(error) = Session::open(links, address).await {
-        return format!(
-            "it does not answer ({}). `journalctl -u draftmesh-anchor` there shows whether it is \
-             loading the model, or fails to start",
-            error.root_cause()
-        );
-    }
-    match Reading::of_first(links, std::slice::from_ref(address), None).await {
-        Ok(_) => "it is joining the cluster".into(),
-        Err(silence) => silence.reason,
+    let members = match Session::open(links, address).await {
+        Ok(session) => Vec::from_iter(session.found.anchors.into_values()),
+        Err(error) => {
+            return format!(
+                "it does not answer ({}). Check that its anchor was started. That anchor's log shows \
+                 whether it is loading the model, or fails to start",
+                error.root_cause()
+            );
+        }
+    };
+    let Err(silence) = Reading::of_first(links, std::slice::from_ref(address), None).await else {
+        return "it is joining the cluster".into();
+    };
+    let serving = Session::open_some(links, &members).await;
+    without_false_alarm(silence.reason, serving.iter().any(|it| it.found.serving))
+}
+
+/// A newcomer that has yet to hear from the leader takes that for an outage. No recovery is needed, or possible,
+/// while the `cluster_serves`.
+fn without_false_alarm(reason: String, cluster_serves: bool) -> String {
+    match cluster_serves && reason.contains("anchors recover") {
+        true => {
+            "the cluster is serving, and it has yet to catch up. If this lasts, read its log".into()
+        }
+        false => reason,
     }
 }
 
@@ -115,4 +130,21 @@ async fn check_none_swapped(links: &Links, anchors: &[Address], own: &Folder) ->
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::AnchorId;
+    use protocol::cluster::Awaited;
+
+    use super::*;
+
+    #[test]
+    fn a_recovery_is_suggested_only_while_the_cluster_does_not_serve() {
+        let no_leader = Awaited::leader_among([0, 1, 2].map(AnchorId)).to_string();
+        assert_eq!(without_false_alarm(no_leader.clone(), false), no_leader);
+        assert!(!without_false_alarm(no_leader, true).contains("recover"));
+        let split = Awaited::Choice(vec![AnchorId(1)]).to_string();
+        assert_eq!(without_false_alarm(split.clone(), true), split);
+    }
 }

@@ -1,20 +1,18 @@
 //! `draftmesh backup` and `restore`, after the loss of a pilot or of all three servers.
 
-use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::Arc;
+use std::time::Duration;
 
-use link::{Links, Tcp};
-use secrets::Role;
-use secrets::remote::read_gateways;
+use nix::sys::signal::Signal;
 use serde_json::json;
 use tempfile::TempDir;
+use tokio::time::sleep;
 
-use super::rig::{Server, cluster, pilot, until};
-use super::setting_up::SettingUp;
+use super::rig::{Server, cluster, pilot, signal, until};
+use super::setting_up::{SettingUp, listed_keys};
 
 const PROMPT: &str = "You are the assistant of Tallwater Library. We close at six.";
 /// A PNG image's first bytes, in base64.
@@ -269,40 +267,13 @@ async fn a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does
     let lost = pilot().await;
     let saved = Saved::from(&lost).await;
     let _gateway = gateway_that_saw_a_revocation(&lost).await;
-    let (mut new, mut by_hand) = (replacement(lost).await, Server::bare());
-    // A restore listens for a fixed time, and a busy machine may hold the gateway up for longer. So each restore
-    // is begun again on a bare machine, a few times at most.
-    let misses = Cell::new(0);
-    let has_heard = |said: &str| {
-        let is_heard = said.contains("A gateway has seen this revoked");
-        misses.set(misses.get() + u32::from(!is_heard));
-        assert!(misses.get() < 4, "restores keep missing a running gateway");
-        is_heard
-    };
-    let mut said = String::new();
-    until(async || {
-        by_hand.erase().await;
-        said = by_hand.run(&format!("restore {} --secrets DIR --yes", saved.file())).await;
-        has_heard(&said)
-    })
-    .await;
+    let (mut new, by_hand) = (replacement(lost).await, Server::bare());
+    let said = by_hand.run(&format!("restore {} --secrets DIR --yes", saved.file())).await;
     let (revoked, working) = said.split_once("These will work").unwrap();
     assert!(revoked.contains("catalogue") && !working.contains("catalogue"), "{said}");
     assert!(by_hand.secrets().export().unwrap().keys.find(&saved.key).is_none());
 
-    until(async || {
-        new.erase().await;
-        let mut restoring = SettingUp::begin(&new, &(saved.as_pilot(&new) + " --yes"));
-        restoring.line_with("Waiting for").await.unwrap();
-        if !has_heard(restoring.said()) {
-            restoring.kill().await;
-            return false;
-        }
-        new.start();
-        restoring.outcome().await.unwrap();
-        true
-    })
-    .await;
+    new.invite(&(saved.as_pilot(&new) + " --yes"), &mut []).await;
     let keys = new.run("secrets list DIR").await;
     assert!(keys.contains("east") && !keys.contains("catalogue"), "{keys}");
 }
@@ -315,18 +286,49 @@ async fn a_restore_hears_a_gateway_that_dials_only_another_server() {
     let names = [&first, &second, &third].map(|server| &*server.name).join(" ");
     let mut first = replacement(first).await;
     let mut others = [replacement(second).await, replacement(third).await];
-    let restore = format!("restore {} {names} --stand-in --yes", saved.file());
-    let mut restoring = SettingUp::begin(&first, &restore);
-    for other in &mut others {
-        other.join(&restoring.next_join().await.unwrap()).await.unwrap();
-    }
-    // The restore goes no further until its own anchor runs, so the gateway has as long as it needs.
-    let links = Links::new(Arc::new(Tcp), first.secrets().identity(Role::Anchor).unwrap());
-    let third = [others[1].address()];
-    until(async || read_gateways(&links, &third).await.iter().any(|it| it.name == "catalogue"))
-        .await;
-    first.start();
-    restoring.outcome().await.unwrap();
+    first.invite(&format!("restore {} {names} --stand-in --yes", saved.file()), &mut others).await;
     let keys = first.run("secrets list DIR").await;
     assert!(keys.contains("east") && !keys.contains("catalogue"), "{keys}");
+}
+
+#[tokio::test]
+async fn a_restore_hears_a_gateway_that_stalls_for_some_seconds() {
+    const STALL: Duration = Duration::from_secs(4);
+    let lost = pilot().await;
+    let saved = Saved::from(&lost).await;
+    let machine = gateway_that_saw_a_revocation(&lost).await;
+    let (gateway, new) = (machine.gateway.as_ref().unwrap(), replacement(lost).await);
+    signal(gateway, Signal::SIGSTOP);
+    let mut restoring = SettingUp::begin(&new, &(saved.as_pilot(&new) + " --yes"));
+    restoring.line_with("Listening for").await.unwrap();
+    sleep(STALL).await;
+    signal(gateway, Signal::SIGCONT);
+    restoring.line_with("Waiting for").await.unwrap();
+    assert_eq!(listed_keys(restoring.said()), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_key_works_after_a_restore_only_if_the_operator_has_said_so() {
+    let lost = pilot().await;
+    let saved = Saved::from(&lost).await;
+    lost.run("secrets revoke DIR catalogue").await;
+    let mut new = replacement(lost).await;
+    let restore = saved.as_pilot(&new) + " --yes";
+    let refusal = new.refusal_unanswered(&rooted(restore.clone(), &new)).await;
+    assert!(refusal.contains("--keep") && !new.path("/etc").exists(), "{refusal}");
+
+    new.invite(&format!("{restore} --keep operator,east"), &mut []).await;
+    assert!(!new.accepts(&saved.key).await);
+    let keys = new.run("secrets list DIR").await;
+    assert!(keys.contains("east") && !keys.contains("terminals"), "{keys}");
+    new.run("status").await;
+}
+
+#[tokio::test]
+async fn a_backup_does_not_count_the_doctors_own_keys_as_revoked() {
+    let pilot = pilot().await;
+    pilot.try_run("doctor").await;
+    until(async || pilot.secrets().export().unwrap().revocations().keys.revision() > 0).await;
+    let said = String::from_utf8(pilot.try_run("backup -").await.stderr).unwrap();
+    assert!(said.contains("2 in force and 0 revoked"), "{said}");
 }

@@ -13,14 +13,14 @@ use super::rig::{Server, cluster, copy, pilot, signal, sum, until};
 use super::service::set_up;
 
 /// Stores a response, and returns its path.
-async fn store(server: &Server, key: &str) -> String {
+pub(crate) async fn store(server: &Server, key: &str) -> String {
     let request = json!({"model": "default", "input": "Hello", "max_output_tokens": 16});
     let response = server.set_up("POST /v1/responses", key, &request.to_string()).await;
     format!("/v1/responses/{}", response["id"].as_str().unwrap())
 }
 
 /// The first status of a fetch that does not ask the client to try again.
-async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
+pub(crate) async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
     let mut status = 0;
     until(async || {
         status = server.http(&format!("GET {path}"), key, "").await.0;
@@ -43,7 +43,7 @@ async fn until_a_write_is_recorded(machine: &Server) -> Option<u64> {
 }
 
 /// Restarts every anchor, and does `work` with each server meanwhile. The gateways keep running.
-async fn while_anchors_are_off(servers: &mut [Server], work: impl Fn(usize, &Server)) {
+pub(crate) async fn while_anchors_are_off(servers: &mut [Server], work: impl Fn(usize, &Server)) {
     for server in &mut *servers {
         server.anchor.take().unwrap().kill().await.unwrap();
     }

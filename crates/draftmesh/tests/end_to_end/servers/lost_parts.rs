@@ -80,7 +80,7 @@ async fn a_directory_is_repaired_recovered_and_replaced_and_keeps_every_key_and_
     stop(&mut directory).await;
     directory[1].start();
     second[0].until_status_says("In the directory: No node is serving").await;
-    second[0].run("anchors recover --directory --yes").await;
+    second[0].run_unanswered("anchors recover --directory --yes").await;
     until(async || ask(&first[1], &key).await.0 == 200).await;
     assert_eq!(keyed(&first[1]).await.1["output"], reply["output"]);
 

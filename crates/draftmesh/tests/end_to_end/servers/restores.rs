@@ -114,21 +114,44 @@ async fn a_pilots_backup_is_not_restored_beside_the_servers_that_joined_later() 
     );
 }
 
-/// Bug 715. The only server that the backup names has left the cluster, and the restore is on a new machine.
+/// No message can pass between the two clusters, so the live one looks like one that is lost.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restore went on to found a second cluster")]
-async fn a_backup_is_not_restored_beside_a_live_cluster_that_shares_no_address_with_it() {
-    let (mut first, new) = (pilot().await, Server::bare());
+async fn a_restore_beside_a_live_cluster_that_it_cannot_find_revives_no_key_unasked_and_harms_nothing()
+ {
+    let (mut first, mut new) = (pilot().await, Server::bare());
+    let [leaked, kept] = [
+        first.run("secrets add DIR api-key leaked").await,
+        first.run("secrets add DIR api-key kept").await,
+    ];
     let safe = Safe::of(&first).await;
+    first.run("secrets revoke DIR leaked").await;
     let (_image, others) = grow(&mut first).await;
     first.erase().await;
     until(async || serving(&others[0]).await == Some(2)).await;
     others[0].run("anchors remove 0").await;
 
-    let mut restoring = safe.restore(&new, "--no-standby");
-    let founding = restoring.line_with("Waiting for").await;
-    assert!(founding.is_none(), "the restore went on to found a second cluster");
-    restoring.refusal().await;
+    let (folder, root) = (safe.0.path().display(), new.root.path().display());
+    let restore = format!("restore {folder}/backup {} --no-standby --stand-in --yes", new.name);
+    assert!(new.refusal_unanswered(&format!("{restore} --root {root}")).await.contains("--keep"));
+    new.invite(&format!("{restore} --keep operator"), &mut []).await;
+    assert!(new.secrets().export().unwrap().keys.find(&leaked).is_none());
+    assert!(!others[0].accepts(&leaked).await);
+    assert!(others[0].accepts(&kept).await);
+    assert_ne!(new.secrets().cluster().unwrap(), others[0].secrets().cluster().unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_not_restored_beside_a_live_cluster_to_which_only_the_patrons_name_leads() {
+    let (mut first, mut later) = (Server::bare(), [Server::bare(), Server::bare()]);
+    let init = format!("init {} --stand-in --no-standby --host {}", first.name, later[0].name);
+    first.invite(&init, &mut []).await;
+    let safe = Safe::of(&first).await;
+    for server in &mut later {
+        first.invite(&format!("invite {}", server.name), std::slice::from_mut(server)).await;
+    }
+    first.erase().await;
+    let refusal = safe.restore(&Server::bare(), "--no-standby").refusal().await;
+    assert!(refusal.contains("still has the ledger"), "{refusal}");
 }
 
 #[tokio::test]

@@ -88,8 +88,23 @@ impl Server {
         fs::read_to_string(self.path("/etc/draftmesh").join(name)).unwrap()
     }
 
-    /// `draftmesh ARGUMENTS`, with DIR standing for the secrets folder.
+    /// [`Self::unanswered`], for an operator who declines a witness, and keeps every restored key and reply,
+    /// unless the `arguments` say otherwise.
     pub(crate) fn command(&self, arguments: &str) -> Command {
+        let mut command = self.unanswered(arguments);
+        if !arguments.contains("--witness") {
+            let variable = |name| (format!("DRAFTMESH_{name}_NO_WITNESS"), "true");
+            command.envs(["INIT", "INVITE", "RESTORE"].map(variable));
+        }
+        if !arguments.contains("--only-usage") {
+            command.env("DRAFTMESH_RESTORE_KEEP", "all");
+        }
+        command.env("DRAFTMESH_ANCHORS_REPLIES", "keep");
+        command
+    }
+
+    /// `draftmesh ARGUMENTS`, with DIR standing for the secrets folder.
+    pub(crate) fn unanswered(&self, arguments: &str) -> Command {
         let secrets = self.path("/etc/draftmesh/secrets");
         let mut command = Command::new(PROGRAM);
         let secrets = secrets.to_str().unwrap();
@@ -110,9 +125,21 @@ impl Server {
         String::from_utf8(output.stdout).unwrap().trim().into()
     }
 
+    pub(crate) async fn run_unanswered(&self, arguments: &str) {
+        let output = timeout(TIMEOUT, self.unanswered(arguments).output()).await.unwrap().unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    }
+
     /// What a command that must fail says.
     pub(crate) async fn refusal(&self, arguments: &str) -> String {
         let output = self.try_run(arguments).await;
+        assert!(!output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    /// What an [unanswered](Self::unanswered) command that must fail says.
+    pub(crate) async fn refusal_unanswered(&self, arguments: &str) -> String {
+        let output = timeout(TIMEOUT, self.unanswered(arguments).output()).await.unwrap().unwrap();
         assert!(!output.status.success(), "{arguments}: {output:?}");
         String::from_utf8(output.stderr).unwrap()
     }

@@ -8,7 +8,9 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use super::backups::replacement;
-use super::rig::{Server, answer_to, cluster, pilot, signal, until};
+use super::choices::store;
+use super::restored_pilots::WHOLE;
+use super::rig::{Server, answer_to, cluster, copy, pilot, signal, until};
 use super::service::{add_cell, ask, set_up, under_load};
 
 async fn report(server: &Server, flags: &str) -> Value {
@@ -178,8 +180,41 @@ async fn the_totals_outlive_a_cell_and_one_that_does_not_answer_is_named() {
     }
     operator.run("cells forget 2 --yes").await;
     assert!((before_third..chats).contains(&totals(operator).await[0]));
-    operator.run(&format!("restore {backup} --only-usage --secrets DIR")).await;
+    restore_usage_replacing(operator, &backup).await;
     assert_eq!(totals(operator).await[0], chats);
+}
+
+/// Restores the totals in `backup`, and agrees to replace those of any day that the command names.
+async fn restore_usage_replacing(server: &Server, backup: &str) {
+    let restore = format!("restore {backup} --only-usage --secrets DIR");
+    let refusal = String::from_utf8(server.try_run(&restore).await.stderr).unwrap();
+    let days = refusal.find("--replace-day").map_or("", |at| &refusal[at..]);
+    server.run(&format!("{restore} {days}")).await;
+}
+
+#[tokio::test]
+async fn a_backup_replaces_totals_that_the_service_has_only_on_a_day_that_the_operator_names() {
+    let server = &mut pilot().await;
+    let (image, key) =
+        (tempfile::tempdir().unwrap(), server.run("secrets add DIR api-key k").await);
+    store(server, &key).await;
+    server.while_paused(|| copy(WHOLE, server.root.path(), image.path()));
+    store(server, &key).await;
+    let backup = image.path().join("mesh.backup").display().to_string();
+    server.run(&format!("backup {backup}")).await;
+    server.stop().await;
+    copy(WHOLE, image.path(), server.root.path());
+    server.start();
+    until(async || server.try_run("anchors choose 0 --yes --replies keep").await.status.success())
+        .await;
+    until(async || server.try_run("usage").await.status.success()).await;
+
+    let output = server.try_run(&format!("restore {backup} --only-usage --secrets DIR")).await;
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(!output.status.success() && said.contains("chats 2 in the backup and 1 in"), "{said}");
+    assert_eq!(totals(server).await[0], 1);
+    restore_usage_replacing(server, &backup).await;
+    assert_eq!(totals(server).await[0], 2);
 }
 
 /// Does `work` under load, and also returns how many replies the clients had.

@@ -1,6 +1,11 @@
 //! The operator's commands, where a fourth machine is a witness.
 
-use super::rig::{Server, cluster, small_model, until};
+use std::process::Stdio;
+use std::slice::from_mut;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use super::rig::{Server, cluster, pilot, small_model, until};
 
 async fn until_serving(server: &Server, anchors: u32) {
     until(async || server.http("GET /health", "", "").await.1["anchors_serving"] == anchors).await;
@@ -108,4 +113,27 @@ async fn sites_on_which_a_witness_gets_no_fourth_vote_need_consent_and_doctor_re
     first.invite(&format!("{invite} --sites-first"), &mut others[2..]).await;
     let report = first.run("doctor").await;
     assert!(report.contains("despite the witness"), "{report}");
+}
+
+#[tokio::test]
+async fn three_servers_are_not_set_up_without_a_witness_unless_the_operator_declines_one() {
+    let mut first = pilot().await;
+    let [mut second, mut witness, third, bare] = [(); 4].map(|()| Server::bare());
+    let backup = first.path("/mesh.backup").display().to_string();
+    first.run(&format!("backup {backup}")).await;
+    let (root, names) = (bare.root.path().display(), format!("{} mesh1 mesh2", bare.name));
+    for command in ["init".into(), format!("restore {backup} --yes --keep all")] {
+        let refusal =
+            bare.refusal_unanswered(&format!("{command} {names} --stand-in --root {root}")).await;
+        assert!(refusal.contains("--no-witness") && !bare.path("/etc").exists(), "{refusal}");
+    }
+
+    first.invite(&format!("invite {}", second.name), from_mut(&mut second)).await;
+    let (root, name) = (first.root.path().display(), &first.name);
+    let invite = format!("invite {} --root {root} --listen {name}:7404", third.name);
+    assert!(first.refusal_unanswered(&invite).await.contains("invite --witness"));
+    first.invite(&format!("invite --witness {}", witness.name), from_mut(&mut witness)).await;
+    let mut inviting = first.unanswered(&invite).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(inviting.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().expect("it refused").contains("draftmesh join") {}
 }

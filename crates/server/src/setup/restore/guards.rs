@@ -8,13 +8,13 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use link::{Identity, Links, Tcp};
 use protocol::Address;
-use secrets::{Folder, Role, is_later, write_public};
+use secrets::{Folder, Role, hosts_in, is_later, write_public};
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
 use crate::maintenance::Session;
 use crate::setup::backup_file::Backup;
-use crate::setup::installation::Installation;
+use crate::setup::installation::{Installation, LINK_PORT};
 use crate::setup::old_cluster;
 
 /// The file that holds an [`Unfinished`], from the first change until the cluster serves.
@@ -92,8 +92,12 @@ pub(super) async fn check_cluster_is_lost(
     let members =
         backup.anchors.iter().chain(&backup.rest_of_service).chain(more).cloned().collect();
     let has_answer = old_cluster::check_is_lost(links, &members).await?;
-    // A server that left long ago may have been put to another use, so only a ledger counts against it.
-    let former = Vec::from_iter(backup.former_members.difference(&members).cloned());
+    // The names that patrons use may lead to servers that joined later, or to a load balancer. A server that left
+    // long ago may have been put to another use. So only a ledger counts against either.
+    let hosts = hosts_in(&backup.certificates.gateway).into_iter().filter(|it| it != "localhost");
+    let mut former = backup.former_members.clone();
+    former.extend(hosts.map(|host| format!("{host}:{LINK_PORT}")));
+    let former = Vec::from_iter(former.difference(&members).cloned());
     let former = Session::open_some(links, &former).await;
     former.iter().try_for_each(|it| old_cluster::check_has_no_ledger(&it.address, &it.found))?;
     old_cluster::check_met_no_revocation(identity, oldest_valid)?;

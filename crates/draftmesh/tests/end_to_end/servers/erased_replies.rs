@@ -1,0 +1,84 @@
+//! A reply whose erasure a rollback has lost comes back only if the operator says so.
+
+use super::choices::{fetch, recorded_writes, store, while_anchors_are_off};
+use super::restored_pilots::{WHOLE, serving};
+use super::rig::{Server, cluster, copy, pilot, sum, until};
+
+/// Stores a response and erases it. The `survivors` then go back to images of in between, and the other
+/// servers stop. Returns the response's path and its key.
+async fn lose_an_erasure(servers: &mut [Server], survivors: usize) -> (String, String) {
+    let key = servers[0].run("secrets add DIR api-key catalogue").await;
+    let path = store(&servers[0], &key).await;
+    let images = Vec::from_iter(servers.iter().map(|_| tempfile::tempdir().unwrap()));
+    // Each log has the reply once it has this later key.
+    let later = servers[0].run("secrets add DIR api-key later").await;
+    until(async || servers.iter().all(|it| it.secrets().export().unwrap().keys.knows(&later)))
+        .await;
+    while_anchors_are_off(servers, |n, it| copy(WHOLE, it.root.path(), images[n].path())).await;
+    until(async || sum(servers, "draftmesh_serving").await == servers.len() as f64).await;
+    let before = recorded_writes(&servers[0]);
+    servers[0].set_up(&format!("DELETE {path}"), &key, "").await;
+    until(async || recorded_writes(&servers[0]) > before).await;
+    for server in &mut servers[survivors..] {
+        server.stop().await;
+    }
+    let roll_back = |n: usize, it: &Server| copy(&["var"], images[n].path(), it.root.path());
+    while_anchors_are_off(&mut servers[..survivors], roll_back).await;
+    (path, key)
+}
+
+async fn until_an_answer_is_demanded(server: &Server, order: &str) {
+    until(async || {
+        server.refusal_unanswered(order).await.contains("give --replies keep or --replies erase")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_choice_after_a_rollback_keeps_or_erases_the_replies_as_the_operator_says() {
+    for (answer, status) in [("erase", 404), ("keep", 200)] {
+        let mut servers = [pilot().await];
+        let ((path, key), [server]) = (lose_an_erasure(&mut servers, 1).await, &servers);
+        server.until_status_says("accept the loss").await;
+        until_an_answer_is_demanded(server, "anchors choose 0 --yes").await;
+        assert_eq!(server.http(&format!("GET {path}"), &key, "").await.0, 503);
+        server.run(&format!("anchors choose 0 --yes --replies {answer}")).await;
+        assert_eq!(fetch(server, &path, &key).await, status);
+    }
+}
+
+#[tokio::test]
+async fn a_recovery_without_a_quorum_of_disks_revives_no_erased_reply_unasked() {
+    let mut servers = cluster("--stand-in").await;
+    let (path, key) = lose_an_erasure(&mut servers, 1).await;
+    until_an_answer_is_demanded(&servers[0], "anchors recover --yes").await;
+    servers[0].run("anchors recover --yes --replies erase").await;
+    assert_eq!(fetch(&servers[0], &path, &key).await, 404);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the erased reply is back")]
+async fn a_recovery_of_two_old_images_revives_no_erased_reply_unasked() {
+    let mut servers = cluster("--stand-in").await;
+    let (path, key) = lose_an_erasure(&mut servers, 2).await;
+    let server = &servers[0];
+    until(async || server.is_accepted_by(server).await && server.is_accepted_by(&servers[1]).await)
+        .await;
+    server.run_unanswered("anchors recover --yes").await;
+    assert_ne!(fetch(server, &path, &key).await, 200, "the erased reply is back");
+}
+
+#[tokio::test]
+async fn a_recovery_of_two_of_three_disks_asks_nothing_and_keeps_every_reply() {
+    let mut servers = cluster("--stand-in").await;
+    let key = servers[0].run("secrets add DIR api-key catalogue").await;
+    let path = store(&servers[0], &key).await;
+    futures::future::join_all(servers.iter_mut().map(Server::stop)).await;
+    servers[..2].iter_mut().for_each(Server::start);
+    let server = &servers[0];
+    until(async || server.is_accepted_by(server).await && server.is_accepted_by(&servers[1]).await)
+        .await;
+    server.run_unanswered("anchors recover --yes").await;
+    until(async || serving(server).await == Some(2)).await;
+    assert_eq!(fetch(server, &path, &key).await, 200);
+}
