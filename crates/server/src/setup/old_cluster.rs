@@ -21,9 +21,10 @@ use secrets::remote::hear_gateway;
 use secrets::{Folder, Grants};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::installation::LINK_PORT;
+use super::waiting::BETWEEN_QUESTIONS;
 use crate::maintenance::{LONGEST_SILENCE, Session};
 
 /// An anchor keeps a silent connection open for longer than this.
@@ -131,9 +132,15 @@ pub(super) async fn ask_and_listen(
     println!("Listening for the old cluster's anchors and gateways.");
     let reported = match listen(empty_anchors_run).await {
         Ok(reported) => reported,
+        Err(call) if empty_anchors_run => return Err(call),
         Err(call) => {
             // The caller may be an anchor of an earlier attempt, which was still starting when it was asked.
-            ensure!(!empty_anchors_run && check_is_lost().await?, call);
+            // It calls the others once before it loads its model, and answers only afterwards.
+            let deadline = Instant::now() + LONGEST_SILENCE;
+            while !check_is_lost().await? {
+                ensure!(Instant::now() < deadline, call);
+                sleep(BETWEEN_QUESTIONS).await;
+            }
             listen(true).await?
         }
     };

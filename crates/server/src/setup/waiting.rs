@@ -18,7 +18,7 @@ use crate::secrets::imports;
 
 /// How often a command looks for the reason why it is waiting.
 const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
-const BETWEEN_QUESTIONS: Duration = Duration::from_millis(200);
+pub(super) const BETWEEN_QUESTIONS: Duration = Duration::from_millis(200);
 
 /// Links that take up new certificates from `folder`, since a rotation may come during a long wait.
 pub(super) fn links(folder: &Folder) -> Result<Links> {
