@@ -228,6 +228,16 @@ impl FromGateway {
         Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }
     }
 
+    /// The nearest message that a link of this version can carry.
+    pub fn for_link_version(mut self, version: u8) -> Self {
+        if let Self::Act { action, .. } = &mut self
+            && version < 16
+        {
+            *action = action.for_previous_release();
+        }
+        self
+    }
+
     /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.
     pub fn without_twin(self) -> (Self, Option<StreamId>) {
         match self {
@@ -272,6 +282,16 @@ pub enum StreamAction {
     /// Bar its claim for ever, unless the cell has a record of it. Only the answer [`Refusal::Fenced`] means
     /// that this was done.
     Fence,
+    /// As `Erase`, for a reply that its caller asks for again in another stream. Only that one then counts as a
+    /// chat in the daily totals. From link version 16 and ledger version 22.
+    Supersede,
+}
+
+impl StreamAction {
+    /// The nearest action that release 0.3 has.
+    pub fn for_previous_release(self) -> Self {
+        if self == Self::Supersede { Self::Erase } else { self }
+    }
 }
 
 /// A secret that a sealed reply cannot be read without.

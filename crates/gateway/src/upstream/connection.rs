@@ -200,7 +200,8 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
-    let has_details = link.version() >= FromGateway::DETAILS_VERSION;
+    let link_version = link.version();
+    let has_details = link_version >= FromGateway::DETAILS_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -243,7 +244,8 @@ async fn pump(
                 }
                 message = queued.recv() => message,
             };
-            let Some(mut message) = message else { return Error::Closed };
+            let Some(message) = message else { return Error::Closed };
+            let mut message = message.for_link_version(link_version);
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.
             if let FromGateway::Open { request_id, .. }
@@ -253,6 +255,7 @@ async fn pump(
             {
                 continue;
             }
+
             if let Some((request_id, chat)) = message.chat_mut().filter(|_| !has_details)
                 && let Err(Unservable { field, message, .. }) = chat.check_without_details()
             {
