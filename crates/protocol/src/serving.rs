@@ -501,6 +501,9 @@ pub enum ToGateway {
     ChangedGrants(Vec<Grant>),
     /// The ledger version that is in force, from link version 16 on. It decides which formats a gateway may write.
     LedgerVersion(u32),
+    /// Whether the anchors are about to restart with another model. From link version 16 on, it is sent a few
+    /// times a second while that is so, and once when it no longer is.
+    ChangingModel(bool),
 }
 
 /// How an anchor is doing.

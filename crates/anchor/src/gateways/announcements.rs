@@ -21,6 +21,8 @@ use super::key_news::KeyNews;
 
 /// The link version from which a gateway is told of the ledger's version.
 const FIRST_WITH_LEDGER_VERSION: u8 = 16;
+/// The link version from which a gateway is told of a change of model.
+const FIRST_WITH_MODEL_CHANGES: u8 = 16;
 /// How often an anchor looks for new writes, and a lone one for a change of its membership.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often an anchor says how busy its cell is. A gateway hears that from each of the cell's anchors.
@@ -35,6 +37,8 @@ pub(crate) struct Announcements {
     history: Option<History>,
     /// As they were last sent.
     witnesses: Vec<Address>,
+    /// As it was last sent.
+    is_changing_model: bool,
     /// As it was last sent.
     ledger_version: u32,
     key_news: KeyNews,
@@ -63,6 +67,7 @@ impl Announcements {
             status: Status { boot_id: ledger.boot_id(), site: ledger.site().clone(), ..status },
             history: None,
             witnesses: Vec::new(),
+            is_changing_model: false,
             ledger_version: 0,
             key_news: KeyNews::new(link_version),
             link_version,
@@ -118,6 +123,14 @@ impl Announcements {
             (self.link_version >= FIRST_WITH_LEDGER_VERSION).then(|| self.ledger.version())?;
         let is_news = std::mem::replace(&mut self.ledger_version, now) != now;
         is_news.then_some(ToGateway::LedgerVersion(now))
+    }
+
+    /// It is repeated, since a gateway takes the change to be over whenever any anchor begins to serve.
+    fn next_model_change(&mut self) -> Option<ToGateway> {
+        let now = self.ledger.is_changing_model();
+        let is_news = std::mem::replace(&mut self.is_changing_model, now) || now;
+        (is_news && self.link_version >= FIRST_WITH_MODEL_CHANGES)
+            .then_some(ToGateway::ChangingModel(now))
     }
 
     fn next_setting(&mut self) -> Option<ToGateway> {
@@ -178,7 +191,8 @@ impl Announcements {
                         return self.status();
                     }
                     let news = self.next_witnesses().or_else(|| self.next_ledger_version());
-                    if let Some(news) = news.or_else(|| self.next_history(true)) {
+                    let news = news.or_else(|| self.next_history(true));
+                    if let Some(news) = news.or_else(|| self.next_model_change()) {
                         return news;
                     }
                 }
