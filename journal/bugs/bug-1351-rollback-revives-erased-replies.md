@@ -20,7 +20,7 @@ A ledger that serves commits at least every 3 s, and forgets an erasure after ha
 
 The erasures are committed with the other withdrawals, before the acceptance, and are saved in case the command is interrupted. Gateways follow a recovered ledger as soon as it serves, so after `recover` a reply can be read in the moment before its erasure commits.
 
-[One case is left](bug-1352-recovery-of-two-old-images.md).
+That rule for `recover` [missed a case](bug-1352-recovery-of-two-old-images.md), so `recover` now always asks.
 
 ## Cost
 A recovery that has to ask first reads the survivor's whole ledger. `--replies keep` skips that.

@@ -9,9 +9,11 @@ To the anchors, that looks like a power cut from which two return, in which noth
 ## What was tried
 We had such a recovery leave out its record of an accepted loss. For the reason above, the gateways served all the same.
 
-## What is left
-The cure is to do that, and also to have gateways accept a loss only by that record. They would then answer 503 until `anchors choose` has asked about the replies. That changes how every recovery ends, in the simulations too, so it needs its own round of fault tests.
-Until then the command says that `--replies erase` is needed if the disks were restored from copies, and that flag works.
+Gateways could accept a loss only by that record, and answer 503 until `anchors choose` had asked. That would change how every recovery ends, and still miss the case in which no gateway saw the erasure.
+
+## The cure
+`recover` asks whenever its ledger has a reply. The rule that guessed whether the survivors could lack a commit is deleted, since old images defeat any such guess.
+The cost is one more question after an ordinary power cut. `--replies keep` answers it without reading the ledger.
 
 ## Test
-`a_recovery_of_two_old_images_revives_no_erased_reply_unasked` is expected to fail.
+`a_recovery_of_one_old_image_or_of_two_revives_no_erased_reply_unasked`. Its second case was expected to fail before.

@@ -150,8 +150,6 @@ pub struct Recovery {
     pub addresses: Vec<Address>,
     /// Where anchors have answered that hold an earlier ledger, whose last entries the source may lack.
     pub other_ledgers: Vec<Address>,
-    /// Something may have been committed that the source lacks. If not, that is so only of disks that are old copies.
-    pub may_lack_commits: bool,
     /// No survivor has a model, so the ledger would go on but no request could be served.
     pub has_only_witnesses: bool,
     /// An encoded command that is applied before anything is served. A plan has none at first.
@@ -224,31 +222,17 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, Vec<&Answer>), Refusal> {
         let its = it.report.held().ledger();
         its.is_some_and(|its| its.cluster == ancestry.id.cluster && its != ancestry.id)
     };
-    let other_ledgers =
-        Vec::from_iter(answers.iter().filter(is_apart).map(|it| it.address.clone()));
+    let other_ledgers = answers.iter().filter(is_apart).map(|it| it.address.clone()).collect();
     let answer_of = |report: &&Report| answers.iter().find(|answer| answer.is_from(report));
     let answers = Vec::from_iter(reports.iter().filter_map(answer_of));
     let members = newest.members.nodes().map(|(&id, _)| id);
-    let missing = Vec::from_iter(members.filter(|id| !survivors.contains(id)));
-    let has_log = |id: &AnchorId| {
-        reports.iter().any(|it| {
-            it.id == *id && it.held().is_whole() && it.held().ledger() == Some(ancestry.id)
-        })
-    };
-    let could_commit_apart =
-        |voters: &BTreeSet<_>| 2 * voters.iter().filter(|id| !has_log(id)).count() > voters.len();
-    // Anchors that are all there need a recovery only because they have lost something.
-    let may_lack_commits = missing.is_empty()
-        || !other_ledgers.is_empty()
-        || newest.members.get_joint_config().iter().any(could_commit_apart);
     let recovery = Recovery {
         source: survivors[0],
         entries: newest.last.next_index(),
-        missing,
+        missing: members.filter(|id| !survivors.contains(id)).collect(),
         survivors,
         addresses: answers.iter().map(|answer| answer.address.clone()).collect(),
         other_ledgers,
-        may_lack_commits,
         has_only_witnesses: reports.iter().all(|report| report.is_witness()),
         command: None,
         ledger: ancestry.id,

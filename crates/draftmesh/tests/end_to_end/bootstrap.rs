@@ -113,19 +113,20 @@ async fn health_names_the_anchor_that_is_awaited_and_recover_asks_before_it_resu
     cluster.restart("anchor-0").unwrap();
     cluster.restart("anchor-1").unwrap();
     until_health_says(&cluster, "waiting to hear from anchor-2,").await;
-    let declined = operate(&nodes[0], &["recover"], "no\n").await.unwrap_err();
+    let declined = operate(&nodes[0], &["recover", "--replies=keep"], "no\n").await.unwrap_err();
     assert!(
         declined.contains("No answer from anchor-2") && declined.contains("nothing was changed")
     );
-    operate(&nodes[0], &["recover"], "yes\n").await.unwrap();
+    operate(&nodes[0], &["recover", "--replies=keep"], "yes\n").await.unwrap();
     until_health_says(&cluster, r#""anchors_serving":2"#).await;
 
     // This time the survivor is running, and restarts itself. So may the others, when they return.
     cluster.kill("anchor-1").await.unwrap();
     until_health_says(&cluster, "waiting for 2 of the voters").await;
-    let refusal = operate(&nodes[0], &["recover", "--yes"], "").await.unwrap_err();
+    let refusal =
+        operate(&nodes[0], &["recover", "--yes", "--replies=keep"], "").await.unwrap_err();
     assert!(refusal.contains("--never-a-cell") && refusal.contains("layout.json"), "{refusal}");
-    let order = ["recover", "--yes", "--never-a-cell"];
+    let order = ["recover", "--yes", "--never-a-cell", "--replies=keep"];
     assert!(operate(&nodes[0], &order, "").await.unwrap().contains("no standby"));
     cluster.restart("anchor-1").unwrap();
     cluster.restart("anchor-2").unwrap();

@@ -44,10 +44,6 @@ Now undo what may have come back:
 pub(super) const UNDO_ORDERS: &str =
     "Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
 
-const IF_DISKS_ARE_OLD: &str = "\
-These anchors have every erasure, unless their disks were restored from copies. If they were, give
---replies erase, or replies that have been erased since will come back.";
-
 const NO_MODEL: &str =
     "A witness has no model, so nothing is served until an anchor returns or joins.";
 
@@ -157,16 +153,11 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
     println!("{}", describe(&plan));
     let mut agreed = select_withdrawals(&mut order, &plan).await?;
     println!("{}", imports::add_to(&mut plan, links, secrets).await?);
-    // A revocation that only another copy has shows that the survivors' disks are old.
-    let expects_loss =
-        plan.may_lack_commits || agreed.revoked.revision() > 0 || !agreed.declined.is_empty();
-    // Reading a large ledger would lengthen the outage, so it is done only if replies may have to be erased.
-    if order.replies.map_or(expects_loss, |decision| decision == Replies::Erase) {
+    // No survivor can tell that its disk is an old copy, so any recovery may lose erasures. Reading a large
+    // ledger lengthens the outage, and is not needed if the operator keeps the replies.
+    if order.replies != Some(Replies::Keep) {
         let kept = order.read_logs(&plan.addresses[..1]).await?;
-        replies::settle(&order, &kept, expects_loss, &mut agreed)?;
-    }
-    if !expects_loss && order.replies.is_none() {
-        println!("{IF_DISKS_ARE_OLD}");
+        replies::settle(&order, &kept, true, &mut agreed)?;
     }
     confirm_recovery(links, &plan.addresses, secrets, Answers { yes, never_a_cell }).await?;
     order.save(plan.ledger.cluster, &mut agreed)?;

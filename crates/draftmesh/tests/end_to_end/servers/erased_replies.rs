@@ -4,6 +4,8 @@ use super::choices::{fetch, recorded_writes, store, while_anchors_are_off};
 use super::restored_pilots::{WHOLE, serving};
 use super::rig::{Server, cluster, copy, pilot, sum, until};
 
+const RECOVER: &str = "anchors recover --yes --never-a-cell";
+
 /// Stores a response and erases it. The `survivors` then go back to images of in between, and the other
 /// servers stop. Returns the response's path and its key.
 async fn lose_an_erasure(servers: &mut [Server], survivors: usize) -> (String, String) {
@@ -47,38 +49,35 @@ async fn a_choice_after_a_rollback_keeps_or_erases_the_replies_as_the_operator_s
     }
 }
 
-#[tokio::test]
-async fn a_recovery_without_a_quorum_of_disks_revives_no_erased_reply_unasked() {
-    let mut servers = cluster("--stand-in").await;
-    let (path, key) = lose_an_erasure(&mut servers, 1).await;
-    until_an_answer_is_demanded(&servers[0], "anchors recover --yes").await;
-    servers[0].run("anchors recover --yes --replies erase").await;
-    assert_eq!(fetch(&servers[0], &path, &key).await, 404);
+/// Waits until the first of the `survivors` can reach them all.
+async fn until_reachable(survivors: &[Server]) {
+    for survivor in survivors {
+        until(async || survivors[0].is_accepted_by(survivor).await).await;
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the erased reply is back")]
-async fn a_recovery_of_two_old_images_revives_no_erased_reply_unasked() {
-    let mut servers = cluster("--stand-in").await;
-    let (path, key) = lose_an_erasure(&mut servers, 2).await;
-    let server = &servers[0];
-    until(async || server.is_accepted_by(server).await && server.is_accepted_by(&servers[1]).await)
-        .await;
-    server.run_unanswered("anchors recover --yes").await;
-    assert_ne!(fetch(server, &path, &key).await, 200, "the erased reply is back");
+async fn a_recovery_of_one_old_image_or_of_two_revives_no_erased_reply_unasked() {
+    for survivors in [1, 2] {
+        let mut servers = cluster("--stand-in").await;
+        let (path, key) = lose_an_erasure(&mut servers, survivors).await;
+        until_reachable(&servers[..survivors]).await;
+        until_an_answer_is_demanded(&servers[0], RECOVER).await;
+        servers[0].run(&format!("{RECOVER} --replies erase")).await;
+        assert_eq!(fetch(&servers[0], &path, &key).await, 404);
+    }
 }
 
 #[tokio::test]
-async fn a_recovery_of_two_of_three_disks_asks_nothing_and_keeps_every_reply() {
+async fn a_recovery_of_two_of_three_disks_keeps_every_reply_if_the_operator_says_so() {
     let mut servers = cluster("--stand-in").await;
     let key = servers[0].run("secrets add DIR api-key catalogue").await;
     let path = store(&servers[0], &key).await;
     futures::future::join_all(servers.iter_mut().map(Server::stop)).await;
     servers[..2].iter_mut().for_each(Server::start);
     let server = &servers[0];
-    until(async || server.is_accepted_by(server).await && server.is_accepted_by(&servers[1]).await)
-        .await;
-    server.run_unanswered("anchors recover --yes").await;
+    until_reachable(&servers[..2]).await;
+    server.run_unanswered(&format!("{RECOVER} --replies keep")).await;
     until(async || serving(server).await == Some(2)).await;
     assert_eq!(fetch(server, &path, &key).await, 200);
 }
