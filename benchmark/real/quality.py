@@ -8,7 +8,7 @@
     quality.py score FOLDER -- COMMAND...      compares a program's logits with the float model's
 
 COMMAND reads one chat a line, as token ids. After each token it writes the logits of the whole
-vocabulary, as little-endian float32. The example `logits` in crates/cpu does so for draftmesh, and
+vocabulary, as little-endian float32. The example `logits` in crates/runtime does so for draftmesh, and
 `openvino_server.py --logits` for OpenVINO. Only the positions of the replies are scored.
 """
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use chat_template::NoCallFormat;
-use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model};
+use runtime::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 /// A draft model is small, and more threads would mostly wait for each other.
@@ -168,9 +168,9 @@ impl Choice {
         known.or_else(|| self.chat_template.as_ref().map(read)).transpose()
     }
 
-    fn settings(&self) -> Result<cpu::Settings> {
+    fn settings(&self) -> Result<runtime::Settings> {
         let chat_template = self.read_template()?;
-        Ok(cpu::Settings { context_tokens: self.context_tokens, chat_template })
+        Ok(runtime::Settings { context_tokens: self.context_tokens, chat_template })
     }
 }
 
@@ -186,7 +186,7 @@ pub fn resolve<'a>(flag: &str, models: impl IntoIterator<Item = &'a mut PathBuf>
 
 fn cpu_target(
     path: &Path,
-    settings: &cpu::Settings,
+    settings: &runtime::Settings,
     hardware: Hardware,
     serving: Option<CacheSize>,
 ) -> Result<Loaded> {

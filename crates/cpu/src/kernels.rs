@@ -65,7 +65,7 @@ pub(crate) const GROUP: usize = 32;
 /// One group of one token's activations.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub(crate) struct Floats(pub(crate) [f32; GROUP]);
+pub struct Floats(pub [f32; GROUP]);
 
 /// One group of one token's activations, rounded to 8 bits for a matrix product.
 #[derive(Clone, Copy, Default)]
@@ -134,7 +134,8 @@ impl InstructionSet {
         Self::available().into_iter().find(|set| set.name() == name)
     }
 
-    pub(crate) fn portable() -> Self {
+    /// The set that every machine has.
+    pub fn portable() -> Self {
         Self(Level::Portable(portable()))
     }
 

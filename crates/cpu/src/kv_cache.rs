@@ -19,13 +19,14 @@ pub(crate) use self::pages::{PageMut, Pages, PagesMut};
 use self::slabs::Slabs;
 use crate::kernels::{GROUP, InstructionSet, Line};
 use crate::threads::Threads;
-use crate::weights::Weights;
+use crate::{AttentionShape, Backend};
 
-pub(crate) const BLOCK_TOKENS: usize = GROUP;
+/// The tokens in one block.
+pub const BLOCK_TOKENS: usize = GROUP;
 
 /// Where a block is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Block {
+pub enum Block {
     /// In the scheduler's pool.
     Pool(BlockId),
     /// In the scratch space, where draft tokens wait to be kept or forgotten.
@@ -48,23 +49,25 @@ impl Block {
 
 /// Where one token's keys and values are.
 #[derive(Clone, Copy)]
-pub(crate) struct Slot {
+pub struct Slot {
     pub(crate) block: Block,
     pub(crate) offset: usize,
 }
 
 impl Slot {
-    pub(crate) fn in_table(table: &[BlockId], position: usize) -> Self {
+    /// The place of the token at this position of a text.
+    pub fn in_table(table: &[BlockId], position: usize) -> Self {
         Self { block: Block::Pool(table[position / BLOCK_TOKENS]), offset: position % BLOCK_TOKENS }
     }
 
-    pub(crate) fn in_scratch(index: usize) -> Self {
+    /// A place in the scratch space.
+    pub fn in_scratch(index: usize) -> Self {
         Self { block: Block::Scratch(index / BLOCK_TOKENS), offset: index % BLOCK_TOKENS }
     }
 }
 
 /// The model's keys and values.
-pub(crate) struct KvCache {
+pub struct KvCache {
     pool: Slabs,
     scratch: Slabs,
     layout: Layout,
@@ -74,16 +77,19 @@ pub(crate) struct KvCache {
 }
 
 impl KvCache {
-    pub(crate) fn new(weights: &Weights, threads: Threads, checks: Option<InstructionSet>) -> Self {
-        let layout = Layout::new(weights);
+    /// An empty cache for these layers, which are numbered in this order.
+    pub fn new(backend: &Backend, layers: impl Iterator<Item = AttentionShape>) -> Self {
+        let (layout, threads) = (Layout::new(layers), backend.threads);
+        let checks = backend.verifies.then_some(backend.instructions);
         // A draft model commits no memory ahead of need, since a terminal has little to spare.
         let prefault = checks.map(|_| threads);
         let [pool, scratch] =
-            [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages(), prefault));
+            [(); 2].map(|()| Slabs::new(layout.block_lines, layout.block_pages, prefault));
         Self { pool, scratch, layout, checks, threads }
     }
 
-    pub(crate) fn block_bytes(&self) -> usize {
+    /// The memory that one block takes.
+    pub fn block_bytes(&self) -> usize {
         self.layout.block_lines * size_of::<Line>()
     }
 
@@ -103,7 +109,7 @@ impl KvCache {
     }
 
     /// Copies draft tokens from the scratch space to their places in block tables.
-    pub(crate) fn keep(&mut self, mut moves: Vec<(Slot, Slot)>) {
+    pub fn keep(&mut self, mut moves: Vec<(Slot, Slot)>) {
         if !moves.is_empty() {
             moves.sort_by_key(|(_, to)| to.block);
             self.threads.run(|| self.copy_tokens(&moves));
@@ -116,8 +122,8 @@ impl KvCache {
         let by_target = Vec::from_iter(moves.chunk_by(|left, right| left.1.block == right.1.block));
         let targets = Vec::from_iter(by_target.iter().map(|moves| moves[0].1.block.index()));
         let sources = BTreeSet::from_iter(moves.iter().map(|(from, _)| from.block.index()));
-        let heads = layout.kv_heads;
         for layer in 0..layout.layers.len() {
+            let heads = layout.layers[layer].kv_heads;
             let source = |block, head| {
                 Pages::new(scratch.get(block), layout, layer, head..head + 1, *checks)
             };
@@ -141,20 +147,22 @@ impl KvCache {
         }
     }
 
-    pub(crate) fn free(&mut self, block: BlockId) {
+    /// Erases a block, which may be empty already.
+    pub fn free(&mut self, block: BlockId) {
         self.pool.free(block.0 as usize);
     }
 
-    pub(crate) fn clear_scratch(&mut self) {
+    /// Erases the scratch space.
+    pub fn clear_scratch(&mut self) {
         self.scratch.clear();
     }
 
     /// Each page's keys and then its values. Anchors of different releases exchange these bytes.
-    pub(crate) fn export(&self, block: BlockId) -> Vec<u8> {
+    pub fn export(&self, block: BlockId) -> Vec<u8> {
         let (block, mut bytes) = (self.pool.get(block.0 as usize), vec![0; self.block_bytes()]);
         let (mut rest, mut copies) = (&mut bytes[..], Vec::new());
         for layer in 0..self.layout.layers.len() {
-            for head in 0..self.layout.kv_heads {
+            for head in 0..self.layout.layers[layer].kv_heads {
                 let page = Pages::new(block, &self.layout, layer, head..head + 1, self.checks);
                 let copy =
                     page.lines.map(|it| rest.split_off_mut(..size_of_val(it)).expect("it fits"));
@@ -170,7 +178,8 @@ impl KvCache {
         bytes
     }
 
-    pub(crate) fn import(&mut self, block: BlockId, mut bytes: &[u8]) -> Result<(), NotABlock> {
+    /// Fills a block with what [`Self::export`] gave.
+    pub fn import(&mut self, block: BlockId, mut bytes: &[u8]) -> Result<(), NotABlock> {
         if bytes.len() != self.block_bytes() {
             return Err(NotABlock);
         }
@@ -191,8 +200,8 @@ impl KvCache {
     }
 
     /// Flips a bit in a block's last page, as faulty memory would.
-    #[cfg(test)]
-    pub(crate) fn damage(&mut self, block: Block) {
+    #[doc(hidden)]
+    pub fn damage(&mut self, block: Block) {
         let pages = self.pages_mut(&[block], self.layout.layers.len() - 1);
         let page = pages.into_iter().flat_map(PagesMut::each).last();
         page.expect("a layer has pages").lines[0][0].0[0] ^= 1;

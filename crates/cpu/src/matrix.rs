@@ -7,12 +7,11 @@ pub(crate) mod rotated;
 
 use std::ops::Range;
 
-use gguf::{Gguf, floats};
+use gguf::{Error, Gguf, floats};
 use gguf_rs_lib::format::GGUFTensorType;
 use memmap2::MmapMut;
 
 use self::format::{Format, Scaling, Strip};
-use crate::Error;
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, five_bit_words, matmul};
 use crate::threads::Threads;
@@ -113,9 +112,9 @@ impl Encoding {
     }
 }
 
-/// Some columns of a tensor, stored in an [`Arena`] as strips of 32 rows.
+/// Some columns of a tensor, stored as strips of 32 rows.
 #[derive(Clone)]
-pub(crate) struct Matrix {
+pub struct Matrix {
     pub(crate) encoding: Encoding,
     /// The groups of the input that it multiplies.
     pub(crate) groups: Range<usize>,
@@ -142,8 +141,7 @@ impl<'a> Rows<'a> {
             stored[0] = encoding.row_length(shape[0]);
         }
         let (kind, bytes) = file.read(name, &stored)?;
-        let encoding =
-            Encoding::of(kind).ok_or_else(|| gguf::Error::unsupported_type(name, kind))?;
+        let encoding = Encoding::of(kind).ok_or_else(|| Error::unsupported_type(name, kind))?;
         if let Encoding::Gguf(format) = encoding
             && !shape[0].is_multiple_of(GROUP * format.superblock_groups())
         {
@@ -154,8 +152,13 @@ impl<'a> Rows<'a> {
 }
 
 impl Matrix {
+    /// How many groups of 32 values its product has.
+    pub fn output_groups(&self) -> usize {
+        self.strips
+    }
+
     /// All that says how its strips are read, for a checksum.
-    pub(crate) fn shape(&self) -> [usize; 4] {
+    pub fn shape(&self) -> [usize; 4] {
         let encoding = match self.encoding {
             Encoding::Gguf(format) => format as usize,
             Encoding::Rotated => Format::ALL.len(),
@@ -259,7 +262,6 @@ impl Arena {
     }
 
     /// Flips a bit in every strip of a matrix, as faulty memory would.
-    #[cfg(test)]
     pub(crate) fn damage(&mut self, matrix: &Matrix) {
         let lines = matrix.encoding.strip_lines(matrix.groups.len());
         for strip in 0..matrix.strips {

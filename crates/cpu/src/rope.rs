@@ -1,61 +1,62 @@
 //! Rotary position embeddings. The functions are `libm`'s, since a platform's own differ in their
 //! last bit.
 
+use serde::Serialize;
+
+use crate::{Backend, Input};
+
 /// Which two dimensions of a head are rotated together.
-#[derive(Clone, Copy)]
-pub(crate) enum Pairing {
+#[derive(Clone, Copy, Serialize)]
+pub enum Pairing {
+    /// The first and the second, the third and the fourth, and so on.
     Neighbours,
-    /// One from each half of the head, as in GPT-NeoX.
+    /// One from each half of the head.
     Halves,
 }
 
-pub(crate) struct Rope {
-    pairing: Pairing,
+/// How queries and keys are rotated by their position.
+#[derive(Serialize)]
+pub struct Rope {
+    /// Which dimensions make a pair.
+    pub pairing: Pairing,
     /// The frequency of each pair, in radians for each position.
-    frequencies: Vec<f64>,
+    pub frequencies: Vec<f64>,
 }
 
-/// The rotation of every pair at one position.
-#[derive(Clone, Default)]
-pub(crate) struct Rotation(Vec<(f32, f32)>);
+/// One RoPE's rotations for the tokens of a micro-batch.
+pub struct Rotations {
+    pairing: Pairing,
+    /// For each token, the sine and cosine of each pair.
+    turns: Vec<Vec<(f32, f32)>>,
+}
 
 impl Rope {
-    pub(crate) fn new(pairing: Pairing, head_width: usize, base: f64) -> Self {
-        let pairs = head_width / 2;
-        let frequency = |pair| libm::pow(base, -(pair as f64) / pairs as f64);
-        Self { pairing, frequencies: (0..pairs).map(frequency).collect() }
+    /// The rotations at the positions of these tokens.
+    pub fn at(&self, backend: &Backend, batch: &[Input]) -> Rotations {
+        let mut turns = vec![Vec::new(); batch.len()];
+        backend.threads.for_each_chunk(&mut turns, 1, |token, turns| {
+            let turn = |frequency: &f64| libm::sincos(batch[token].position() as f64 * frequency);
+            let exact = self.frequencies.iter().map(turn);
+            turns[0] = exact.map(|(sin, cos)| (sin as f32, cos as f32)).collect();
+        });
+        Rotations { pairing: self.pairing, turns }
     }
+}
 
-    /// Divides each pair's frequency by its factor.
-    pub(crate) fn slow_down(&mut self, factors: impl IntoIterator<Item = f32>) {
-        for (frequency, factor) in self.frequencies.iter_mut().zip(factors) {
-            *frequency /= f64::from(factor);
-        }
-    }
-
-    pub(crate) fn checksum(&self) -> u64 {
-        protocol::integrity::checksum(&(self.pairing as u8, &self.frequencies))
-    }
-
-    pub(crate) fn at(&self, position: usize) -> Rotation {
-        let turn = |frequency: &f64| libm::sincos(position as f64 * frequency);
-        Rotation(
-            self.frequencies.iter().map(turn).map(|(sin, cos)| (sin as f32, cos as f32)).collect(),
-        )
-    }
-
-    pub(crate) fn rotate(&self, rotation: &Rotation, head: &mut [f32]) {
+impl Rotations {
+    pub(crate) fn rotate(&self, token: usize, head: &mut [f32]) {
+        let turns = &self.turns[token];
         let turn = |((x, y), &(sin, cos)): ((&mut f32, &mut f32), &(f32, f32))| {
             (*x, *y) = (*x * cos - *y * sin, *x * sin + *y * cos);
         };
         match self.pairing {
             Pairing::Neighbours => {
                 let pairs = head.as_chunks_mut().0.iter_mut().map(|[x, y]| (x, y));
-                pairs.zip(&rotation.0).for_each(turn);
+                pairs.zip(turns).for_each(turn);
             }
             Pairing::Halves => {
-                let (first, second) = head.split_at_mut(rotation.0.len());
-                first.iter_mut().zip(second).zip(&rotation.0).for_each(turn);
+                let (first, second) = head.split_at_mut(turns.len());
+                first.iter_mut().zip(second).zip(turns).for_each(turn);
             }
         }
     }

@@ -30,7 +30,8 @@ const EAGER_POLLS: usize = 256;
 /// a core that has gone idle is slow to wake, above all in a virtual machine.
 const STAY_AWAKE: Duration = Duration::from_millis(2);
 
-pub(crate) const TEAMS: usize = 2;
+/// How many teams [`Threads::in_teams`] makes.
+pub const TEAMS: usize = 2;
 
 thread_local! {
     /// The pool that this thread leads or helps in. Models that take turns on one thread, as a target and
@@ -42,7 +43,7 @@ thread_local! {
 
 /// How many threads a model runs on, the calling one included.
 #[derive(Clone, Copy)]
-pub(crate) struct Threads(usize);
+pub struct Threads(usize);
 
 struct Pool {
     shared: Arc<Shared>,
@@ -97,13 +98,13 @@ impl Threads {
     }
 
     /// How many threads share the caller's steps.
-    pub(crate) fn count(self) -> usize {
+    pub fn count(self) -> usize {
         TEAM.get().map_or(self.0, |team| teams(self.0)[team].len())
     }
 
     /// Runs `work` with the threads awake. They poll for jobs meanwhile, because waking a thread takes
     /// longer than most jobs do. Calls of this must not be nested.
-    pub(crate) fn run<R>(self, work: impl FnOnce() -> R) -> R {
+    pub fn run<R>(self, work: impl FnOnce() -> R) -> R {
         let shared = POOL.with_borrow_mut(|pool| {
             pool.take_if(|pool| pool.shared.all.members.len() != self.0);
             let pool = pool.get_or_insert_with(|| Pool::start(self.0));
@@ -117,7 +118,7 @@ impl Threads {
     }
 
     /// Runs one step outside a pass: calls `work` with each item and its index.
-    pub(crate) fn run_each<T: Send>(self, items: &mut [T], work: impl Fn(usize, &mut T) + Sync) {
+    pub fn run_each<T: Send>(self, items: &mut [T], work: impl Fn(usize, &mut T) + Sync) {
         match items {
             [] => {}
             [only] => work(0, only),
@@ -127,7 +128,7 @@ impl Threads {
 
     /// Calls `work` with each item, side by side if the threads are awake. The steps of each call are
     /// shared among one team.
-    pub(crate) fn in_teams<T: Send>(self, items: &mut [T; TEAMS], work: impl Fn(&mut T) + Sync) {
+    pub fn in_teams<T: Send>(self, items: &mut [T; TEAMS], work: impl Fn(&mut T) + Sync) {
         // Two jobs are dealt to the first thread of each team.
         self.for_each_chunk(items, 1, |team, item| {
             TEAM.set(Some(team));
@@ -138,7 +139,7 @@ impl Threads {
     }
 
     /// Helps the other team until `poll` returns something.
-    pub(crate) fn help_until<R>(self, mut poll: impl FnMut() -> Option<R>) -> R {
+    pub fn help_until<R>(self, mut poll: impl FnMut() -> Option<R>) -> R {
         let mut polls = 0;
         loop {
             if let Some(result) = poll() {
@@ -151,7 +152,7 @@ impl Threads {
 
     /// Calls `work` with the index and the items of each chunk. The other threads help only inside
     /// [`Self::run`], and not inside another call of this.
-    pub(crate) fn for_each_chunk<T: Send>(
+    pub fn for_each_chunk<T: Send>(
         self,
         items: &mut [T],
         size: usize,

@@ -26,6 +26,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The error for a key that a model must have.
+    pub fn malformed(key: &str) -> Self {
+        Self::Damaged(format!("{key} is missing or malformed"))
+    }
+
     /// The error for a tensor whose type cannot be read.
     pub fn unsupported_type(name: &str, kind: GGUFTensorType) -> Self {
         Self::Unsupported(format!("the type {kind:?}, of {name}"))

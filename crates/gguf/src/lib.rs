@@ -1,13 +1,18 @@
-//! Reads GGUF files, whatever model they hold.
+//! Reads and writes GGUF files, whatever model they hold.
 
 mod error;
+mod header;
 mod reader;
 
 use gguf_rs_lib::format::GGUFTensorType;
 use half::{bf16, f16};
 
 pub use error::Error;
+pub use header::{ALIGNMENT, Entry, architecture_in, header};
 pub use reader::{Gguf, Tensor, count};
+
+/// The key that names a model's family.
+pub const ARCHITECTURE: &str = "general.architecture";
 
 /// The values in the bytes of a tensor, unless it is quantized.
 pub fn floats(kind: GGUFTensorType, bytes: &[u8]) -> Option<Vec<f32>> {

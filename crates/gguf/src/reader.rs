@@ -91,7 +91,7 @@ impl Gguf {
         key: &str,
         read: impl Fn(&'a MetadataValue) -> Option<T>,
     ) -> Result<T, Error> {
-        self.get(key, read).ok_or_else(|| Error::Damaged(format!("{key} is missing or malformed")))
+        self.get(key, read).ok_or_else(|| Error::malformed(key))
     }
 
     /// The same, for a key whose value is a list.

@@ -1,7 +1,6 @@
 //! Reads a model from a folder as `transformers` saves it. What the backend cannot compute as that
 //! library does is refused here, whatever format is to be written.
 
-pub(crate) mod config;
 mod folder;
 mod named_tokens;
 pub(crate) mod tensors;
@@ -10,9 +9,9 @@ pub(crate) mod tokenizer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+use architecture::Conversion;
 use serde::Deserialize;
 
-use self::config::Config;
 use self::folder::Folder;
 use self::tensors::Tensors;
 use self::tokenizer::Tokenizer;
@@ -38,7 +37,7 @@ const ADAPTER: &str = "adapter_config.json";
 const INDEX: &str = "model.safetensors.index.json";
 
 pub(crate) struct Checkpoint {
-    pub(crate) config: Config,
+    pub(crate) conversion: Conversion,
     pub(crate) tokenizer: Tokenizer,
     /// The names of the files of weights, which need not be there yet.
     pub(crate) shards: Vec<String>,
@@ -92,13 +91,14 @@ impl Checkpoint {
     pub(crate) fn read(path: &Path, has_single_file: bool) -> Result<Self, Error> {
         refuse_adapter(path)?;
         let folder = Folder(path);
-        let config = Config::read(folder.required("config.json")?)?;
-        let tokenizer = Tokenizer::read(&folder, &config)?;
+        let config = folder.required("config.json")?;
+        let conversion = Conversion::of(&config).map_err(Error::in_file("config.json"))?;
+        let tokenizer = Tokenizer::read(&folder, &conversion)?;
         let shards = if has_single_file { vec![WEIGHTS.into()] } else { indexed_shards(&folder)? };
-        Ok(Self { config, tokenizer, shards, folder: path.into() })
+        Ok(Self { conversion, tokenizer, shards, folder: path.into() })
     }
 
     pub(crate) fn tensors(&self) -> Result<Tensors, Error> {
-        Tensors::open(&self.folder, &self.shards)
+        Tensors::open(&self.folder, &self.shards, &self.conversion)
     }
 }

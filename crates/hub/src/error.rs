@@ -83,9 +83,9 @@ pub enum Error {
     /// The backend would not compute what `transformers` does.
     #[error("{0} is not supported; docs/real-models.md lists what is")]
     Unsupported(String),
-    /// The backend cannot read a GGUF file.
+    /// A GGUF file cannot be read.
     #[error(transparent)]
-    Backend(cpu::Error),
+    Gguf(gguf::Error),
     /// The folder was written to during its conversion.
     #[error("its files changed while they were being converted; try again")]
     Changed,
@@ -100,6 +100,15 @@ pub enum Error {
 impl Error {
     pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
         move |error| Self::Io(path.into(), error)
+    }
+
+    /// Says which file has a fault in its description of a model.
+    pub(crate) fn in_file(file: &str) -> impl Fn(gguf::Error) -> Self {
+        move |error| match error {
+            gguf::Error::Damaged(fault) => Self::damaged(file, fault),
+            gguf::Error::Unsupported(what) => Self::Unsupported(what),
+            other => Self::Gguf(other),
+        }
     }
 
     pub(crate) fn damaged(file: &str, fault: impl ToString) -> Self {

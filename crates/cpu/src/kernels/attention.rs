@@ -22,8 +22,8 @@ thread_local! {
 }
 
 /// How a layer's keys and values are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Precision {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum Precision {
     /// As floats of 16 bits.
     Half,
     /// As bytes, with a scale for each key and for each value.

@@ -4,6 +4,7 @@ use std::f32::consts::{FRAC_2_SQRT_PI, LN_2, LOG2_E, SQRT_2};
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
+use serde::Serialize;
 
 use super::{Floats, InstructionSet, Quants};
 
@@ -11,8 +12,9 @@ use super::{Floats, InstructionSet, Quants};
 pub(super) const EXP_LIMIT: f32 = 60.0;
 
 /// What a feed-forward layer applies to its gate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Activation {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Activation {
+    /// The input times its logistic function.
     Silu,
     /// In its usual approximation by `tanh`.
     Gelu,

@@ -40,11 +40,13 @@ impl<'a> Pages<'a> {
         heads: Range<usize>,
         checks: Option<InstructionSet>,
     ) -> Self {
-        let Layer { first_line, page_lines: [key_lines, value_lines], .. } = layout.layers[layer];
-        let (keys, values) = lines[first_line..].split_at(layout.kv_heads * key_lines);
+        let Layer {
+            kv_heads, first_line, first_page, page_lines: [key_lines, value_lines], ..
+        } = layout.layers[layer];
+        let (keys, values) = lines[first_line..].split_at(kv_heads * key_lines);
         let part = |lines: &'a [Line], size| &lines[heads.start * size..heads.end * size];
         let lines = [part(keys, key_lines), part(values, value_lines)];
-        Self { lines, checksums: &checksums[layer * layout.kv_heads..][heads], checks }
+        Self { lines, checksums: &checksums[first_page..][heads], checks }
     }
 
     /// Stops this node if one of the pages has gone bad.
@@ -74,17 +76,15 @@ impl<'a> PagesMut<'a> {
         layers: Range<usize>,
         checks: Option<InstructionSet>,
     ) -> impl Iterator<Item = Self> {
-        let mut rest = &mut lines[layout.layers[layers.start].first_line..];
-        let checksums = checksums[layers.start * layout.kv_heads..layers.end * layout.kv_heads]
-            .chunks_mut(layout.kv_heads);
-        layout.layers[layers].iter().zip(checksums).map(
-            move |(&Layer { page_lines, .. }, checksums)| {
-                let lines = page_lines.map(|size| {
-                    rest.split_off_mut(..layout.kv_heads * size).expect("a block has every layer")
-                });
-                Self { lines, checksums, page_lines, checks }
-            },
-        )
+        let Layer { first_line, first_page, .. } = layout.layers[layers.start];
+        let (mut rest, mut checksums) = (&mut lines[first_line..], &mut checksums[first_page..]);
+        layout.layers[layers].iter().map(move |&Layer { kv_heads, page_lines, .. }| {
+            let checksums = checksums.split_off_mut(..kv_heads).expect("a block has every layer");
+            let lines = page_lines.map(|size| {
+                rest.split_off_mut(..kv_heads * size).expect("a block has every layer")
+            });
+            Self { lines, checksums, page_lines, checks }
+        })
     }
 
     /// Takes out the pages of its first few heads.

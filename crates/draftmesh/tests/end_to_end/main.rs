@@ -2,7 +2,6 @@
 //! a minute to compile and link.
 
 // The backend's tests, whose random models are borrowed here, know it by its full name.
-extern crate cpu as draftmesh_cpu;
 
 mod bench;
 mod bootstrap;

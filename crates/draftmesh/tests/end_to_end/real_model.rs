@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cpu::{CpuDraft, CpuTarget, Hardware};
 use futures::future::join_all;
 use lab::client::{Client, Exchange};
 use lab::cluster::{Cluster, Role, Settings};
@@ -18,6 +17,7 @@ use link::{Tcp, ToAnchors};
 use model::{DraftModel, DraftToken, Message, Model, Sampler, Token};
 use peer::{Availability, Dialer};
 use protocol::drafting::{Hello, VERSION};
+use runtime::{CpuDraft, CpuTarget, Hardware};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::task::AbortHandle;

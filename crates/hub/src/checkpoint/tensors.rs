@@ -6,6 +6,7 @@ use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use architecture::Conversion;
 use half::{bf16, f16};
 use safetensors::tensor::{Dtype, Metadata};
 
@@ -26,13 +27,17 @@ pub(crate) struct Tensor {
 }
 
 impl Tensors {
-    pub(super) fn open(folder: &Path, shards: &[String]) -> Result<Self, Error> {
+    pub(super) fn open(
+        folder: &Path,
+        shards: &[String],
+        conversion: &Conversion,
+    ) -> Result<Self, Error> {
         let mut tensors = BTreeMap::new();
         for shard in shards {
             let path = folder.join(shard);
             let (header, start) = read_header(&path, shard)?;
             for (full_name, info) in header.tensors() {
-                let Some(name) = short_name(&full_name) else { continue };
+                let Some(name) = conversion.short_name(&full_name) else { continue };
                 let (shape, offset) = (info.shape.clone(), start + info.data_offsets.0 as u64);
                 let tensor = Tensor {
                     name: name.into(),
@@ -139,13 +144,4 @@ fn read_header(path: &Path, name: &str) -> Result<(Metadata, u64), Error> {
         return Err(Error::damaged(name, format!("it has {found} bytes of {expected}")));
     }
     Ok((header, 8 + length))
-}
-
-/// `None` for a tensor that text does not need: one that sees images, or a table of RoPE's frequencies.
-fn short_name(mut name: &str) -> Option<&str> {
-    while let Some(rest) = name.strip_prefix("model.").or(name.strip_prefix("language_model.")) {
-        name = rest;
-    }
-    let sees = name.starts_with("vision_tower.") || name.starts_with("multi_modal_projector.");
-    (!sees && !name.ends_with("rotary_emb.inv_freq")).then_some(name)
 }

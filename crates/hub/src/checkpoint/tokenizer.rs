@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use architecture::Conversion;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::config::Config;
 use super::folder::Folder;
 use super::named_tokens;
 use crate::Error;
@@ -100,7 +100,7 @@ struct AddedToken {
 }
 
 impl Tokenizer {
-    pub(super) fn read(folder: &Folder, config: &Config) -> Result<Self, Error> {
+    pub(super) fn read(folder: &Folder, config: &Conversion) -> Result<Self, Error> {
         let mut file: Value = folder.required(FILE)?;
         let optional = |name| Ok::<Value, Error>(folder.json(name)?.unwrap_or_default());
         let (settings, names) =

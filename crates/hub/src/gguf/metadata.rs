@@ -5,55 +5,18 @@ use gguf_rs_lib::Result;
 use gguf_rs_lib::format::{GGUFValueType, Metadata, MetadataArray, MetadataValue};
 
 use crate::checkpoint::Checkpoint;
-use crate::checkpoint::config::{Config, Family, Scaling};
 use crate::checkpoint::tokenizer::{Kind, Scheme, SpacePrefix, Token, Tokenizer};
 
 pub(super) fn describe(checkpoint: &Checkpoint) -> Result<Metadata> {
-    let mut metadata = Metadata::new();
+    let mut metadata = checkpoint.conversion.metadata.clone();
     ask_for_int8_cache(&mut metadata);
-    add_sizes(&mut metadata, &checkpoint.config);
     add_tokenizer(&mut metadata, &checkpoint.tokenizer)?;
     Ok(metadata)
 }
 
 pub(super) fn ask_for_int8_cache(metadata: &mut Metadata) {
-    let (key, int8) = cpu::INT8_ARITHMETIC;
+    let (key, int8) = architecture::INT8_ARITHMETIC;
     metadata.insert(key.into(), text(int8));
-}
-
-fn add_sizes(metadata: &mut Metadata, config: &Config) {
-    let family = match config.family {
-        Family::Llama | Family::Mixtral => "llama",
-        Family::Qwen2 => "qwen2",
-        Family::Qwen3 => "qwen3",
-        Family::Qwen3Moe => "qwen3moe",
-        Family::Gemma3 => "gemma3",
-    };
-    metadata.insert("general.architecture".into(), text(family));
-    let mut set = |key: &str, value| metadata.insert(format!("{family}.{key}"), value);
-    set("block_count", count(config.layers));
-    set("context_length", count(config.context_tokens));
-    set("embedding_length", count(config.width));
-    set("feed_forward_length", count(config.feed_forward_width));
-    set("attention.head_count", count(config.heads));
-    set("attention.head_count_kv", count(config.kv_heads));
-    set("attention.key_length", count(config.head_width));
-    set("attention.value_length", count(config.head_width));
-    set("attention.layer_norm_rms_epsilon", float(config.norm_epsilon));
-    set("rope.freq_base", float(config.rope.base));
-    if let Scaling::Linear(factor) = config.rope.scaling {
-        set("rope.scaling.type", text("linear"));
-        set("rope.scaling.factor", float(factor));
-    }
-    if let Some((window, base)) = config.sliding {
-        set("attention.sliding_window", count(window));
-        set("rope.freq_base_swa", float(base));
-    }
-    if let Some((experts, active)) = config.experts {
-        set("expert_count", count(experts));
-        set("expert_used_count", count(active));
-        set("expert_feed_forward_length", count(config.feed_forward_width));
-    }
 }
 
 fn add_tokenizer(metadata: &mut Metadata, tokenizer: &Tokenizer) -> Result<()> {

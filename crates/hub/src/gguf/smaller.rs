@@ -2,10 +2,12 @@
 
 use std::path::Path;
 
-use cpu::{ModelFile, StoredTensor};
+use architecture::{EMBEDDING, OUTPUT, is_quantized};
+use cpu::{StoredTensor, WeightFormat};
+use gguf::Gguf;
 
+use super::metadata;
 use super::writer::Writer;
-use super::{Precision, is_rounded, metadata};
 use crate::{Error, files};
 
 /// This is raised whenever the same model would get a copy with other bytes.
@@ -22,17 +24,17 @@ pub fn smaller_copy(target: &Path, out: &Path) -> Result<bool, Error> {
     if out.exists() {
         return Ok(true);
     }
-    let model = ModelFile::open(target).map_err(Error::Backend)?;
-    let bytes: usize = model.tensors().map(|tensor| tensor.bytes()).sum();
-    if 8 * bytes < LEAST_BITS * model.tensors().map(|tensor| weights(&tensor)).sum::<usize>() {
+    let model = Gguf::open(target).map_err(Error::Gguf)?;
+    let weights: usize = StoredTensor::all(&model).map(|tensor| weights(&tensor)).sum();
+    if 8 * model.tensor_bytes() < LEAST_BITS * weights {
         return Ok(false);
     }
     files::make_once(out, |part| write(&model, part))?;
     Ok(true)
 }
 
-fn write(model: &ModelFile, path: &Path) -> Result<(), Error> {
-    let mut keys = model.metadata().clone();
+fn write(model: &Gguf, path: &Path) -> Result<(), Error> {
+    let mut keys = model.metadata.clone();
     for key in
         ["split.no", "split.count", "split.tensors.count", "general.file_type", "general.alignment"]
     {
@@ -40,16 +42,17 @@ fn write(model: &ModelFile, path: &Path) -> Result<(), Error> {
     }
     // A terminal's KV cache then takes half the memory.
     metadata::ask_for_int8_cache(&mut keys);
-    let is_tied = model.tensors().all(|tensor| tensor.name != "output.weight");
-    let entries =
-        Vec::from_iter(model.tensors().map(|it| precision(&it, is_tied).entry(it.name, &it.shape)));
+    let is_tied = !model.has_tensor(OUTPUT);
+    let entries = Vec::from_iter(
+        StoredTensor::all(model).map(|it| format(&it, is_tied).entry(it.name, &it.shape)),
+    );
     let mut writer = Writer::create(path, "making a smaller copy of the model", &keys, &entries)?;
-    for tensor in model.tensors() {
-        let precision = precision(&tensor, is_tied);
+    for tensor in StoredTensor::all(model) {
+        let format = format(&tensor, is_tied);
         for first in (0..tensor.rows()).step_by(ROWS_AT_ONCE) {
             let rows = first..tensor.rows().min(first + ROWS_AT_ONCE);
-            let values = tensor.read(rows).map_err(Error::Backend)?;
-            writer.put(&precision.encode(&values, &tensor.shape))?;
+            let values = tensor.read(rows).map_err(Error::Gguf)?;
+            writer.put(&format.encode(&values, &tensor.shape))?;
         }
         writer.align()?;
     }
@@ -61,14 +64,14 @@ fn weights(tensor: &StoredTensor) -> usize {
 }
 
 /// If the model `is_tied`, its embedding is its output matrix too.
-fn precision(tensor: &StoredTensor, is_tied: bool) -> Precision {
-    if !is_rounded(tensor.name, &tensor.shape) || !tensor.shape[0].is_multiple_of(32) {
-        return Precision::Floats;
+fn format(tensor: &StoredTensor, is_tied: bool) -> WeightFormat {
+    if !is_quantized(tensor.name, &tensor.shape) || !tensor.shape[0].is_multiple_of(32) {
+        return WeightFormat::Floats;
     }
     // These small matrices gain the most agreement with the target for each byte that they are given.
     match tensor.name.rsplit('.').nth(1) {
-        Some("output" | "attn_v") => Precision::EightBits,
-        Some("token_embd") if is_tied => Precision::EightBits,
-        _ => Precision::FiveBits,
+        Some("output" | "attn_v") => WeightFormat::EightBits,
+        _ if is_tied && tensor.name == EMBEDDING => WeightFormat::EightBits,
+        _ => WeightFormat::FiveBits,
     }
 }

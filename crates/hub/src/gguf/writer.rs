@@ -4,24 +4,15 @@ use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
-use gguf_rs_lib::format::{GGUFTensorType, Metadata};
+use gguf::{ALIGNMENT, Entry};
+use gguf_rs_lib::format::Metadata;
 
 use crate::Error;
 use crate::progress::Progress;
 
-/// GGUF's default, which holds unless the key `general.alignment` gives another.
-const ALIGNMENT: usize = 32;
 /// The file is synced this often. A ledger may share the disk, and its own syncs would otherwise wait
 /// for gigabytes.
 const SYNC_BYTES: usize = 8 << 20;
-
-/// What a file's header says of one tensor.
-pub(super) struct Entry<'a> {
-    pub(super) name: &'a str,
-    pub(super) shape: Vec<usize>,
-    pub(super) kind: GGUFTensorType,
-    pub(super) bytes: usize,
-}
 
 pub(super) struct Writer<'a> {
     path: &'a Path,
@@ -38,19 +29,8 @@ impl<'a> Writer<'a> {
         metadata: &Metadata,
         entries: &[Entry],
     ) -> Result<Self, Error> {
-        let long = |number: usize| (number as u64).to_le_bytes();
-        let mut header =
-            [&b"GGUF"[..], &3u32.to_le_bytes(), &long(entries.len()), &long(metadata.len())]
-                .concat();
-        metadata.write_to(&mut header).map_err(super::too_large)?;
-        let mut offset = 0;
-        for Entry { name, shape, kind, bytes } in entries {
-            header.extend(long(name.len()).into_iter().chain(name.bytes()));
-            header.extend((shape.len() as u32).to_le_bytes());
-            header.extend(shape.iter().copied().flat_map(long));
-            header.extend((*kind as u32).to_le_bytes().into_iter().chain(long(offset)));
-            offset += bytes.next_multiple_of(ALIGNMENT);
-        }
+        let header = gguf::header(metadata, entries).map_err(super::too_large)?;
+        let offset: usize = entries.iter().map(|it| it.bytes.next_multiple_of(ALIGNMENT)).sum();
         let progress = Progress::start(task.into(), (header.len() + offset) as u64);
         let file = File::create(path).map_err(Error::at(path))?;
         let mut this = Self { path, file, written: 0, progress };

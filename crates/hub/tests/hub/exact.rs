@@ -29,7 +29,9 @@ pub(crate) fn write_exact_copy(converted: &Path, checkpoint: &Files, copy: &Path
     let bytes = fs::read(converted).unwrap();
     let reader = GGUFFileReader::new(Cursor::new(&bytes)).unwrap();
     let mut builder = GGUFBuilder::new();
-    for (key, value) in reader.metadata().iter().filter(|it| it.0 != cpu::INT8_ARITHMETIC.0) {
+    for (key, value) in
+        reader.metadata().iter().filter(|it| it.0 != architecture::INT8_ARITHMETIC.0)
+    {
         builder = builder.add_metadata(key, value.clone());
     }
     for info in reader.tensor_infos() {

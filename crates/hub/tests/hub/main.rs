@@ -15,9 +15,9 @@ use std::num::NonZero;
 use std::path::Path;
 use std::time::Duration;
 
-use cpu::{CpuTarget, Hardware};
 use draftmesh_hub::Settings;
 use model::{Logits, Model, Segment, Token, block_table};
+use runtime::{CpuTarget, Hardware};
 
 /// Settings with a cache of their own in `folder`, and no hub.
 fn offline(folder: &Path) -> Settings {

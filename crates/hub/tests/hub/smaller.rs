@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use cpu::StoredTensor;
 use draftmesh_hub::smaller_copy;
 use model::Token;
 use safetensors::tensor::Dtype;
@@ -30,8 +31,8 @@ fn a_copy_has_nearly_the_weights_and_logits_of_a_conversion_or_of_a_standard_fil
         for target in [rotated, standard] {
             let copy = target.with_extension("copy");
             assert!(smaller_copy(&target, &copy).unwrap());
-            let [before, after] = [&target, &copy].map(|path| cpu::ModelFile::open(path).unwrap());
-            for (before, after) in before.tensors().zip(after.tensors()) {
+            let [before, after] = [&target, &copy].map(|path| gguf::Gguf::open(path).unwrap());
+            for (before, after) in StoredTensor::all(&before).zip(StoredTensor::all(&after)) {
                 let [old, new] = [&before, &after].map(|it| it.read(0..it.rows()).unwrap());
                 let error = relative_error(new, &old);
                 assert!(error < 0.08, "{}: {error}", before.name);

@@ -1,7 +1,7 @@
 //! A conversion's tokens mean what its checkpoint says, and nothing is inferred from their spelling.
 
-use cpu::CpuTarget;
 use model::{Chat, Message, Model, PromptForm, Role, Token};
+use runtime::CpuTarget;
 use serde_json::{Value, json};
 
 use crate::checkpoints::{Files, llama, save, with};

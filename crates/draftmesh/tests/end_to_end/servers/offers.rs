@@ -1,6 +1,6 @@
 //! What servers offer to terminals.
 
-#[path = "../../../../cpu/tests/backend/files.rs"]
+#[path = "../../../../runtime/tests/backend/files.rs"]
 #[expect(dead_code, reason = "the backend's own tests use the rest")]
 pub(crate) mod random_models;
 

@@ -1,0 +1,79 @@
+//! The families of models that can be run, and what each must say of itself.
+
+mod gemma3;
+mod llama;
+mod qwen2;
+mod qwen3;
+mod qwen3_moe;
+
+use gguf::Error;
+use serde_json::{Value, json};
+
+use crate::Architecture;
+use crate::config::Config;
+use crate::keys::Keys;
+use crate::layers::Layer;
+use crate::tensors::{OUTPUT_NORM, Source};
+
+const FAMILIES: &[&dyn Family] = &[
+    // One on each line, in the order in which messages list them.
+    &llama::Llama,
+    &qwen2::Qwen2,
+    &qwen3::Qwen3,
+    &qwen3_moe::Qwen3Moe,
+    &gemma3::Gemma3,
+];
+
+/// The models that share one value of GGUF's `general.architecture`.
+///
+/// Some settings are refused for every family, after it has read its own. A family that implements
+/// one takes it out first, with [`Config::take`] or [`Keys::take`].
+pub(crate) trait Family: Sync {
+    /// GGUF's name for it, with which its keys begin.
+    fn name(&self) -> &'static str;
+
+    /// The layers of the model that has these GGUF keys.
+    fn describe(&self, keys: &mut Keys) -> Result<Architecture, Error>;
+
+    /// Its values of `model_type` in `config.json`.
+    fn model_types(&self) -> &'static [&'static str];
+
+    /// The values that `transformers` gives to the keys that `config.json` leaves out.
+    fn defaults(&self, _model_type: &str) -> Value {
+        json!({})
+    }
+
+    /// Writes GGUF's keys for a checkpoint. Those for its width, depth and context are already there.
+    fn convert(&self, config: &mut Config, keys: &mut Keys) -> Result<(), Error>;
+
+    /// The tensors of one of a checkpoint's layers, in the order in which they are written.
+    fn tensors(&self, layer: &Layer) -> Vec<Source>;
+
+    /// The norm that follows a checkpoint's last layer.
+    fn output_norm(&self) -> Source {
+        Source::new(OUTPUT_NORM, "norm.weight")
+    }
+
+    /// How the names of the tensors that text does not need begin, such as those that see images.
+    fn unused_prefixes(&self) -> &'static [&'static str] {
+        &["vision_tower.", "multi_modal_projector."]
+    }
+}
+
+/// What GGUF calls the architectures that can be run.
+pub fn names() -> impl Iterator<Item = &'static str> {
+    FAMILIES.iter().map(|family| family.name())
+}
+
+pub(crate) fn named(name: &str) -> Result<&'static dyn Family, Error> {
+    find(name, |family| family.name() == name)
+}
+
+pub(crate) fn of_model_type(kind: &str) -> Result<&'static dyn Family, Error> {
+    find(kind, |family| family.model_types().contains(&kind))
+}
+
+fn find(name: &str, is_it: impl Fn(&dyn Family) -> bool) -> Result<&'static dyn Family, Error> {
+    let found = FAMILIES.iter().copied().find(|&family| is_it(family));
+    found.ok_or_else(|| Error::Unsupported(format!("the architecture {name}")))
+}

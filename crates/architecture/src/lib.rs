@@ -1,0 +1,145 @@
+//! What each family of models computes, as data. Nothing here holds a weight or runs a pass.
+//!
+//! A family is one file in `families/`. It turns a GGUF file's keys into an [`Architecture`], which is a
+//! list of layers. For a checkpoint of `transformers`, it first turns `config.json` into those same keys,
+//! so a model is checked by the same rules before its [`Conversion`] and when it is loaded.
+
+mod config;
+mod conversion;
+mod families;
+mod keys;
+mod layers;
+mod rope;
+mod tensors;
+
+use gguf::{Error, Gguf};
+use gguf_rs_lib::format::MetadataValue;
+
+pub use conversion::{Conversion, Origin, Weight};
+pub use families::names;
+use keys::Keys;
+pub use layers::{Activation, Attention, Dense, Experts, FeedForward, Layer, Mixer};
+pub use rope::{Pairing, Rope};
+pub use tensors::{Change, EMBEDDING, OUTPUT, OUTPUT_NORM, is_quantized, name_in_layer};
+
+/// The metadata key and value with which a file asks for a KV cache of 8 bits.
+pub const INT8_ARITHMETIC: (&str, &str) = ("draftmesh.arithmetic", "int8");
+
+/// The weights must be at least this many times the size of one token's KV cache entry. Those of
+/// published models are 3,000 times or more.
+const WEIGHTS_PER_KV_ENTRY: usize = 512;
+/// The shortest row of a matrix that is accepted. Each row makes one float for each token of a
+/// pass, so this keeps a token's activations and logits under a twentieth of the size of the
+/// weights.
+const LEAST_WIDTH: usize = 256;
+/// The most layers, and in a checkpoint the most experts in a layer.
+const MOST_REPEATS: usize = 1024;
+
+/// A model's sizes and layers.
+pub struct Architecture {
+    /// The width of the residual stream.
+    pub width: usize,
+    /// The longest text that it was trained on.
+    pub context_tokens: usize,
+    /// What every RMSNorm adds to its mean square.
+    pub norm_epsilon: f32,
+    /// Multiplies a token's embedding.
+    pub embedding_scale: f32,
+    /// Each distinct RoPE. That of the layers which see the whole text is first.
+    pub ropes: Vec<Rope>,
+    /// In the order in which they run.
+    pub layers: Vec<Layer>,
+}
+
+/// How a pass rounds its intermediate results. This decides the logits, so the file chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arithmetic {
+    /// That of a standard GGUF file, whose keys and values are in half precision.
+    Gguf,
+    /// That of a file which draftmesh has converted, whose keys and values have 8 bits.
+    Int8,
+}
+
+impl Arithmetic {
+    /// The one that a file asks for.
+    pub fn read(file: &Gguf) -> Result<Self, Error> {
+        let (key, int8) = INT8_ARITHMETIC;
+        match file.get(key, Some) {
+            None => Ok(Self::Gguf),
+            Some(value) if value.as_str() == Some(int8) => Ok(Self::Int8),
+            Some(_) => Err(Error::Unsupported(format!("this value of {key}"))),
+        }
+    }
+}
+
+impl Architecture {
+    /// Describes the model in a file, or refuses one that cannot be run exactly.
+    pub fn read(file: &mut Gguf) -> Result<Self, Error> {
+        let family = families::named(file.require(gguf::ARCHITECTURE, MetadataValue::as_str)?)?;
+        let mut this = Self::describe(family, Keys::of(family.name(), &file.metadata))?;
+        this.check_memory(file.tensor_bytes())?;
+        this.ropes[0].read_divisors(file)?;
+        Ok(this)
+    }
+
+    fn describe(family: &dyn families::Family, mut keys: Keys) -> Result<Self, Error> {
+        let this = family.describe(&mut keys)?;
+        keys.refuse_features()?;
+        check_width(this.width)?;
+        this.layers.iter().try_for_each(Layer::check)?;
+        if this.width < LEAST_WIDTH {
+            let what = format!("an embedding_length or hidden_size under {LEAST_WIDTH}");
+            return Err(Error::Unsupported(what));
+        }
+        Ok(this)
+    }
+
+    /// The model that most families start from. Its layers are all alike: attention to the whole
+    /// text, and then a feed-forward network with this activation.
+    fn usual(keys: &Keys, pairing: Pairing, activation: Activation) -> Result<Self, Error> {
+        let (layers, attention) = (keys.size("block_count")?, Attention::read(keys)?);
+        refuse([(layers > MOST_REPEATS, "so large a number of layers")])?;
+        let feed_forward = FeedForward::read(keys, activation)?;
+        Ok(Self {
+            width: keys.size("embedding_length")?,
+            context_tokens: keys.size("context_length")?,
+            norm_epsilon: keys.float("attention.layer_norm_rms_epsilon").unwrap_or(1e-5) as f32,
+            embedding_scale: 1.0,
+            ropes: vec![Rope::read(keys, pairing, attention.head_width)?],
+            layers: vec![Layer { mixer: Mixer::Attention(attention), feed_forward }; layers],
+        })
+    }
+
+    /// Refuses a file whose metadata asks for memory out of proportion to the file's own size.
+    /// Nothing may be allocated by a size from the metadata before this check, or before a tensor's
+    /// shape confirms that size.
+    fn check_memory(&self, tensor_bytes: usize) -> Result<(), Error> {
+        let of_layers = self.layers.iter().map(|layer| layer.mixer.bytes_per_token());
+        let kv_bytes = of_layers.fold(0, usize::saturating_add);
+        if kv_bytes > tensor_bytes / WEIGHTS_PER_KV_ENTRY {
+            return Err(Error::Damaged(format!(
+                "block_count, head_count_kv and key_length ask for {kv_bytes} bytes of KV cache \
+                 a token, which is too much for {tensor_bytes} bytes of weights"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a value of `general.architecture` that no family has.
+pub fn check_name(name: &str) -> Result<(), Error> {
+    families::named(name).map(drop)
+}
+
+/// Weights are quantized, and activations rounded, in groups of 32.
+fn check_width(width: usize) -> Result<(), Error> {
+    refuse([(width == 0 || !width.is_multiple_of(32), "a width that 32 does not divide")])
+}
+
+/// Refuses the first of these features that a model needs.
+fn refuse<const N: usize>(features: [(bool, &str); N]) -> Result<(), Error> {
+    match features.into_iter().find(|&(is_needed, _)| is_needed) {
+        Some((_, feature)) => Err(Error::Unsupported(feature.into())),
+        None => Ok(()),
+    }
+}

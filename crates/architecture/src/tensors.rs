@@ -1,0 +1,55 @@
+//! What a GGUF file calls its tensors, and how each differs from the checkpoint's.
+
+/// The table of the tokens' embeddings.
+pub const EMBEDDING: &str = "token_embd.weight";
+/// The norm that follows the last layer.
+pub const OUTPUT_NORM: &str = "output_norm.weight";
+/// The matrix that makes the logits. A file that has none uses its [`EMBEDDING`].
+pub const OUTPUT: &str = "output.weight";
+
+/// Turns a checkpoint's values into GGUF's. It is given one attention head's rows or a whole vector,
+/// and the number of columns.
+pub type Change = fn(Vec<f32>, usize) -> Vec<f32>;
+
+/// Which of a checkpoint's tensors makes one of GGUF's. Both are named without their layer's prefix.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    pub(crate) part: &'static str,
+    /// If each expert has a tensor of its own, `*` stands for the expert's number.
+    pub(crate) from: &'static str,
+    pub(crate) change: Change,
+}
+
+impl Source {
+    pub(crate) const fn new(part: &'static str, from: &'static str) -> Self {
+        Self { part, from, change: |values, _| values }
+    }
+
+    pub(crate) const fn with(self, change: Change) -> Self {
+        Self { change, ..self }
+    }
+}
+
+/// The full name of a part of a layer.
+pub fn name_in_layer(layer: usize, part: &str) -> String {
+    format!("blk.{layer}.{part}")
+}
+
+/// Whether a conversion rounds this tensor. Vectors stay in floats, and so do routers, since rounding
+/// would change which experts are chosen.
+pub fn is_quantized(name: &str, shape: &[usize]) -> bool {
+    shape.len() > 1 && !name.ends_with("ffn_gate_inp.weight")
+}
+
+/// For a norm whose weights are saved less one.
+pub(crate) fn add_one(values: Vec<f32>, _: usize) -> Vec<f32> {
+    values.into_iter().map(|value| value + 1.0).collect()
+}
+
+/// For the queries and keys of a family whose RoPE pairs neighbours in GGUF. In `transformers` it pairs
+/// the two halves of a head.
+pub(crate) fn interleave_halves(values: Vec<f32>, columns: usize) -> Vec<f32> {
+    let (first, second) = values.split_at(values.len() / 2);
+    let pairs = first.chunks(columns).zip(second.chunks(columns));
+    Vec::from_iter(pairs.flat_map(|(first, second)| [first, second])).concat()
+}

@@ -1,0 +1,191 @@
+//! The fused operations of which a pass is made, each shared among the threads. Attention and the
+//! mixture of experts have files of their own.
+
+pub(crate) mod attention;
+pub(crate) mod experts;
+pub(crate) mod grid;
+pub(crate) mod inputs;
+mod sample;
+
+use bumpalo::collections::Vec as BumpVec;
+
+use self::grid::{Grid, MANY_CELLS};
+use self::inputs::Inputs;
+use crate::kernels::rotated_product::{multiply_five_bits, multiply_rotated};
+use crate::kernels::rotation::BLOCK_GROUPS;
+use crate::kernels::{Floats, GROUP, checksum, elementwise, matmul};
+use crate::matrix::format::Strip;
+use crate::matrix::{Encoding, Matrix};
+use crate::{Activation, Backend, job_memory};
+
+/// An RMSNorm of a whole row.
+pub struct Norm {
+    /// Each multiplies one value of the normalized row.
+    pub weights: Vec<Floats>,
+    /// What is added to the mean square.
+    pub epsilon: f32,
+}
+
+/// A product that is added to the residual stream.
+pub struct Projection {
+    /// Each takes some of the columns, and their outputs are added up.
+    pub slices: Vec<Matrix>,
+    /// Some families normalize the product first.
+    pub norm: Option<Norm>,
+}
+
+impl Norm {
+    /// Changes if it goes bad in memory.
+    pub fn checksum(&self, backend: &Backend) -> u64 {
+        backend.checksum(&self.weights) ^ u64::from(self.epsilon.to_bits())
+    }
+}
+
+fn rms_factor(sum_of_squares: f32, count: usize, epsilon: f32) -> f32 {
+    1.0 / (sum_of_squares / count as f32 + epsilon).sqrt()
+}
+
+impl Backend {
+    /// Calls `update` with each token's index and its row of the residual stream. Then `output` gets
+    /// that row's RMSNorm, rounded for a product. All this is one step, so a row stays on one core.
+    pub fn update_and_normalize(
+        &self,
+        residual: &mut [Floats],
+        norm: &Norm,
+        output: &mut Inputs,
+        update: &(dyn Fn(usize, &mut [Floats]) + Sync),
+    ) {
+        let (groups, is_large) = (norm.weights.len(), residual.len() >= MANY_CELLS);
+        let tokens = residual.len() / groups;
+        let each = tokens.div_ceil(self.threads.count());
+        let runs = output.token_runs(self, groups, tokens, each);
+        let mut jobs = Vec::from_iter(residual.chunks_mut(each * groups).zip(runs));
+        self.threads.for_each_chunk_if(is_large, &mut jobs, 1, |job, jobs| {
+            let (rows, run) = &mut jobs[0];
+            job_memory::lend(|memory| {
+                let normalized = memory.alloc_slice_fill_default(groups);
+                for (index, row) in rows.chunks_mut(groups).enumerate() {
+                    update(job * each + index, row);
+                    normalized.copy_from_slice(row);
+                    self.normalize(normalized, norm);
+                    run.round(self.instructions, index, normalized);
+                }
+            });
+        });
+    }
+
+    /// Replaces one token's values by their RMSNorm.
+    fn normalize(&self, row: &mut [Floats], norm: &Norm) {
+        let squares = elementwise::sum_of_squares(self.instructions, row);
+        let factor = rms_factor(squares, row.len() * GROUP, norm.epsilon);
+        elementwise::scale(self.instructions, row, factor, &norm.weights);
+    }
+
+    /// Fills `row` with a token's row of an embedding `table`, times `scale`.
+    pub fn embed(&self, table: &Matrix, scale: f32, token: model::Token, row: &mut [Floats]) {
+        let index = token.0 as usize;
+        let strip = self.arena.strip(table, index / GROUP);
+        table.encoding.unpack_row(self.instructions, strip, index % GROUP, row);
+        let values = bytemuck::cast_slice_mut::<_, f32>(row);
+        values.iter_mut().for_each(|value| *value *= scale);
+        self.verify_strip(table, index / GROUP);
+    }
+
+    /// The products of `matrices` with `inputs`, one after another.
+    pub fn multiply(&self, matrices: &[Matrix], inputs: &Inputs, output: &mut Grid<Floats>) {
+        let cells = output.reshape(matrices.iter().map(|it| it.strips).sum(), inputs.tokens());
+        self.threads.for_each_chunk(cells, inputs.tokens(), |mut strip, cells| {
+            for matrix in matrices {
+                match strip.checked_sub(matrix.strips) {
+                    Some(later) => strip = later,
+                    None => return self.multiply_strip(matrix, strip, inputs, cells),
+                }
+            }
+        });
+    }
+
+    /// The first half of a gated feed-forward layer.
+    pub fn gate(
+        &self,
+        matrices: [&Matrix; 2],
+        activation: Activation,
+        inputs: &Inputs,
+        hidden: &mut Grid<Floats>,
+    ) {
+        let cells = hidden.reshape(matrices[0].strips, inputs.tokens());
+        self.threads.for_each_chunk(cells, inputs.tokens(), |strip, cells| {
+            self.gate_strip(matrices, activation, strip, inputs, cells);
+        });
+    }
+
+    fn gate_strip(
+        &self,
+        [gate, up]: [&Matrix; 2],
+        activation: Activation,
+        index: usize,
+        inputs: &Inputs,
+        cells: &mut [Floats],
+    ) {
+        job_memory::lend(|memory| {
+            let [gates, ups] = [(); 2].map(|()| memory.alloc_slice_fill_default(cells.len()));
+            self.multiply_strip(gate, index, inputs, gates);
+            self.multiply_strip(up, index, inputs, ups);
+            elementwise::gate(self.instructions, activation, gates, ups, cells);
+        });
+    }
+
+    /// Adds one token's part of a projection's `products` to its `row` of the residual stream.
+    pub fn add_projection(
+        &self,
+        projection: &Projection,
+        products: &Grid<Floats>,
+        token: usize,
+        row: &mut [Floats],
+    ) {
+        let (set, groups) = (self.instructions, row.len());
+        let slice = |index: usize| products.token(token).skip(index * groups).take(groups);
+        let slices = (0..projection.slices.len()).map(slice);
+        let Some(norm) = &projection.norm else {
+            return slices.for_each(|terms| elementwise::add(set, terms, row));
+        };
+        job_memory::lend(|memory| {
+            let mut sums = BumpVec::with_capacity_in(groups, memory);
+            sums.extend(slice(0));
+            slices.skip(1).for_each(|terms| elementwise::add(set, terms, &mut sums));
+            self.normalize(&mut sums, norm);
+            elementwise::add(set, &sums, row);
+        });
+    }
+
+    fn multiply_strip(&self, matrix: &Matrix, index: usize, inputs: &Inputs, cells: &mut [Floats]) {
+        let (set, lines) = (self.instructions, self.arena.strip(matrix, index));
+        let blocks = matrix.groups.start / BLOCK_GROUPS..matrix.groups.end.div_ceil(BLOCK_GROUPS);
+        match matrix.encoding {
+            Encoding::Gguf(format) => {
+                let inputs = inputs.groups.cells(matrix.groups.clone());
+                matmul::multiply(set, Strip { format, lines }, inputs, cells);
+                self.verify_strip(matrix, index);
+            }
+            Encoding::Rotated => {
+                let inputs = inputs.blocks.cells(blocks);
+                let found = multiply_rotated(set, lines, inputs, cells, self.verifies);
+                self.verify(|_| found == Some(matrix.checksums[index]));
+            }
+            Encoding::FiveBits => {
+                multiply_five_bits(set, lines, inputs.blocks.cells(blocks), cells);
+                self.verify_strip(matrix, index);
+            }
+        }
+    }
+
+    /// A checksum of values that are kept as floats.
+    pub fn checksum(&self, values: &[Floats]) -> u64 {
+        checksum(self.instructions, bytemuck::cast_slice(values))
+    }
+
+    /// Call this just after the strip was used. It is then in the processor's cache, and damage that
+    /// came at any time before its use is found.
+    fn verify_strip(&self, matrix: &Matrix, index: usize) {
+        self.verify(|set| self.arena.is_intact(set, matrix, index));
+    }
+}

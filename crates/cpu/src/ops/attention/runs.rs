@@ -1,0 +1,82 @@
+//! Cuts a micro-batch's attention into jobs, and decides which of them store keys and values.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use super::visibility::Visibility;
+use crate::kernels::even_ranges;
+use crate::kv_cache::{BLOCK_TOKENS, Block};
+use crate::{AttentionShape, Input};
+
+/// A sequence is cut into runs of about this many queries for each KV head. Long runs read and verify
+/// a prompt's cache less often, and short ones are easier to share evenly among the threads.
+const RUN_QUERIES: RangeInclusive<usize> = 24..=48;
+/// A job takes no further KV head once it has this many scores in a span, so that they stay in the
+/// L2 cache.
+const JOB_SCORES: usize = 32 << 10;
+/// A step has at least this many jobs for each thread if it can, so that the threads end together.
+pub(super) const JOBS_PER_THREAD: usize = 8;
+
+/// Consecutive tokens of one sequence.
+pub(super) struct Run {
+    pub(super) tokens: Range<usize>,
+    pub(super) visibility: Visibility,
+    /// The writes to blocks that it alone sees.
+    pub(super) writes: Vec<Write>,
+}
+
+/// The tokens that one block gets.
+pub(super) struct Write {
+    pub(super) block: Block,
+    pub(super) tokens: Vec<usize>,
+}
+
+/// Cuts a batch into runs, which have no visibility or writes yet, and into jobs.
+pub(super) fn divide(
+    batch: &[Input],
+    shape: &AttentionShape,
+    threads: usize,
+) -> (Vec<Run>, Vec<(usize, Range<usize>)>) {
+    let sharing = shape.heads_per_kv_head();
+    let for_each_thread = batch.len() * shape.kv_heads / threads;
+    let run_queries = (for_each_thread * sharing / JOBS_PER_THREAD)
+        .clamp(*RUN_QUERIES.start(), *RUN_QUERIES.end());
+    let longest_run = (run_queries / sharing).min(for_each_thread).max(1);
+    let (mut runs, mut jobs) = (Vec::<Run>::new(), Vec::new());
+    for sequence in batch.chunk_by(Input::shares_table) {
+        let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
+        for run in even_ranges(sequence.len(), longest_run) {
+            let tokens = first + run.start..first + run.end;
+            runs.push(Run { tokens, visibility: Visibility::default(), writes: Vec::new() });
+        }
+        let run = sequence.len().min(longest_run);
+        let context = sequence[sequence.len() - 1].position() + BLOCK_TOKENS;
+        let that_fit = JOB_SCORES / (run * sharing * context.min(shape.precision.span_tokens()));
+        let most = that_fit.min(for_each_thread / (run * JOBS_PER_THREAD)).max(1);
+        for heads in even_ranges(shape.kv_heads, most) {
+            jobs.extend((first_run..runs.len()).map(|run| (run, heads.clone())));
+        }
+    }
+    (runs, jobs)
+}
+
+/// Gives each run the writes to the blocks that it alone sees. Returns all the blocks that are seen, and
+/// the other writes.
+pub(super) fn assign_writes(batch: &[Input], runs: &mut [Run]) -> (Vec<Block>, Vec<Write>) {
+    let mut sole_readers = BTreeMap::new();
+    for (index, run) in runs.iter().enumerate() {
+        for &(block, _) in &run.visibility.blocks {
+            sole_readers.entry(block).or_insert(Some(index)).take_if(|reader| *reader != index);
+        }
+    }
+    let (mut writers, mut shared) = (BTreeMap::<Block, Vec<usize>>::new(), Vec::new());
+    for (token, input) in batch.iter().enumerate() {
+        writers.entry(input.slot().block).or_default().push(token);
+    }
+    // A token sees its own block, so a sole reader has all the tokens that are written there.
+    for (block, tokens) in writers {
+        let writes = sole_readers[&block].map_or(&mut shared, |run| &mut runs[run].writes);
+        writes.push(Write { block, tokens });
+    }
+    (sole_readers.into_keys().collect(), shared)
+}

@@ -1,0 +1,135 @@
+//! One layer's weights. Each kind of step has a file, which loads its weights, says what their checksum
+//! covers, and calls its operations.
+
+mod attention;
+mod dense;
+mod experts;
+mod loader;
+
+use cpu::{Activation, Backend, Matrix, Mixture, Norm, Projection};
+use gguf::Error;
+use protocol::integrity;
+
+pub(crate) use self::attention::{Attention, AttentionPlans};
+use self::dense::Dense;
+pub(crate) use self::loader::LayerLoader;
+use crate::transformer::Activations;
+
+pub(crate) struct Layer {
+    pub(crate) mixer_norm: Norm,
+    pub(crate) mixer: Mixer,
+    /// Brings the mixer's result back to the residual stream.
+    mixer_output: Projection,
+    pub(crate) feed_forward_norm: Norm,
+    feed_forward: FeedForward,
+}
+
+pub(crate) enum Mixer {
+    Attention(Attention),
+}
+
+enum FeedForward {
+    Dense(Dense),
+    Experts(Mixture),
+}
+
+impl Layer {
+    pub(crate) fn load(loader: &mut LayerLoader) -> Result<Self, Error> {
+        let described = *loader.layer();
+        let mixer_norm = loader.norm("attn_norm.weight")?;
+        let (mixer, output) = match described.mixer {
+            architecture::Mixer::Attention(it) => {
+                (Mixer::Attention(Attention::load(loader, it)?), "attn_output.weight")
+            }
+        };
+        Ok(Self {
+            mixer_norm,
+            mixer,
+            mixer_output: loader.projection(output, "post_attention_norm.weight")?,
+            feed_forward_norm: loader.norm("ffn_norm.weight")?,
+            feed_forward: match described.feed_forward {
+                architecture::FeedForward::Dense(it) => {
+                    FeedForward::Dense(Dense::load(loader, it)?)
+                }
+                architecture::FeedForward::Experts(it) => {
+                    FeedForward::Experts(experts::load(loader, it)?)
+                }
+            },
+        })
+    }
+
+    /// Runs what follows the mixer, whose rounded result is in the `inputs` of `activations`. It leaves
+    /// there the residual stream, normalized by the next layer's norm.
+    pub(crate) fn finish(&self, backend: &Backend, activations: &mut Activations, next: &Norm) {
+        activations.project(backend, &self.mixer_output, &self.feed_forward_norm);
+        match &self.feed_forward {
+            FeedForward::Dense(dense) => dense.run(backend, activations, next),
+            FeedForward::Experts(mixture) => {
+                experts::run(mixture, backend, activations, &self.feed_forward_norm, next);
+            }
+        }
+    }
+
+    pub(crate) fn attention(&self) -> Option<&Attention> {
+        match &self.mixer {
+            Mixer::Attention(attention) => Some(attention),
+        }
+    }
+
+    pub(crate) fn is_dense(&self) -> bool {
+        matches!(self.feed_forward, FeedForward::Dense(_))
+    }
+
+    pub(crate) fn activation(&self) -> Activation {
+        match &self.feed_forward {
+            FeedForward::Dense(dense) => dense.activation,
+            FeedForward::Experts(mixture) => mixture.activation,
+        }
+    }
+
+    pub(crate) fn matrices(&self) -> Vec<&Matrix> {
+        let mut matrices = match &self.mixer {
+            Mixer::Attention(attention) => Vec::from_iter(&attention.qkv),
+        };
+        matrices.extend(&self.mixer_output.slices);
+        match &self.feed_forward {
+            FeedForward::Dense(dense) => matrices.extend(dense.matrices()),
+            FeedForward::Experts(mixture) => matrices.extend(experts::matrices(mixture)),
+        }
+        matrices
+    }
+
+    /// Covers all that a pass reads, but for the strips of its matrices, which have checksums of their own.
+    pub(crate) fn checksum(&self, backend: &Backend) -> u64 {
+        let norms = [
+            Some(&self.mixer_norm),
+            self.mixer_output.norm.as_ref(),
+            Some(&self.feed_forward_norm),
+        ];
+        let norms = norms.map(|norm| norm.map(|it| it.checksum(backend)));
+        let mixer = match &self.mixer {
+            Mixer::Attention(attention) => attention.checksum(),
+        };
+        let feed_forward = match &self.feed_forward {
+            FeedForward::Dense(dense) => dense.checksum(backend),
+            FeedForward::Experts(mixture) => experts::checksum(mixture, backend),
+        };
+        let shapes = Vec::from_iter(self.matrices().into_iter().map(Matrix::shape));
+        integrity::checksum(&(norms, mixer, feed_forward, shapes))
+    }
+
+    /// Changes the activation function, as faulty memory would.
+    #[cfg(test)]
+    pub(crate) fn damage_activation(&mut self) {
+        let (FeedForward::Dense(Dense { activation, .. })
+        | FeedForward::Experts(Mixture { activation, .. })) = &mut self.feed_forward;
+        *activation = Activation::Gelu;
+    }
+}
+
+fn activation(activation: architecture::Activation) -> Activation {
+    match activation {
+        architecture::Activation::Silu => Activation::Silu,
+        architecture::Activation::Gelu => Activation::Gelu,
+    }
+}

@@ -1,0 +1,51 @@
+//! Reads one layer's tensors, in the shapes that its description gives.
+
+use architecture::{Architecture, Arithmetic, name_in_layer};
+use cpu::{Loader, Norm, Projection};
+use gguf::Error;
+
+/// A *part* is a tensor's name without its layer's prefix.
+pub(crate) struct LayerLoader<'a> {
+    pub(crate) loader: &'a mut Loader,
+    pub(crate) architecture: &'a Architecture,
+    pub(crate) arithmetic: Arithmetic,
+    pub(crate) index: usize,
+}
+
+impl LayerLoader<'_> {
+    pub(super) fn layer(&self) -> &architecture::Layer {
+        &self.architecture.layers[self.index]
+    }
+
+    /// Reads a part with one of the [`Loader`]'s methods.
+    pub(super) fn read<T>(
+        &mut self,
+        part: &str,
+        method: fn(&mut Loader, &str, &[usize]) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let shape = self.layer().shape(part, self.architecture.width);
+        method(self.loader, &name_in_layer(self.index, part), &shape)
+    }
+
+    pub(super) fn norm(&mut self, part: &str) -> Result<Norm, Error> {
+        let weights = self.read(part, Loader::vector)?;
+        Ok(Norm { weights, epsilon: self.architecture.norm_epsilon })
+    }
+
+    /// It has a `norm` only if the file has that part.
+    pub(super) fn projection(&mut self, part: &str, norm: &str) -> Result<Projection, Error> {
+        let norm = self.has(norm).then(|| self.norm(norm)).transpose()?;
+        Ok(Projection { slices: self.read(part, Loader::slices)?, norm })
+    }
+
+    /// A part that is kept in floats, if the file has it.
+    pub(super) fn optional(&mut self, part: &str) -> Result<Option<Vec<f32>>, Error> {
+        self.has(part)
+            .then(|| self.read(part, |it, name, shape| it.file.floats(name, shape)))
+            .transpose()
+    }
+
+    fn has(&self, part: &str) -> bool {
+        self.loader.file.has_tensor(&name_in_layer(self.index, part))
+    }
+}

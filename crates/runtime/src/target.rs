@@ -1,0 +1,201 @@
+//! The model that anchors run.
+
+mod placement;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use architecture::Architecture;
+use chat_template::NoCallFormat;
+use cpu::BLOCK_TOKENS;
+use gguf::Gguf;
+use model::{
+    BlockId, Fingerprint, Logits, Model, NotABlock, Segment, SegmentLogits, Tokenizer, Verifier,
+};
+use tokenizer::{ChatTokenizer, Vocabulary, read_template};
+
+use self::placement::Output;
+use crate::spare_lists::SpareLists;
+use crate::transformer::Transformer;
+use crate::weights::Weights;
+use crate::{Error, Hardware};
+
+/// The default length of the context, unless the model was trained on less.
+const USUAL_CONTEXT_TOKENS: usize = 8192;
+/// The shortest context that is allowed. It has room for the fixed chats from which a model's
+/// fingerprint is made.
+const LEAST_CONTEXT_TOKENS: usize = 256;
+
+/// The settings of a target model: the length of its context, and its chat template.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// The most tokens of one stream. By default 8,192, or the model's own limit if that is lower.
+    pub context_tokens: Option<usize>,
+    /// A Jinja template to use instead of the file's own.
+    pub chat_template: Option<String>,
+}
+
+/// A GGUF model whose logits depend on the text alone.
+pub struct CpuTarget {
+    pub(crate) transformer: Transformer,
+    vocabulary: Arc<Vocabulary>,
+    tokenizer: Arc<ChatTokenizer>,
+    context_tokens: usize,
+    fingerprint: Fingerprint,
+    /// One for each segment of the last pass.
+    outputs: Vec<Output>,
+    logits: Logits,
+    spare_lists: SpareLists,
+}
+
+/// Lists one segment's logits for the thread that verifies it.
+struct Reader<'a> {
+    model: &'a CpuTarget,
+    segment: usize,
+    list: &'a mut Logits,
+}
+
+impl SegmentLogits for Reader<'_> {
+    fn after(&mut self, node: Option<usize>) -> &Logits {
+        let CpuTarget { transformer, vocabulary, outputs, .. } = self.model;
+        let index = outputs[self.segment].logits_index(node);
+        vocabulary.list(transformer.logits(index).map(|it| &it.0), self.list);
+        self.list
+    }
+}
+
+impl CpuTarget {
+    /// A model with an empty cache.
+    pub fn load(path: &Path, settings: &Settings, hardware: Hardware) -> Result<Self, Error> {
+        let mut file = Gguf::open(path)?;
+        let architecture = Architecture::read(&mut file)?;
+        let allowed = LEAST_CONTEXT_TOKENS..=architecture.context_tokens;
+        let context_tokens =
+            settings.context_tokens.unwrap_or(USUAL_CONTEXT_TOKENS.min(*allowed.end()));
+        if !allowed.contains(&context_tokens) {
+            return Err(Error::Context(allowed));
+        }
+        let vocabulary = Arc::new(Vocabulary::read(&file)?);
+        let template = settings.chat_template.as_deref();
+        let tokenizer = Arc::new(ChatTokenizer::read(&file, vocabulary.clone(), template)?);
+
+        let (loaded, digest) = std::thread::scope(|scope| {
+            let paths = file.paths.clone();
+            let digest = scope.spawn(move || digest_files(&paths));
+            (
+                Weights::load(file, &architecture, vocabulary.size(), hardware),
+                digest.join().expect("hashing does not panic"),
+            )
+        });
+        // Include the context's length in the digest, since a stream can move only to an anchor
+        // whose context is as long.
+        let mut digest = digest.map_err(gguf::Error::from)?;
+        digest
+            .update(&(context_tokens as u64).to_le_bytes())
+            .update(template.unwrap_or("").as_bytes());
+        let (weights, mut backend) = loaded?;
+        backend.verifies = true;
+        let transformer = Transformer::new(weights, backend);
+        if !transformer.agrees_with_portable_kernels() {
+            return Err(Error::WrongKernels(hardware.instructions.name()));
+        }
+        Ok(Self {
+            transformer,
+            vocabulary,
+            tokenizer,
+            context_tokens,
+            fingerprint: digest.finalize().into(),
+            outputs: Vec::new(),
+            logits: Logits::new(),
+            spare_lists: SpareLists::default(),
+        })
+    }
+
+    /// Why this model's chats with tools get the fallback format, if they do. Loads no weights.
+    pub fn no_call_format(path: &Path, settings: &Settings) -> Result<Option<NoCallFormat>, Error> {
+        let file = Gguf::open(path)?;
+        let (vocabulary, replacement) =
+            (Vocabulary::read(&file)?, settings.chat_template.as_deref());
+        Ok(read_template(&file, &vocabulary, replacement)?.no_call_format())
+    }
+
+    /// The memory that a cached token takes.
+    pub fn bytes_per_token(&self) -> usize {
+        self.transformer.cache.block_bytes() / BLOCK_TOKENS
+    }
+}
+
+/// Every byte goes into the digest, so that anchors notice if one's copy has a flipped bit.
+fn digest_files(paths: &[PathBuf]) -> std::io::Result<blake3::Hasher> {
+    let mut digest = blake3::Hasher::new();
+    for path in paths {
+        digest.update_reader(File::open(path)?)?;
+    }
+    Ok(digest)
+}
+
+impl Model for CpuTarget {
+    fn tokenizer(&self) -> Arc<dyn Tokenizer> {
+        self.tokenizer.clone()
+    }
+
+    fn context_tokens(&self) -> usize {
+        self.context_tokens
+    }
+
+    fn block_tokens(&self) -> usize {
+        BLOCK_TOKENS
+    }
+
+    fn weights_fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    fn forward(&mut self, batch: &[Segment]) {
+        self.forward_unless(batch, &AtomicBool::new(false));
+    }
+
+    fn forward_unless(&mut self, batch: &[Segment], cancelled: &AtomicBool) -> bool {
+        let (inputs, outputs) = placement::place(batch);
+        self.outputs = outputs;
+        self.transformer.forward_unless(&inputs, cancelled)
+    }
+
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+        let index = self.outputs[segment].logits_index(after);
+        self.vocabulary.list(self.transformer.logits(index).map(|it| &it.0), &mut self.logits);
+        &self.logits
+    }
+
+    fn keep(&mut self, segment: usize, path: &[usize]) {
+        self.transformer.cache.keep(self.outputs[segment].moves(path).collect());
+    }
+
+    fn verify_each(&mut self, batch: &[Segment], verify: &Verifier) {
+        let mut moves = vec![Vec::new(); batch.len()];
+        self.transformer.backend.threads.run_each(&mut moves, |segment, moves| {
+            let verify =
+                |list: &mut Logits| verify(segment, &mut Reader { model: self, segment, list });
+            moves.extend(self.outputs[segment].moves(&self.spare_lists.lend(verify)));
+        });
+        self.transformer.cache.keep(moves.concat());
+    }
+
+    fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {
+        self.transformer.backend.threads.run_each(&mut vec![(); jobs], |index, ()| job(index));
+    }
+
+    fn free(&mut self, block: BlockId) {
+        self.transformer.cache.free(block);
+    }
+
+    fn export(&mut self, block: BlockId) -> Vec<u8> {
+        self.transformer.cache.export(block)
+    }
+
+    fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        self.transformer.cache.import(block, bytes)
+    }
+}

@@ -1,0 +1,62 @@
+//! Where a pass puts each draft token's keys and values, and its logits.
+//!
+//! The first child of a tree's root, its own first child and so on are written straight into the
+//! block table, as if they were text. The scheduler lists the likeliest drafts first, so most of the
+//! accepted tokens are already in their places. The other nodes wait in the scratch space.
+
+use cpu::{Input, Slot};
+use model::{BlockId, Segment};
+
+/// Where the last pass left one segment's results.
+pub(super) struct Output {
+    table: Vec<BlockId>,
+    /// The tokens cached, up to the end of the segment's own.
+    known: usize,
+    /// The scratch slot of each draft node, or `None` for one that is in the table.
+    slots: Vec<Option<usize>>,
+    /// The index, among the pass's logits, of those that follow its first draft node. The logits
+    /// that follow its own tokens come just before.
+    first_logits: usize,
+}
+
+/// The inputs of a pass, and an [`Output`] for each of its segments.
+pub(super) fn place(batch: &[Segment]) -> (Vec<Input<'_>>, Vec<Output>) {
+    let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
+    let (mut used_slots, mut first_logits) = (0, 0);
+    for Segment { blocks: table, cached, tokens, drafts, samples } in batch {
+        inputs.extend(Input::text(table, *cached, tokens, *samples));
+        let (known, first_node) = (cached + tokens.len(), inputs.len());
+        let mut last_in_table = None;
+        for (index, node) in drafts.iter().enumerate() {
+            let parent: Option<&Input> = node.parent.map(|parent| &inputs[first_node + parent]);
+            let (mut prefix, mut path) =
+                parent.map_or((known, Vec::new()), |it| (it.prefix, it.path.clone()));
+            if node.parent == last_in_table {
+                (last_in_table, prefix) = (Some(index), prefix + 1);
+            } else {
+                path.push(used_slots);
+                used_slots += 1;
+            }
+            inputs.push(Input { token: node.token, table, prefix, path, wants_logits: true });
+        }
+        first_logits += usize::from(*samples);
+        let slots = inputs[first_node..].iter().map(|node| node.path.last().copied()).collect();
+        outputs.push(Output { table: table.clone(), known, slots, first_logits });
+        first_logits += drafts.len();
+    }
+    (inputs, outputs)
+}
+
+impl Output {
+    /// The index, among the pass's logits, of those after a draft node or after the segment's tokens.
+    pub(super) fn logits_index(&self, after: Option<usize>) -> usize {
+        after.map_or_else(|| self.first_logits - 1, |node| self.first_logits + node)
+    }
+
+    /// The copies, from the scratch space to the table, that keeping a path of draft nodes takes.
+    pub(super) fn moves(&self, path: &[usize]) -> impl Iterator<Item = (Slot, Slot)> {
+        (self.known..).zip(path).filter_map(|(position, &node)| {
+            Some((Slot::in_scratch(self.slots[node]?), Slot::in_table(&self.table, position)))
+        })
+    }
+}

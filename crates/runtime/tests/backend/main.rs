@@ -1,0 +1,38 @@
+//! The backend, on SmolLM2-135M-Instruct and on small random models of every family and format.
+
+mod draft_model;
+mod files;
+mod hostile_files;
+mod invariance;
+mod loading;
+mod reference;
+mod rotated;
+mod small_model;
+
+use std::num::NonZero;
+use std::path::Path;
+
+use draftmesh_runtime::{CpuTarget, Hardware, Settings};
+use model::{Logits, Model, Segment, Token, block_table};
+
+fn one_thread() -> Hardware {
+    Hardware::new(NonZero::<u16>::MIN)
+}
+
+fn load(path: &Path) -> CpuTarget {
+    CpuTarget::load(path, &Settings::default(), one_thread()).unwrap()
+}
+
+/// The logits after `text`, of which the first `cached` tokens are already in the first blocks.
+fn logits_after(model: &mut dyn Model, text: &[Token], cached: usize) -> Logits {
+    let (blocks, tokens) = (block_table(model, 0, text.len()), text[cached..].to_vec());
+    model.forward(&[Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }]);
+    model.logits(0, None).clone()
+}
+
+/// Ordinary tokens of the random models, fixed by `seed`.
+fn random_text(seed: u64, length: usize) -> Vec<Token> {
+    let token =
+        |index| Token(3 + model::noise::hash(seed, index) as u32 % (files::VOCABULARY as u32 - 3));
+    (0..length as u64).map(token).collect()
+}
