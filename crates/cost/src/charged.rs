@@ -151,7 +151,7 @@ impl Model for Charged {
         self.model.weights_fingerprint()
     }
 
-    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> Logits<'_> {
         self.model.logits(segment, after)
     }
 

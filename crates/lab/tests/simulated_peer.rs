@@ -47,7 +47,7 @@ fn true_text(system_prompt: &str) -> Vec<Token> {
             (model::block_table(&target, 0, text.len()), text[cached..].to_vec());
         target.forward(&[Segment { blocks, cached, tokens, drafts: vec![], samples: true }]);
         cached = text.len();
-        text.push(SAMPLING.sample(target.logits(0, None), cached));
+        text.push(SAMPLING.sample(&target.logits(0, None), cached));
     }
     text
 }

@@ -31,7 +31,7 @@ impl DraftToken {
         path: &[Token],
         index: usize,
     ) -> Vec<Self> {
-        if !crate::scans::are_finite(logits) {
+        if !logits.are_finite() {
             return Vec::new();
         }
         let (sampling, logits) = sampler.process(path, logits, index);

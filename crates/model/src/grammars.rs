@@ -81,7 +81,7 @@ pub struct NextTokens {
 }
 
 impl NextTokens {
-    pub(crate) fn allows(&self, token: Token) -> bool {
+    fn allows(&self, token: Token) -> bool {
         self.mask.get(token.0 as usize / 32).is_some_and(|word| word >> (token.0 % 32) & 1 == 1)
     }
 

@@ -13,6 +13,7 @@ mod ending;
 mod grammars;
 pub mod json_text;
 mod logit_processors;
+mod logits;
 mod logprobs;
 mod message;
 pub mod noise;
@@ -38,11 +39,12 @@ pub use embedding::Embedding;
 pub use ending::Ending;
 pub use grammars::{Grammar, Grammars, NextTokens, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
+pub use logits::{Logits, Scores};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};
 pub use oracle::{Reply, check_fixed_chats, fingerprint, generate};
 pub use pass::{
-    BlockId, DraftNode, Logits, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
+    BlockId, DraftNode, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
 };
 pub use reply_format::{
     REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,

@@ -8,7 +8,6 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::scans::{are_finite, highest};
 use crate::{Finish, Grammar, Logits, Sampling, Token, Vocabulary, noise};
 
 /// The logit, before its bias, of a token that a model with sparse logits does not list.
@@ -124,7 +123,7 @@ impl Sampler {
     /// Logits that are NaN or infinite end the reply, and [`Self::finish`] then says so.
     pub fn sample(&mut self, logits: &Logits, index: usize) -> Token {
         assert!(self.can_sample(), "a token was to be drawn without its mask");
-        if !are_finite(logits) {
+        if !logits.are_finite() {
             if self.health == Health::Running {
                 self.health = Health::InvalidLogits;
             }
@@ -141,22 +140,21 @@ impl Sampler {
 
     /// The logits that follow the reply and then `path`, processed, and how to draw from them.
     /// A mask that is missing is left out, which can only make a draft worse.
-    pub fn process<'a>(
+    pub fn process<'a, 'b>(
         &mut self,
         path: &[Token],
-        logits: &'a Logits,
+        logits: &'a Logits<'b>,
         index: usize,
-    ) -> (Sampling, Cow<'a, Logits>) {
+    ) -> (Sampling, Cow<'a, Logits<'b>>) {
         let Some(state) = &mut self.state else { return (self.sampling, Cow::Borrowed(logits)) };
         let mut logits = logits.clone();
         state.list_biased(&mut logits);
-        logits.retain(|&(token, _)| Some(token) != self.sampling.banned);
+        self.sampling.banned.and_then(|token| logits.remove(token));
         state.mask(path, &mut logits, self.sampling, index);
         state.penalise(path, &mut logits);
         if state.settings.min_p > 0.0 {
-            let most = highest(&logits);
-            let least = most + self.sampling.temperature * libm::logf(state.settings.min_p);
-            logits.retain(|&(_, logit)| logit >= least);
+            let margin = self.sampling.temperature * libm::logf(state.settings.min_p);
+            logits.keep_from(logits.highest() + margin);
         }
         (Sampling { banned: None, ..self.sampling }, Cow::Owned(logits))
     }
@@ -231,11 +229,11 @@ impl State {
 
     /// Adds biased tokens that sparse logits leave out, so that a large bias can still force them.
     fn list_biased(&self, logits: &mut Logits) {
-        if logits.len() < self.vocabulary_size / 2 && !self.settings.logit_bias.is_empty() {
-            let mut listed: HashSet<_> = logits.iter().map(|&(token, _)| token).collect();
+        if !self.settings.logit_bias.is_empty() && logits.len() < self.vocabulary_size / 2 {
+            let mut listed: HashSet<_> = logits.iter().map(|(token, _)| token).collect();
             for &(token, bias) in &self.settings.logit_bias {
                 if bias > 0.0 && listed.insert(token) {
-                    logits.push((token, UNLISTED_LOGIT));
+                    logits.insert(token, UNLISTED_LOGIT);
                 }
             }
         }
@@ -248,19 +246,22 @@ impl State {
         let Some(next) = self.grammar.as_ref().and_then(|grammar| grammar.next(path)) else {
             return;
         };
-        logits.retain(|&(token, _)| next.allows(token));
-        if logits.is_empty() {
+        logits.keep_allowed(&next.mask);
+        if logits.iter().next().is_none() {
             let position = noise::hash(!sampling.key, index as u64);
             let logit = |token: Token| (token, noise::bell(noise::hash(position, token.0.into())));
-            logits.extend(next.allowed().map(logit));
+            *logits = next.allowed().map(logit).collect();
         }
     }
 
     fn penalise(&mut self, path: &[Token], logits: &mut Logits) {
+        if self.tokens.is_empty() {
+            return;
+        }
         self.count(path, u16::wrapping_add);
         let LogitProcessors { repetition_penalty, frequency_penalty, presence_penalty, .. } =
             self.settings;
-        for (token, logit) in logits {
+        for (token, logit) in logits.make_mut() {
             let Some(state) = self.tokens.get(token.0 as usize) else { continue };
             *logit += state.bias;
             if state.in_prompt || state.in_reply > 0 {

@@ -23,18 +23,18 @@ pub struct Logprobs {
 impl Logprobs {
     /// Computes the log probabilities of the `chosen` token and of the `top` likeliest.
     pub fn new(logits: &Logits, chosen: Token, top: u8) -> Self {
+        let mut logits = logits.to_vec();
         let most = logits.iter().map(|&(_, logit)| logit).fold(f32::MIN, f32::max);
         let weights =
             logits.iter().map(|(_, logit)| (libm::expf(logit - most) * FIXED_POINT) as u64);
         let log_total = libm::log(weights.sum::<u64>() as f64 / f64::from(FIXED_POINT)) as f32;
         let logprob = |logit: f32| (logit - most - log_total).max(IMPOSSIBLE);
-        let mut best = logits.clone();
-        keep_best(&mut best, top.into());
-        best.sort_unstable_by(best_first);
-        let own = logits.iter().find(|&&(token, _)| token == chosen);
+        let own = logits.iter().copied().find(|&(token, _)| token == chosen);
+        keep_best(&mut logits, top.into());
+        logits.sort_unstable_by(best_first);
         Self {
-            logprob: own.map_or(IMPOSSIBLE, |&(_, logit)| logprob(logit)),
-            top: best.into_iter().map(|(token, logit)| (token, logprob(logit))).collect(),
+            logprob: own.map_or(IMPOSSIBLE, |(_, logit)| logprob(logit)),
+            top: logits.into_iter().map(|(token, logit)| (token, logprob(logit))).collect(),
         }
     }
 }

@@ -71,9 +71,7 @@ pub fn check_fixed_chats(model: &dyn Model) -> Result<(), Unservable> {
 
 /// Adds every bit of `logits` to a digest, in whatever order they were listed.
 fn digest_logits(digest: &mut blake3::Hasher, logits: &Logits) {
-    let mut by_token = logits.clone();
-    by_token.sort_unstable_by_key(|&(token, _)| token);
-    for (token, logit) in by_token {
+    for (token, logit) in logits.by_token() {
         digest.update(&token.0.to_le_bytes()).update(&logit.to_le_bytes());
     }
 }
@@ -137,7 +135,7 @@ fn generate_watching(
         let index = request.prompt.len() + tokens.len();
         let (blocks, cached) = (table.clone(), index - input.len());
         model.forward(&[Segment { blocks, cached, tokens: input, drafts: vec![], samples: true }]);
-        let logits = model.logits(0, None);
+        let logits = &model.logits(0, None);
         watch(logits);
         let token = sampler.sample(logits, index);
         tokens.push(token);

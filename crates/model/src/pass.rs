@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
 
-use crate::{Token, Tokenizer};
+use crate::{Logits, Token, Tokenizer};
 
 /// One block of the KV cache. Ids are dense from zero. A block that was never written is empty. A
 /// model takes memory as blocks are written, at most a few at a time.
@@ -44,20 +44,17 @@ pub struct DraftNode {
     pub parent: Option<usize>,
 }
 
-/// The scores of the tokens that may come next. A token that is not listed is impossible.
-pub type Logits = Vec<(Token, f32)>;
-
 /// The logits that the last pass computed for one segment.
 pub trait SegmentLogits {
     /// The logits after one of the segment's draft nodes, or after its `tokens`.
-    fn after(&mut self, node: Option<usize>) -> &Logits;
+    fn after(&mut self, node: Option<usize>) -> Logits<'_>;
 }
 
 /// Reads one segment's logits through [`Model::logits`].
 struct SegmentOf<'a, M: ?Sized>(&'a mut M, usize);
 
 impl<M: Model + ?Sized> SegmentLogits for SegmentOf<'_, M> {
-    fn after(&mut self, node: Option<usize>) -> &Logits {
+    fn after(&mut self, node: Option<usize>) -> Logits<'_> {
         self.0.logits(self.1, node)
     }
 }
@@ -103,7 +100,7 @@ pub trait Model: Send {
     }
 
     /// The last pass's logits after a draft node of its `segment`th segment, or after its `tokens`.
-    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits;
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> Logits<'_>;
 
     /// Copies a path of the last pass's draft nodes into that segment's blocks, and forgets the
     /// others. Called once for each segment that had drafts, after its logits have been read.

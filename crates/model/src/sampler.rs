@@ -12,7 +12,7 @@ use std::f32::consts::{LN_2, LOG2_E};
 use serde::{Deserialize, Serialize};
 
 use crate::scans::{highest, vectorized};
-use crate::{Logits, Token, noise};
+use crate::{Logits, Scores, Token, noise};
 
 /// Everything that turns logits into a token. A peer is given this, and so draws the same noise.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Sampling {
     /// The token that follows `index` earlier ones, the prompt's included.
     ///
     /// # Panics
-    /// If the logits list no token but the banned one.
+    /// If the logits have no token but the banned one.
     pub fn sample(&self, logits: &Logits, index: usize) -> Token {
         let leaders = self.leaders(logits, index, 1);
         leaders.first().expect("a model offers a token that is not banned").0
@@ -42,11 +42,12 @@ impl Sampling {
     /// The `count` tokens that come nearest to being drawn, best first, with their noise added.
     ///
     /// These are exactly the best of [`Self::scores`], found without most of that work.
-    pub fn leaders(&self, logits: &Logits, index: usize, count: usize) -> Logits {
+    pub fn leaders(&self, logits: &Logits, index: usize, count: usize) -> Scores {
         let allowed = |&(token, _): &(Token, f32)| Some(token) != self.banned;
         let mut leaders = pruned::draw(self, logits, index, count + 1);
         if leaders.first().is_some_and(|first| !allowed(first)) {
-            let others: Logits = logits.iter().copied().filter(allowed).collect();
+            let mut others = logits.clone();
+            others.remove(leaders[0].0);
             leaders = pruned::draw(self, &others, index, count + 1);
         }
         leaders.retain(allowed);
@@ -55,17 +56,17 @@ impl Sampling {
     }
 
     /// The tokens that could be drawn, in no order, with their noise added. The best is the one drawn.
-    pub fn scores(&self, logits: &Logits, index: usize) -> Logits {
+    pub fn scores(&self, logits: &Logits, index: usize) -> Scores {
         let allowed = |&(token, _): &(Token, f32)| Some(token) != self.banned;
-        let mut scores = self.draw(logits.clone(), index);
+        let mut scores = self.draw(logits.to_vec(), index);
         if self.banned.is_some() && best(&scores) == self.banned {
-            return self.draw(logits.iter().copied().filter(allowed).collect(), index);
+            return self.draw(logits.iter().filter(allowed).collect(), index);
         }
         scores.retain(allowed);
         scores
     }
 
-    fn draw(&self, mut logits: Logits, index: usize) -> Logits {
+    fn draw(&self, mut logits: Scores, index: usize) -> Scores {
         self.narrow(&mut logits);
         let position = noise::hash(self.key, index as u64);
         for (token, score) in &mut logits {
@@ -77,7 +78,7 @@ impl Sampling {
     }
 
     /// Applies `top_k`, then `top_p`, in linear time. The likeliest token always stays.
-    fn narrow(&self, logits: &mut Logits) {
+    fn narrow(&self, logits: &mut Scores) {
         if self.top_k > 0 {
             keep_best(logits, self.top_k as usize);
         }
@@ -92,7 +93,7 @@ impl Sampling {
 
     /// Keeps the fewest of the likeliest tokens whose weights reach `top_p` of the total. This is a
     /// weighted quickselect: each round finds which half of the undecided tokens has the cut-off.
-    fn keep_nucleus(&self, logits: &mut Logits) {
+    fn keep_nucleus(&self, logits: &mut Scores) {
         let most = vectorized(
             #[inline(always)]
             || highest(logits),
@@ -150,7 +151,7 @@ fn weight(relative_logit: f32) -> u64 {
 }
 
 /// Cuts `scores` to the best `count`, and leaves those in no order.
-pub fn keep_best(scores: &mut Logits, count: usize) {
+pub fn keep_best(scores: &mut Scores, count: usize) {
     if scores.len() > count {
         scores.select_nth_unstable_by(count, best_first);
         scores.truncate(count);
@@ -162,6 +163,6 @@ pub fn best_first(left: &(Token, f32), right: &(Token, f32)) -> Ordering {
     right.1.total_cmp(&left.1).then(left.0.cmp(&right.0))
 }
 
-fn best(scores: &Logits) -> Option<Token> {
+fn best(scores: &Scores) -> Option<Token> {
     scores.iter().copied().min_by(best_first).map(|(token, _)| token)
 }

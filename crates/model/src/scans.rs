@@ -1,6 +1,7 @@
-//! Loops over a whole vocabulary's logits, written so that the compiler vectorises them.
+//! Loops over a whole vocabulary's logits, written to use SIMD instructions.
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, f32x16, i32x16};
 
 use crate::Token;
 
@@ -11,24 +12,66 @@ pub(crate) fn vectorized<T>(work: impl FnOnce() -> T) -> T {
     dispatch!(Level::new(), _ => work())
 }
 
-/// Whether no logit is NaN or infinite, as those of a damaged model can be.
-pub(crate) fn are_finite(logits: &[(Token, f32)]) -> bool {
-    // `fold` and not `all`, because a loop with an early exit is not vectorised.
-    vectorized(
-        #[inline(always)]
-        || logits.iter().fold(true, |so_far, (_, logit)| so_far & logit.is_finite()),
-    )
+/// Whether no logit is NaN or infinite.
+pub(crate) fn are_finite<'a>(groups: impl Iterator<Item = &'a [f32; 32]>) -> bool {
+    // Compared by their bits, those have a greater magnitude than any number.
+    let largest = dispatch!(Level::new(), simd => {
+        let mut largest = i32x16::splat(simd, 0);
+        for group in groups {
+            for half in halves(simd, group) {
+                largest = largest.max(half & i32::MAX);
+            }
+        }
+        largest.reduce_max()
+    });
+    f32::from_bits(largest.cast_unsigned()).is_finite()
 }
 
 /// The highest logit, or minus infinity if there is none.
 #[inline(always)]
 pub(crate) fn highest(logits: &[(Token, f32)]) -> f32 {
-    // This maps a float's bits to an integer of the same order, and back again.
-    let flip = |bits: i32| bits ^ (bits >> 31 & i32::MAX);
-    let rank = |logit: f32| flip(logit.to_bits().cast_signed());
     let mut most = rank(f32::NEG_INFINITY);
     for &(_, logit) in logits {
         most = most.max(rank(logit));
     }
-    f32::from_bits(flip(most).cast_unsigned())
+    of_rank(most)
+}
+
+/// The same for groups of logits, each with a word that has a bit for every logit that counts.
+#[inline(always)]
+pub(crate) fn highest_in_groups<'a>(groups: impl Iterator<Item = (&'a [f32; 32], u32)>) -> f32 {
+    of_rank(dispatch!(Level::new(), simd => {
+        let lowest = i32x16::splat(simd, rank(f32::NEG_INFINITY));
+        let lanes = i32x16::from_slice(simd, &std::array::from_fn::<_, 16, _>(|lane| 1 << lane));
+        let mut most = lowest;
+        for (group, word) in groups {
+            for (bits, word) in halves(simd, group).into_iter().zip([word, word >> 16]) {
+                let is_out = (lanes & word.cast_signed()).simd_eq(0);
+                most = most.max(is_out.select(lowest, bits ^ ((bits >> 31) & i32::MAX)));
+            }
+        }
+        most.reduce_max()
+    }))
+}
+
+#[inline(always)]
+fn halves<S: Simd>(simd: S, group: &[f32; 32]) -> [i32x16<S>; 2] {
+    let (low, high) = group.split_at(16);
+    [f32x16::from_slice(simd, low).bitcast(), f32x16::from_slice(simd, high).bitcast()]
+}
+
+/// Maps a float's bits to an integer of the same order, and back again.
+#[inline(always)]
+fn flip(bits: i32) -> i32 {
+    bits ^ (bits >> 31 & i32::MAX)
+}
+
+#[inline(always)]
+fn rank(logit: f32) -> i32 {
+    flip(logit.to_bits().cast_signed())
+}
+
+#[inline(always)]
+fn of_rank(rank: i32) -> f32 {
+    f32::from_bits(flip(rank).cast_unsigned())
 }

@@ -1,6 +1,6 @@
 //! The sampler draws the model's own distribution, and the same tokens everywhere.
 
-use draftmesh_model::{Logits, Sampling, Token, best_first, noise};
+use draftmesh_model::{Logits, Sampling, Scores, Token, best_first, noise};
 use proptest::prelude::*;
 
 const PLAIN: Sampling = Sampling { key: 1, temperature: 1.0, top_k: 0, top_p: 1.0, banned: None };
@@ -14,7 +14,7 @@ const DRAWS: usize = 200_000;
 /// that there are here, and less often with fewer.
 const CHI_SQUARED_LIMIT: f64 = 24.3;
 
-fn logits() -> Logits {
+fn logits() -> Logits<'static> {
     (0..).map(Token).zip(CHANCES.map(|chance| chance.ln() as f32 + 3.0)).collect()
 }
 
@@ -94,7 +94,7 @@ fn a_draw_says_nothing_about_the_next() {
 
 #[test]
 fn temperature_zero_takes_the_likeliest_and_then_the_lowest_token() {
-    let logits = vec![(Token(9), 2.0), (Token(1), 1.9), (Token(4), 2.0), (Token(6), 2.0)];
+    let logits = vec![(Token(9), 2.0), (Token(1), 1.9), (Token(4), 2.0), (Token(6), 2.0)].into();
     let greedy = Sampling { temperature: 0.0, ..PLAIN };
     assert!((0..100).all(|index| greedy.sample(&logits, index) == Token(4)));
 }
@@ -119,7 +119,7 @@ prop_compose! {
 }
 
 /// Few distinct values, so that ties are common.
-fn tied_logits() -> impl Strategy<Value = Logits> {
+fn tied_logits() -> impl Strategy<Value = Scores> {
     prop::collection::vec(-3..3_i8, 2..20)
         .prop_map(|values| (0..).map(Token).zip(values.into_iter().map(f32::from)).collect())
 }
@@ -131,7 +131,7 @@ proptest! {
         (logits, shuffled) in
             tied_logits().prop_flat_map(|logits| (Just(logits.clone()), Just(logits).prop_shuffle())),
     ) {
-        prop_assert_eq!(sampling.sample(&logits, 3), sampling.sample(&shuffled, 3));
+        prop_assert_eq!(sampling.sample(&logits.into(), 3), sampling.sample(&shuffled.into(), 3));
     }
 
     #[test]
@@ -139,6 +139,7 @@ proptest! {
         sampling in samplings(),
         logits in tied_logits(),
     ) {
+        let logits = logits.into();
         let free = sampling.sample(&logits, 3);
         let restricted = Sampling { banned: Some(Token(0)), ..sampling }.sample(&logits, 3);
         prop_assert_ne!(restricted, Token(0));
@@ -147,7 +148,7 @@ proptest! {
 }
 
 /// Bell-shaped logits, rounded to multiples of `step`.
-fn random_logits(key: u64, size: u32, spread: f32, step: f32) -> Logits {
+fn random_logits(key: u64, size: u32, spread: f32, step: f32) -> Scores {
     let logit = |token: u32| (spread * noise::bell(noise::hash(!key, token.into())) / step).round();
     (0..size).map(|token| (Token(token), logit(token) * step)).collect()
 }
@@ -165,7 +166,7 @@ proptest! {
         top_p in prop_oneof![Just(1.0_f32), 0.0_f32..1.0, 0.99_f32..1.0],
         bans_the_winner: bool,
     ) {
-        let logits = random_logits(key, size, spread, step);
+        let logits = random_logits(key, size, spread, step).into();
         let free = Sampling { key, temperature, top_k, top_p, banned: None };
         let banned = Some(if bans_the_winner { free.sample(&logits, 9) } else { Token(1) });
         let sampling = Sampling { banned, ..free };
@@ -187,7 +188,7 @@ proptest! {
         top_p in prop_oneof![0.0_f32..1.0, 0.99_f32..1.0],
     ) {
         let mut logits = random_logits(key, size, spread, step);
-        let mut nucleus = Sampling { temperature, top_p, ..PLAIN }.scores(&logits, 9);
+        let mut nucleus = Sampling { temperature, top_p, ..PLAIN }.scores(&(&logits).into(), 9);
         logits.sort_unstable_by(best_first);
         let weight = |(_, logit): &(Token, f32)| f64::from((logit - logits[0].1) / temperature).exp();
         let share = |count: usize| {
@@ -200,6 +201,6 @@ proptest! {
         logits.truncate(nucleus.len());
         logits.sort_unstable_by_key(|&(token, _)| token);
         nucleus.sort_unstable_by_key(|&(token, _)| token);
-        prop_assert_eq!(nucleus, Sampling { temperature, ..PLAIN }.scores(&logits, 9));
+        prop_assert_eq!(nucleus, Sampling { temperature, ..PLAIN }.scores(&logits.into(), 9));
     }
 }

@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 samples: true,
             }]);
             for offset in 0..tokens.len() {
-                for &(token, score) in model.logits(0, offset.checked_sub(1)) {
+                for (token, score) in model.logits(0, offset.checked_sub(1)).iter() {
                     scores[token.0 as usize] = score;
                 }
                 output.write_all(bytemuck::cast_slice(&scores))?;

@@ -128,7 +128,8 @@ impl Bench {
             self.model.verify_each(&batch[..streams], &|stream, logits| {
                 let mut sampler = Sampler::from(SAMPLING);
                 for node in [None].into_iter().chain(path.clone().map(Some)) {
-                    let (_, time) = timed(|| black_box(sampler.sample(logits.after(node), stream)));
+                    let (_, time) =
+                        timed(|| black_box(sampler.sample(&logits.after(node), stream)));
                     *sampling.lock().expect("no holder panics") += time;
                 }
                 path.clone().collect()

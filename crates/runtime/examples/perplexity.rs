@@ -43,7 +43,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             }]);
             for offset in 0..=chain.len() {
                 surprise -= log_probability(
-                    model.logits(0, offset.checked_sub(1)),
+                    &model.logits(0, offset.checked_sub(1)),
                     chunk[start + offset + 1],
                 );
             }
@@ -56,7 +56,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn log_probability(logits: &Logits, wanted: Token) -> f64 {
-    let total: f64 = logits.iter().map(|&(_, logit)| f64::from(logit).exp()).sum();
-    let found = logits.iter().find(|&&(token, _)| token == wanted);
-    found.map_or(f64::NEG_INFINITY, |&(_, logit)| f64::from(logit)) - total.ln()
+    let total: f64 = logits.iter().map(|(_, logit)| f64::from(logit).exp()).sum();
+    let found = logits.iter().find(|&(token, _)| token == wanted);
+    found.map_or(f64::NEG_INFINITY, |(_, logit)| f64::from(logit)) - total.ln()
 }

@@ -17,7 +17,6 @@ use model::{
 };
 use tokenizer::Vocabulary;
 
-use crate::spare_lists::SpareLists;
 use crate::transformer::Transformer;
 use crate::weights::Weights;
 use crate::{Error, Hardware};
@@ -47,7 +46,6 @@ pub struct CpuDraft {
     slots: usize,
     /// For each segment of the last pass, its paths and where their logits are, if it could be run.
     last_pass: Vec<(SequenceId, Vec<DraftedPath>)>,
-    logits: SpareLists,
     /// The text of the lane that a peer has selected.
     lane: SequenceId,
 }
@@ -118,7 +116,7 @@ impl CpuDraft {
         let architecture = Architecture::read(&mut file)?;
         let vocabulary = Arc::new(Vocabulary::read(&file)?);
         let (weights, backend) = Weights::load(file, &architecture, vocabulary.size(), hardware)?;
-        let (sequences, blocks, free_blocks, slots, last_pass, logits) = Default::default();
+        let (sequences, blocks, free_blocks, slots, last_pass) = Default::default();
         Ok(Self {
             transformer: Transformer::new(weights, backend),
             vocabulary,
@@ -129,7 +127,6 @@ impl CpuDraft {
             free_blocks,
             slots,
             last_pass,
-            logits,
             lane: SequenceId(0),
         })
     }
@@ -196,10 +193,8 @@ impl CpuDraft {
         let length = self.sequences[id].skipped + self.sequences[id].text.len();
         let candidates = paths.iter().map(|(path, place)| {
             let Some(place) = place else { return Vec::new() };
-            self.logits.lend(|logits| {
-                self.vocabulary.list(self.transformer.logits(*place).map(|it| &it.0), logits);
-                DraftToken::candidates(logits, sampler, path, length + path.len())
-            })
+            let logits = self.vocabulary.logits(self.transformer.logits(*place));
+            DraftToken::candidates(&logits, sampler, path, length + path.len())
         });
         candidates.collect()
     }

@@ -15,7 +15,6 @@ mod layers;
 #[expect(dead_code, reason = "the integration tests use the rest")]
 #[path = "../tests/backend/files.rs"]
 mod random_files;
-mod spare_lists;
 mod target;
 mod transformer;
 mod weights;

@@ -17,7 +17,6 @@ use model::{
 use tokenizer::{ChatTokenizer, Vocabulary, read_template};
 
 use self::placement::Output;
-use crate::spare_lists::SpareLists;
 use crate::transformer::Transformer;
 use crate::weights::Weights;
 use crate::{Error, Hardware};
@@ -46,23 +45,17 @@ pub struct CpuTarget {
     fingerprint: Fingerprint,
     /// One for each segment of the last pass.
     outputs: Vec<Output>,
-    logits: Logits,
-    spare_lists: SpareLists,
 }
 
-/// Lists one segment's logits for the thread that verifies it.
+/// Lends one segment's logits to the thread that verifies it.
 struct Reader<'a> {
     model: &'a CpuTarget,
     segment: usize,
-    list: &'a mut Logits,
 }
 
 impl SegmentLogits for Reader<'_> {
-    fn after(&mut self, node: Option<usize>) -> &Logits {
-        let CpuTarget { transformer, vocabulary, outputs, .. } = self.model;
-        let index = outputs[self.segment].logits_index(node);
-        vocabulary.list(transformer.logits(index).map(|it| &it.0), self.list);
-        self.list
+    fn after(&mut self, node: Option<usize>) -> Logits<'_> {
+        self.model.row(self.segment, node)
     }
 }
 
@@ -108,8 +101,6 @@ impl CpuTarget {
             context_tokens,
             fingerprint: digest.finalize().into(),
             outputs: Vec::new(),
-            logits: Logits::new(),
-            spare_lists: SpareLists::default(),
         })
     }
 
@@ -124,6 +115,10 @@ impl CpuTarget {
     /// The memory that a cached token takes.
     pub fn bytes_per_token(&self) -> usize {
         self.transformer.cache.block_bytes() / BLOCK_TOKENS
+    }
+
+    fn row(&self, segment: usize, after: Option<usize>) -> Logits<'_> {
+        self.vocabulary.logits(self.transformer.logits(self.outputs[segment].logits_index(after)))
     }
 }
 
@@ -163,10 +158,8 @@ impl Model for CpuTarget {
         self.transformer.forward_unless(&inputs, cancelled)
     }
 
-    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
-        let index = self.outputs[segment].logits_index(after);
-        self.vocabulary.list(self.transformer.logits(index).map(|it| &it.0), &mut self.logits);
-        &self.logits
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> Logits<'_> {
+        self.row(segment, after)
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
@@ -176,9 +169,8 @@ impl Model for CpuTarget {
     fn verify_each(&mut self, batch: &[Segment], verify: &Verifier) {
         let mut moves = vec![Vec::new(); batch.len()];
         self.transformer.backend.threads.run_each(&mut moves, |segment, moves| {
-            let verify =
-                |list: &mut Logits| verify(segment, &mut Reader { model: self, segment, list });
-            moves.extend(self.outputs[segment].moves(&self.spare_lists.lend(verify)));
+            let path = verify(segment, &mut Reader { model: self, segment });
+            moves.extend(self.outputs[segment].moves(&path));
         });
         self.transformer.cache.keep(moves.concat());
     }

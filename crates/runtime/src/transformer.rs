@@ -2,6 +2,8 @@
 
 mod pipeline;
 mod self_check;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -76,15 +78,15 @@ impl Transformer {
         !pipeline.has_stopped()
     }
 
-    /// The scores, by token, of the `index`th input of the last pass that wanted logits. They may
+    /// The [row](Grid::row) of scores of the `index`th input of the last pass that wanted logits. It may
     /// go on beyond the vocabulary.
-    pub(crate) fn logits(&self, mut index: usize) -> impl Iterator<Item = &Floats> {
+    pub(crate) fn logits(&self, mut index: usize) -> (&[[f32; 32]], usize) {
         let mut parts = self.logits.iter();
         loop {
             let part = parts.next().expect("that input wanted logits");
             match index.checked_sub(part.tokens()) {
                 Some(later) => index = later,
-                None => return part.token(index),
+                None => return part.row(index),
             }
         }
     }

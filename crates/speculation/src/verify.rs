@@ -251,7 +251,7 @@ fn verify(
     while segment.samples && tokens.len() == path.len() {
         let parent = path.last().copied();
         let position = segment.cached + segment.tokens.len() + path.len();
-        let Some(token) = sampler.sample(logits.after(parent), position, path.is_empty()) else {
+        let Some(token) = sampler.sample(&logits.after(parent), position, path.is_empty()) else {
             // The grammar's mask is missing, so stop here. Take the last accepted token off the
             // path: a stream's newest token is never cached, since it is the next pass's input.
             path.pop();

@@ -3,7 +3,7 @@
 //! The amount is measured on the weights' own text, so an agreement means the same for any corpus.
 
 use model::best_first;
-use model::{Logits, Token, noise};
+use model::{Scores, Token, noise};
 
 /// Agreement is defined at this temperature.
 pub(crate) const TEMPERATURE: f32 = 0.7;
@@ -42,7 +42,7 @@ struct Position {
 
 impl Calibration {
     /// `text` yields, for each position, the digest of its prefix and the sampler's scores.
-    pub(crate) fn measure(text: impl Iterator<Item = (u64, Logits)>) -> Self {
+    pub(crate) fn measure(text: impl Iterator<Item = (u64, Scores)>) -> Self {
         let position = |(prefix, scores)| Position {
             tolerance: tolerance(&scores, &Errors::new(prefix, 0)),
             margin: margin(&scores),
@@ -94,12 +94,12 @@ impl Errors {
 const UNRIVALLED: f32 = 100.0;
 
 /// How far the best score is ahead of the next.
-pub(crate) fn margin(scores: &Logits) -> f32 {
+pub(crate) fn margin(scores: &Scores) -> f32 {
     leads(scores).map(|(_, _, lead)| lead).fold(UNRIVALLED, f32::min)
 }
 
 /// Scores are linear in the blur, so the blur at which each rival overtakes can be solved for.
-fn tolerance(scores: &Logits, errors: &Errors) -> f32 {
+fn tolerance(scores: &Scores, errors: &Errors) -> f32 {
     leads(scores)
         .map(|(winner, rival, lead)| (lead, errors.of(rival) - errors.of(winner)))
         .filter(|&(_, gain)| gain > 0.0)
@@ -108,7 +108,7 @@ fn tolerance(scores: &Logits, errors: &Errors) -> f32 {
 }
 
 /// For each token but the best: the best, that token, and the gap between their scores.
-fn leads(scores: &Logits) -> impl Iterator<Item = (Token, Token, f32)> {
+fn leads(scores: &Scores) -> impl Iterator<Item = (Token, Token, f32)> {
     scores.iter().copied().min_by(best_first).into_iter().flat_map(|(winner, best)| {
         let rivals = scores.iter().filter(move |&&(token, _)| token != winner);
         rivals.map(move |&(rival, score)| (winner, rival, best - score))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::calibration::{Errors, Handicap, WEAKEST_BLURRED, margin};
 use crate::recording::Recording;
 use crate::weights::{Entry, Weights};
-use model::{DraftModel, DraftToken, Logits, Sampler, Token, Vocabulary};
+use model::{DraftModel, DraftToken, Sampler, Scores, Token, Vocabulary};
 use model::{best_first, keep_best};
 
 const MAX_CANDIDATES: usize = 4;
@@ -36,7 +36,7 @@ pub struct StandInDraft {
     lane: Lane,
     selected: u8,
     other_lane: Lane,
-    logits: Logits,
+    logits: Scores,
 }
 
 #[derive(Clone)]
@@ -58,7 +58,7 @@ impl StandInDraft {
         let agreement = if agreement > 0.0 { agreement.min(1.0) } else { 0.0 };
         let handicap = weights.calibration().handicap(agreement);
         let lane = Lane { agreement, handicap, context: Vec::new(), skipped: 0, window: 0 };
-        let (other_lane, logits) = (lane.clone(), Logits::new());
+        let (other_lane, logits) = (lane.clone(), Scores::new());
         Self {
             weights,
             full_agreement: agreement,
@@ -93,7 +93,8 @@ impl StandInDraft {
         let mut entry = path.iter().fold(root, |entry, &token| self.weights.advance(entry, token));
         self.weights.logits(entry, &mut self.logits);
         if let Some(recording) = &self.recording {
-            let (sampling, logits) = sampler.process(path, &self.logits, index);
+            let logits = (&self.logits).into();
+            let (sampling, logits) = sampler.process(path, &logits, index);
             let leaders = sampling.leaders(&logits, index, MAX_CANDIDATES + 1);
             let window = (self.lane.skipped > 0).then_some(self.lane.window);
             let step = recording.step(sampling.key, window, entry.reply_tokens);
@@ -111,8 +112,9 @@ impl StandInDraft {
         self.rank(self.scores(sampler, path, index))
     }
 
-    fn scores(&self, sampler: &mut Sampler, path: &[Token], index: usize) -> Logits {
-        let (sampling, logits) = sampler.process(path, &self.logits, index);
+    fn scores(&self, sampler: &mut Sampler, path: &[Token], index: usize) -> Scores {
+        let logits = (&self.logits).into();
+        let (sampling, logits) = sampler.process(path, &logits, index);
         sampling.scores(&logits, index)
     }
 
@@ -123,7 +125,7 @@ impl StandInDraft {
 
     /// The best few. Their confidences come from the margin between the first two and nothing else,
     /// because that is the one clue whose worth was measured in a real draft model.
-    fn rank(&self, mut scores: Logits) -> Vec<DraftToken> {
+    fn rank(&self, mut scores: Scores) -> Vec<DraftToken> {
         let scale = (CONFIDENCE_SCALE * self.lane.handicap.blur).max(f32::MIN_POSITIVE);
         let second_odds = libm::expf(-margin(&scores) / scale);
         let falloff = FALLOFF * (1.0 - self.lane.agreement.max(WEAKEST_BLURRED));

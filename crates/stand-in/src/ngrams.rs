@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use crate::subwords::Subwords;
 use model::best_first;
-use model::{Logits, Token, Vocabulary};
+use model::{Scores, Token, Vocabulary};
 
 /// The most candidates that are taken from one list of followers.
 const MAX_FOLLOWERS: usize = 24;
@@ -20,14 +20,14 @@ const CONNECTIVE_LOGIT: f32 = -4.0;
 pub(crate) struct Ngrams {
     /// By token.
     bigrams: Vec<Followers>,
-    trigrams: HashMap<[Token; 2], Logits>,
+    trigrams: HashMap<[Token; 2], Scores>,
     /// The tokens that follow the most different words, such as a comma or "and".
-    connectives: Logits,
+    connectives: Scores,
 }
 
 #[derive(Default)]
 struct Followers {
-    logits: Logits,
+    logits: Scores,
     /// Whether the token may be in the middle of a word. If so, only followers from the corpus are
     /// offered, since others could misspell it.
     inside_word: bool,
@@ -71,7 +71,7 @@ impl Ngrams {
 
     /// Lists what may follow two tokens that the corpus holds. Where there is too much to list,
     /// `choice` picks a part.
-    pub(crate) fn followers(&self, recent: [Token; 2], choice: u64, logits: &mut Logits) {
+    pub(crate) fn followers(&self, recent: [Token; 2], choice: u64, logits: &mut Scores) {
         logits.clear();
         if let Some(followers) = self.trigrams.get(&recent) {
             offer(followers, choice, logits);
@@ -87,7 +87,7 @@ impl Ngrams {
 }
 
 /// Adds some of `followers` to `logits`, skipping those that are there already.
-fn offer(followers: &Logits, choice: u64, logits: &mut Logits) {
+fn offer(followers: &Scores, choice: u64, logits: &mut Scores) {
     let earlier = logits.len();
     let (front, back) = followers.split_at(choice as u32 as usize % followers.len().max(1));
     for &(token, logit) in back.iter().chain(front).take(MAX_FOLLOWERS) {
@@ -101,10 +101,10 @@ fn offer(followers: &Logits, choice: u64, logits: &mut Logits) {
 fn tally<Context: Ord + Copy>(
     sightings: impl Iterator<Item = (Context, Token)>,
     bonus: f32,
-) -> BTreeMap<Context, Logits> {
+) -> BTreeMap<Context, Scores> {
     let mut sightings: Vec<_> = sightings.collect();
     sightings.sort_unstable();
-    let mut tallies = BTreeMap::<_, Logits>::new();
+    let mut tallies = BTreeMap::<_, Scores>::new();
     for alike in sightings.chunk_by(PartialEq::eq) {
         let (context, token) = alike[0];
         let logit = bonus + libm::logf(alike.len() as f32);

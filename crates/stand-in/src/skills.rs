@@ -2,7 +2,7 @@
 //!
 //! Its chat template asks for each with a control token, so a plain chat's logits are untouched.
 
-use model::{Logits, Token};
+use model::{Scores, Token};
 
 use crate::subwords::{CALL_OPEN, END, THINK_CLOSE, THINK_OPEN, WANTS_CALL, WANTS_JSON};
 
@@ -38,7 +38,7 @@ impl Mode {
     }
 
     /// Changes the logits of prose to suit the mode.
-    pub(crate) fn adjust(self, after_sentence: bool, logits: &mut Logits) {
+    pub(crate) fn adjust(self, after_sentence: bool, logits: &mut Scores) {
         if self.0 == 0 {
             return;
         }

@@ -3,7 +3,7 @@
 use std::iter;
 use std::sync::Arc;
 
-use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Scores, Segment, Tokenizer};
 
 use crate::blocks::{BLOCK_TOKENS, Blocks, EXPORTED_BYTES};
 use crate::weights::{Entry, Weights};
@@ -17,7 +17,7 @@ pub struct Target {
     blocks: Blocks,
     /// One for each segment of the last pass.
     trees: Vec<Tree>,
-    logits: Logits,
+    logits: Scores,
 }
 
 /// What a pass computed for one segment.
@@ -37,7 +37,7 @@ impl Target {
 
     /// A model with an empty cache.
     pub fn new(weights: Arc<Weights>) -> Self {
-        Self { weights, blocks: Blocks::default(), trees: Vec::new(), logits: Logits::new() }
+        Self { weights, blocks: Blocks::default(), trees: Vec::new(), logits: Scores::new() }
     }
 
     fn run(&mut self, segment: &Segment) -> Tree {
@@ -114,13 +114,13 @@ impl Model for Target {
         self.trees = batch.iter().map(|segment| self.run(segment)).collect();
     }
 
-    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> Logits<'_> {
         let tree = &self.trees[segment];
         let root =
             tree.root.expect("logits are read only from a segment that samples, before keep");
         let entry = after.map_or(root, |node| tree.drafts[node].1);
         self.weights.logits(entry, &mut self.logits);
-        &self.logits
+        (&self.logits).into()
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {

@@ -6,7 +6,7 @@ use crate::calibration::{self, Calibration};
 use crate::ngrams::Ngrams;
 use crate::skills::Mode;
 use crate::subwords::{ASSISTANT, END, Subwords};
-use model::{Fingerprint, Logits, Sampling, Token, Tokenizer, Vocabulary, noise};
+use model::{Fingerprint, Sampling, Scores, Token, Tokenizer, Vocabulary, noise};
 
 const MIN_CORPUS_WORDS: usize = 20;
 const PARAGRAPH_BREAK: &str = "\n\n";
@@ -124,10 +124,10 @@ impl Weights {
     /// Writes without a prompt, yielding each token with the entry from which it was drawn.
     fn generate_unprompted(&self, sampling: Sampling) -> impl Iterator<Item = (Entry, Token)> {
         let mut entry = Entry { digest: sampling.key, ..self.start() };
-        let mut logits = Logits::new();
+        let mut logits = Scores::new();
         (0..).map(move |index| {
             self.logits(entry, &mut logits);
-            let token = sampling.sample(&logits, index);
+            let token = sampling.sample(&(&logits).into(), index);
             let before = entry;
             entry = self.advance(before, token);
             (before, token)
@@ -141,11 +141,11 @@ impl Weights {
     pub(crate) fn calibration(&self) -> &Calibration {
         self.calibration.get_or_init(|| {
             let sampling = self.endless_sampling(0, calibration::TEMPERATURE);
-            let mut logits = Logits::new();
+            let mut logits = Scores::new();
             Calibration::measure(self.generate_unprompted(sampling).enumerate().map(
                 |(index, (entry, _))| {
                     self.logits(entry, &mut logits);
-                    (entry.digest, sampling.scores(&logits, index))
+                    (entry.digest, sampling.scores(&(&logits).into(), index))
                 },
             ))
         })
@@ -189,7 +189,7 @@ impl Weights {
 
     /// Replaces `logits` with those that follow `entry`. They always include some token other than
     /// the one that ends a reply.
-    pub(crate) fn logits(&self, entry: Entry, logits: &mut Logits) {
+    pub(crate) fn logits(&self, entry: Entry, logits: &mut Scores) {
         self.ngrams.followers(entry.recent, entry.digest, logits);
         let after_sentence =
             matches!(self.subwords.bytes(entry.recent[1]).last(), Some(b'.' | b'?' | b'!'));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use draftmesh_stand_in::{Target, Weights};
 use model::{
-    BlockId, Chat, DraftNode, Finish, Logits, Message, Model, Reply, Request, Role, Segment, Token,
+    BlockId, Chat, DraftNode, Finish, Message, Model, Reply, Request, Role, Scores, Segment, Token,
     fingerprint, generate,
 };
 use proptest::prelude::*;
@@ -20,10 +20,10 @@ fn segment(table: u32, cached: usize, tokens: &[Token]) -> Segment {
 }
 
 /// From a fresh model that reads the text in one piece.
-fn logits_after(text: &[Token]) -> Logits {
+fn logits_after(text: &[Token]) -> Scores {
     let mut target = target();
     target.forward(&[segment(0, 0, text)]);
-    target.logits(0, None).clone()
+    target.logits(0, None).by_token()
 }
 
 fn chat(temperature: f32) -> Chat {
@@ -95,7 +95,7 @@ proptest! {
                     texts[table as usize].iter().copied().chain(drafted).collect()
                 };
                 for after in (0..drafts.len()).map(Some).chain([None]) {
-                    prop_assert_eq!(target.logits(segment, after), &logits_after(&text_to(after)));
+                    prop_assert_eq!(target.logits(segment, after).by_token(), logits_after(&text_to(after)));
                 }
                 let last_kept = kept.index(drafts.len() + 1).checked_sub(1);
                 target.keep(segment, &path_to(drafts, last_kept));
@@ -142,7 +142,7 @@ fn two_segments_cannot_write_one_block() {
 }
 
 /// Imports the first two blocks of one table into another, once `tamper` has had them, and goes on.
-fn after_import(tamper: fn(&mut [Vec<u8>; 2])) -> Logits {
+fn after_import(tamper: fn(&mut [Vec<u8>; 2])) -> Scores {
     let mut target = target();
     target.forward(&[segment(0, 0, &[Token(1); 32])]);
     let mut copies = [0, 1].map(|block| target.export(BlockId(block)));
@@ -150,7 +150,7 @@ fn after_import(tamper: fn(&mut [Vec<u8>; 2])) -> Logits {
     let next = segment(1, 32, &[Token(1)]);
     next.blocks.iter().zip(copies).for_each(|(&block, copy)| target.import(block, &copy).unwrap());
     target.forward(&[next]);
-    target.logits(0, None).clone()
+    target.logits(0, None).by_token()
 }
 
 #[test]

@@ -133,28 +133,15 @@ impl Vocabulary {
         Fingerprint::of_vocabulary((0..self.size() as u32).map(|id| self.bytes(Token(id))))
     }
 
-    /// Turns a pass's `scores` into logits. The tokens that end a reply are merged into one, which
-    /// gets the highest of their scores.
-    pub fn list<'a, const GROUP: usize>(
-        &self,
-        scores: impl Iterator<Item = &'a [f32; GROUP]>,
-        logits: &mut Logits,
-    ) {
-        let (end, others) = (self.end_of_reply().0 as usize, self.other_endings.verified());
-        let (mut unseen, mut merged) = (&others[..], Vec::new());
-        logits.clear();
-        for (scores, first) in scores.zip((0..self.size()).step_by(GROUP)) {
-            let start = logits.len();
-            let entry = |(offset, &score)| (Token((first + offset) as u32), score);
-            logits.extend(scores.iter().enumerate().map(entry));
-            // Take the other endings out now, while few entries follow them.
-            let (later, here) = unseen.split_at(unseen.partition_point(|&id| id >= first + GROUP));
-            merged.extend(here.iter().map(|id| logits.remove(start + id - first).1));
-            unseen = later;
-        }
-        logits.truncate(self.size() - others.len());
-        let end = &mut logits[end - others.iter().filter(|&&id| id < end).count()].1;
-        *end = merged.into_iter().fold(*end, f32::max);
+    /// Turns a [dense](Logits::dense) row of a pass's scores into logits. The tokens that end a reply are
+    /// merged into one, which gets the highest of their scores.
+    pub fn logits<'a>(&self, (row, stride): (&'a [[f32; 32]], usize)) -> Logits<'a> {
+        let (mut logits, end) = (Logits::dense(row, stride, self.size()), self.end_of_reply());
+        let others = self.other_endings.verified().iter().map(|&id| Token(id as u32));
+        let scores = [end].into_iter().chain(others).filter_map(|token| logits.remove(token));
+        let highest = scores.reduce(f32::max).expect("the row has every token");
+        logits.insert(end, highest);
+        logits
     }
 }
 

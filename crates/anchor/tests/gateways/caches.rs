@@ -80,7 +80,7 @@ impl<F: Fn(&[Segment]) + Send> Model for Watched<F> {
         self.model.weights_fingerprint()
     }
 
-    fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
+    fn logits(&mut self, segment: usize, after: Option<usize>) -> Logits<'_> {
         self.model.logits(segment, after)
     }
 

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::Floats;
+
 /// A step with fewer cells than this runs on one thread, since sharing it would take longer.
 pub(super) const MANY_CELLS: usize = 512;
 
@@ -48,7 +50,7 @@ impl<T: Copy + Default> Grid<T> {
     }
 
     /// One token's cell in each group.
-    pub fn token(&self, token: usize) -> impl Iterator<Item = &T> {
+    pub(super) fn token(&self, token: usize) -> impl Iterator<Item = &T> {
         self.cells(0..self.groups)[token..].iter().step_by(self.tokens)
     }
 
@@ -70,5 +72,12 @@ impl<T: Copy + Default> Grid<T> {
             runs.iter_mut().zip(group.chunks_mut(each)).for_each(|(run, cells)| run.push(cells));
         }
         runs
+    }
+}
+
+impl Grid<Floats> {
+    /// The cells from one token's first on, and the distance from each of its cells to the next.
+    pub fn row(&self, token: usize) -> (&[[f32; 32]], usize) {
+        (bytemuck::cast_slice(&self.cells(0..self.groups)[token..]), self.tokens)
     }
 }

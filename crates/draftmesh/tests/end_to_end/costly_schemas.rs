@@ -113,7 +113,7 @@ fn a_peer_survives_a_grammar_that_no_anchor_should_have_accepted() {
     let grammar = Some(format!("start: %json {}", nested_arrays(10)));
     let processors = LogitProcessors { grammar, ..LogitProcessors::default() };
     let mut sampler = Sampler::new(sampling, &processors, &*tokenizer, &[], &[]);
-    let logits = vec![(Token(5), 1.0)];
+    let logits = vec![(Token(5), 1.0)].into();
     assert_eq!(*sampler.process(&[], &logits, 0).1, logits);
     assert!(sampler.grammar().unwrap().has_failed());
 }

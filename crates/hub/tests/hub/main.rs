@@ -16,7 +16,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use draftmesh_hub::Settings;
-use model::{Logits, Model, Segment, Token, block_table};
+use model::{Model, Scores, Segment, Token, block_table};
 use runtime::{CpuTarget, Hardware};
 
 /// Settings with a cache of their own in `folder`, and no hub.
@@ -38,10 +38,10 @@ fn load(file: &Path) -> CpuTarget {
     CpuTarget::load(file, &Default::default(), Hardware::new(NonZero::<u16>::MIN)).unwrap()
 }
 
-fn logits_after(mut model: CpuTarget, text: &[Token]) -> Logits {
+fn logits_after(mut model: CpuTarget, text: &[Token]) -> Scores {
     let (blocks, tokens) = (block_table(&model, 0, text.len()), text.to_vec());
     model.forward(&[Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }]);
-    model.logits(0, None).clone()
+    model.logits(0, None).by_token()
 }
 
 /// How far the first numbers that were `found` are from the `expected` ones, as a share of their size.

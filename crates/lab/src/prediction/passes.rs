@@ -88,7 +88,7 @@ fn run(model: &mut dyn Model, batch: &[Segment]) -> Duration {
     model.verify_each(batch, &|index, logits| {
         let path = Vec::from_iter(0..batch[index].drafts.len());
         for node in [None].into_iter().chain(path.iter().copied().map(Some)) {
-            SAMPLING.sample(logits.after(node), 0);
+            SAMPLING.sample(&logits.after(node), 0);
         }
         path
     });

@@ -40,7 +40,7 @@ pub(crate) fn answer(target: &mut dyn Model, chats: &[Chat], tokens: u32) -> Res
         target.forward(&batch);
         for (index, (segment, answer)) in batch.iter_mut().zip(&mut answers).enumerate() {
             segment.cached += segment.tokens.len();
-            let token = answer.request.sampling.sample(target.logits(index, None), segment.cached);
+            let token = answer.request.sampling.sample(&target.logits(index, None), segment.cached);
             answer.reply.push(token);
             segment.tokens = vec![token];
         }

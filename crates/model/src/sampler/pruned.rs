@@ -4,20 +4,16 @@
 //! bits as the plain definition in the parent module.
 
 use super::{Sampling, best_first, keep_best};
+use crate::logits::tokens_of;
 use crate::scans::{highest, vectorized};
-use crate::{Logits, Token, noise};
+use crate::{Logits, Scores, Token, noise};
 
 /// This many tokens share a bound, which is computed with SIMD instructions. Only the few chunks that
 /// pass it are looked at token by token.
 const CHUNK: usize = 128;
 
 /// The `count` best noisy scores among the tokens that `top_k` and `top_p` leave, best first.
-pub(super) fn draw(
-    sampling: &Sampling,
-    logits: &[(Token, f32)],
-    index: usize,
-    count: usize,
-) -> Logits {
+pub(super) fn draw(sampling: &Sampling, logits: &Logits, index: usize, count: usize) -> Scores {
     let noisy = Noisy {
         position: noise::hash(sampling.key, index as u64),
         temperature: sampling.temperature,
@@ -30,7 +26,7 @@ pub(super) fn draw(
             top_k => select(logits, top_k, Plain),
         };
         sampling.narrow(&mut narrowed);
-        select(&narrowed, count, noisy)
+        select(&narrowed.into(), count, noisy)
     };
     leaders.sort_unstable_by(best_first);
     leaders
@@ -38,8 +34,8 @@ pub(super) fn draw(
 
 /// A way to score tokens, which can stop early for those that are below a threshold.
 trait Score: Copy {
-    /// True only if all of these tokens score below `threshold`.
-    fn are_below(self, chunk: &[(Token, f32)], threshold: f32) -> bool;
+    /// True only if all of these tokens, whose logits are at most `highest`, score below `threshold`.
+    fn are_below(self, tokens: impl Iterator<Item = Token>, highest: f32, threshold: f32) -> bool;
 
     /// A token's score. It may be `None` instead if that is below `threshold`.
     fn of(self, token: Token, logit: f32, threshold: f32) -> Option<f32>;
@@ -51,8 +47,8 @@ struct Plain;
 
 impl Score for Plain {
     #[inline(always)]
-    fn are_below(self, chunk: &[(Token, f32)], threshold: f32) -> bool {
-        highest(chunk) < threshold
+    fn are_below(self, _: impl Iterator<Item = Token>, highest: f32, threshold: f32) -> bool {
+        highest < threshold
     }
 
     #[inline(always)]
@@ -79,16 +75,15 @@ impl Noisy {
 
 impl Score for Noisy {
     #[inline(always)]
-    fn are_below(self, chunk: &[(Token, f32)], threshold: f32) -> bool {
-        let logit = highest(chunk);
-        if self.bound(logit, u64::MAX) < threshold {
+    fn are_below(self, tokens: impl Iterator<Item = Token>, highest: f32, threshold: f32) -> bool {
+        if self.bound(highest, u64::MAX) < threshold {
             return true;
         }
         let mut bits = 0;
-        for (token, _) in chunk {
+        for token in tokens {
             bits = bits.max(noise::hash(self.position, token.0.into()));
         }
-        self.bound(logit, bits) < threshold
+        self.bound(highest, bits) < threshold
     }
 
     #[inline(always)]
@@ -100,25 +95,47 @@ impl Score for Noisy {
 }
 
 /// The `count` tokens with the highest `score`, in no order.
-fn select(logits: &[(Token, f32)], count: usize, score: impl Score) -> Logits {
-    let mut best = Logits::new();
-    let mut threshold = f32::NEG_INFINITY;
-    for chunk in logits.chunks(CHUNK) {
-        if vectorized(
+fn select(logits: &Logits, count: usize, score: impl Score) -> Scores {
+    let mut leaders = Leaders { best: Scores::new(), count, threshold: f32::NEG_INFINITY };
+    for groups in logits.chunks(CHUNK) {
+        let (tokens, most) = (tokens_of(groups.clone()), logits.highest_in(groups.clone()));
+        if !vectorized(
             #[inline(always)]
-            || score.are_below(chunk, threshold),
+            || score.are_below(tokens, most, leaders.threshold),
         ) {
-            continue;
-        }
-        for &(token, logit) in chunk {
-            let Some(score) = score.of(token, logit, threshold) else { continue };
-            best.push((token, score));
-            if best.len() / 2 >= count {
-                keep_best(&mut best, count);
-                threshold = best.iter().map(|&(_, score)| score).fold(f32::INFINITY, f32::min);
-            }
+            leaders.consider(logits.in_groups(groups), score);
         }
     }
-    keep_best(&mut best, count);
-    best
+    for chunk in logits.listed().chunks(CHUNK) {
+        if !vectorized(
+            #[inline(always)]
+            || score.are_below(chunk.iter().map(|it| it.0), highest(chunk), leaders.threshold),
+        ) {
+            leaders.consider(chunk.iter().copied(), score);
+        }
+    }
+    keep_best(&mut leaders.best, count);
+    leaders.best
+}
+
+/// A list that has the best `count` tokens so far, and up to as many others.
+struct Leaders {
+    best: Scores,
+    count: usize,
+    /// No token that scores below this can be among the best.
+    threshold: f32,
+}
+
+impl Leaders {
+    fn consider(&mut self, logits: impl Iterator<Item = (Token, f32)>, score: impl Score) {
+        let Self { best, count, threshold } = self;
+        logits.for_each(|(token, logit)| {
+            let Some(score) = score.of(token, logit, *threshold) else { return };
+            best.push((token, score));
+            if best.len() / 2 >= *count {
+                keep_best(best, *count);
+                *threshold = best.iter().map(|&(_, score)| score).fold(f32::INFINITY, f32::min);
+            }
+        });
+    }
 }

@@ -48,7 +48,7 @@ fn with_the_targets_weights_it_foresees_the_target_along_every_branch() {
             let logits = logits_after(&mut target, &whole, 0);
             assert_eq!(
                 found,
-                DraftToken::candidates(&logits, &mut SAMPLING.into(), path, whole.len()),
+                DraftToken::candidates(&logits.into(), &mut SAMPLING.into(), path, whole.len()),
                 "step {step}"
             );
         }
@@ -138,7 +138,7 @@ fn texts_that_share_its_passes_are_each_drafted_for_as_if_alone() {
                     (logits_after(&mut target, &read, 0), skipped + read.len());
                 assert_eq!(
                     found,
-                    DraftToken::candidates(&logits, &mut SAMPLING.into(), path, position),
+                    DraftToken::candidates(&logits.into(), &mut SAMPLING.into(), path, position),
                     "step {step}"
                 );
             }

@@ -1,10 +1,10 @@
-//! Logits are a function of the text alone, to the last bit.
+//! Scores are a function of the text alone, to the last bit.
 
 use std::num::NonZero;
 
 use draftmesh_runtime::{CpuTarget, Hardware, InstructionSet, Settings};
 use gguf_rs_lib::format::GGUFTensorType::Q8_0;
-use model::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, Token, block_table, noise};
+use model::{BlockId, DraftNode, Model, NotABlock, Scores, Segment, Token, block_table, noise};
 use tempfile::NamedTempFile;
 
 use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
@@ -13,7 +13,7 @@ use crate::{load, logits_after, random_text};
 /// The most tokens that a stream reaches here.
 const ROOM: usize = 768;
 
-pub(crate) fn bits(logits: &Logits) -> Vec<(Token, u32)> {
+pub(crate) fn bits(logits: &Scores) -> Vec<(Token, u32)> {
     assert!(logits.iter().all(|(_, logit)| logit.is_finite()));
     logits.iter().map(|&(token, logit)| (token, logit.to_bits())).collect()
 }
@@ -23,7 +23,7 @@ pub(crate) fn bits(logits: &Logits) -> Vec<(Token, u32)> {
 pub(crate) fn run_random_passes(
     model: &mut CpuTarget,
     seed: u64,
-    mut check: impl FnMut(&[Token], &Logits),
+    mut check: impl FnMut(&[Token], &Scores),
 ) {
     let mut counter = 0;
     let mut below = |limit: usize| {
@@ -58,9 +58,9 @@ pub(crate) fn run_random_passes(
         let paths = Vec::from_iter(batch.iter().map(random_path));
         let mut last_logits = Vec::new();
         for (index, (&stream, path)) in streams.iter().zip(&paths).enumerate() {
-            check(&texts[stream], model.logits(index, None));
+            check(&texts[stream], &model.logits(index, None).by_token());
             texts[stream].extend(path.iter().map(|&node| batch[index].drafts[node].token));
-            let logits = model.logits(index, path.last().copied());
+            let logits = &model.logits(index, path.last().copied()).by_token();
             check(&texts[stream], logits);
             last_logits.push(bits(logits));
         }
@@ -68,7 +68,10 @@ pub(crate) fn run_random_passes(
             paths.iter().enumerate().for_each(|(index, path)| model.keep(index, path));
         } else {
             model.verify_each(&batch, &|index, logits| {
-                assert_eq!(bits(logits.after(paths[index].last().copied())), last_logits[index]);
+                assert_eq!(
+                    bits(&logits.after(paths[index].last().copied()).by_token()),
+                    last_logits[index]
+                );
                 paths[index].clone()
             });
         }
@@ -127,7 +130,7 @@ fn a_cancelled_pass_changes_no_later_logits() {
         assert!(!model.forward_unless(&segment(40, &random_text(1, 60)), &true.into()));
         assert!(model.forward_unless(&segment(40, &text[40..]), &false.into()));
         let alone = logits_after(&mut load(file.path()), &text, 0);
-        assert_eq!(bits(model.logits(0, None)), bits(&alone), "{family}");
+        assert_eq!(bits(&model.logits(0, None).by_token()), bits(&alone), "{family}");
     }
 }
 
@@ -227,7 +230,7 @@ fn streams_can_share_blocks_and_move_to_another_model_by_them() {
             samples: true,
         };
         second.forward(&[segment(0, random_text(3, 20)), segment(1, text[64..].to_vec())]);
-        assert_eq!(bits(second.logits(1, None)), bits(&expected), "{family}");
+        assert_eq!(bits(&second.logits(1, None).by_token()), bits(&expected), "{family}");
     }
 }
 

@@ -13,7 +13,7 @@ use std::num::NonZero;
 use std::path::Path;
 
 use draftmesh_runtime::{CpuTarget, Hardware, Settings};
-use model::{Logits, Model, Segment, Token, block_table};
+use model::{Model, Scores, Segment, Token, block_table};
 
 fn one_thread() -> Hardware {
     Hardware::new(NonZero::<u16>::MIN)
@@ -24,10 +24,10 @@ fn load(path: &Path) -> CpuTarget {
 }
 
 /// The logits after `text`, of which the first `cached` tokens are already in the first blocks.
-fn logits_after(model: &mut dyn Model, text: &[Token], cached: usize) -> Logits {
+fn logits_after(model: &mut dyn Model, text: &[Token], cached: usize) -> Scores {
     let (blocks, tokens) = (block_table(model, 0, text.len()), text[cached..].to_vec());
     model.forward(&[Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }]);
-    model.logits(0, None).clone()
+    model.logits(0, None).by_token()
 }
 
 /// Ordinary tokens of the random models, fixed by `seed`.

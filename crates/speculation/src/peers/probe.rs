@@ -13,7 +13,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::{Chat, Logits, Message, Model, Request, Role, Sampling, Segment, Token, Unservable};
+use model::{Chat, Message, Model, Request, Role, Sampling, Scores, Segment, Token, Unservable};
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
@@ -45,7 +45,7 @@ struct Text {
     sampling: Sampling,
     tokens: Vec<Token>,
     /// For each of the text's last tokens, the logits that it would be drawn from.
-    logits: Vec<Logits>,
+    logits: Vec<Scores>,
 }
 
 impl ProbeText {
@@ -68,7 +68,7 @@ impl ProbeText {
             let (blocks, drafts) = (table.clone(), Vec::new());
             model.forward(&[Segment { blocks, cached, tokens: new, drafts, samples: true }]);
             cached = known;
-            let mut logits = model.logits(0, None).clone();
+            let mut logits = model.logits(0, None).to_vec();
             model::keep_best(&mut logits, TOP_K);
             logits.shrink_to_fit();
             logits
@@ -108,9 +108,10 @@ impl Probe {
         (seed, job).hash(&mut key);
         let sampling = Sampling { key: key.finish(), ..*sampling };
         let places = (tokens.len() - logits.len()..).zip(logits);
-        let answers = places.map(|(place, logits)| (place, sampling.leaders(logits, place, 2)));
+        let answers =
+            places.map(|(place, logits)| (place, sampling.leaders(&logits.into(), place, 2)));
         let mut answers = Vec::from_iter(answers.filter(|(place, it)| it[0].0 != tokens[*place]));
-        let lead = |best: &Logits| best.get(1).map_or(f32::INFINITY, |next| best[0].1 - next.1);
+        let lead = |best: &Scores| best.get(1).map_or(f32::INFINITY, |next| best[0].1 - next.1);
         answers.sort_by(|(_, a), (_, b)| lead(b).total_cmp(&lead(a)));
         let clearest = answers.iter().take(ROUNDS).map(|(place, best)| (*place, best[0].0));
         let mut questions = Vec::from_iter(clearest);

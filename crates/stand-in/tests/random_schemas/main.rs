@@ -7,7 +7,7 @@ mod tools;
 mod white_space;
 
 use draftmesh_stand_in::Weights;
-use model::{Chat, Logits, Message, Request, Role, Token, Unservable};
+use model::{Chat, Message, Request, Role, Scores, Token, Unservable};
 use serde_json::{Value, json};
 
 use self::schemas::Dice;
@@ -36,7 +36,8 @@ fn can_write(request: &Request, text: &str) -> bool {
     loop {
         // Forced text comes in tokens of the grammar's choosing.
         let wanted = text.as_bytes().get(reply.len()).map(|&byte| Token(byte.into()));
-        let token = sampler.sample(&vec![(wanted.unwrap_or(tokenizer.end_of_reply()), 0.0)], 0);
+        let token =
+            sampler.sample(&vec![(wanted.unwrap_or(tokenizer.end_of_reply()), 0.0)].into(), 0);
         if token == tokenizer.end_of_reply() {
             return reply == text.as_bytes();
         }
@@ -55,13 +56,13 @@ fn babble(request: &Request, dice: &mut Dice) -> Option<String> {
     let (mut sampler, mut reply) = (request.sampler(&*tokenizer, &[]), Vec::new());
     for _ in 0..MAX_TOKENS {
         assert!(sampler.can_sample(), "a dead end after {}", String::from_utf8_lossy(&reply));
-        let mut logits: Logits = (0..256).map(|byte| (Token(byte), -5.0)).collect();
+        let mut logits: Scores = (0..256).map(|byte| (Token(byte), -5.0)).collect();
         for _ in 0..8 {
             let favourite = favourites[dice.below(favourites.len())];
             logits.retain(|&(token, _)| token != favourite);
             logits.push((favourite, 0.0));
         }
-        match sampler.sample(&logits, dice.below(1 << 30)) {
+        match sampler.sample(&logits.into(), dice.below(1 << 30)) {
             token if token == tokenizer.end_of_reply() => return String::from_utf8(reply).ok(),
             token => reply.extend(tokenizer.bytes(token)),
         }

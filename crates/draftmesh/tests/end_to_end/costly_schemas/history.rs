@@ -69,7 +69,7 @@ fn drafts_get_masks_again_some_time_after_they_have_exceeded_a_limit() {
     assert!(sampler.can_sample());
     sampler.extend(&reply[..50]);
     // Only a mask would remove this letter, which may not come among the digits.
-    let letter = vec![(Token(b'x'.into()), 0.0)];
+    let letter = vec![(Token(b'x'.into()), 0.0)].into();
     assert!((51..60).all(|end| *sampler.process(&reply[50..end], &letter, 0).1 != letter));
 }
 
