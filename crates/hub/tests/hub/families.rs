@@ -22,6 +22,19 @@ const MOST_ERROR: f32 = 0.04;
 /// A conversion rounds the weights and the KV cache too, which doubles the error.
 const MOST_CONVERTED_ERROR: f32 = 0.09;
 
+/// A ledger is tied to its model's fingerprint, which covers every byte of the converted file.
+const FINGERPRINTS: &[(&str, &str)] = &[
+    ("gemma3", "73f75e59dec3153fd15e4fa38b6318c2"),
+    ("llama2", "21bbd02342dc5eac22df6aa0e002d0b5"),
+    ("llama3", "87f1c7618c5a437ff3b67ca1bed4a081"),
+    ("mistral", "36c7daa1073c3259c5dc56088cbf95f4"),
+    ("mixtral", "31b60af50bf7aeb6a348e66e588dc7fb"),
+    ("qwen2", "adfc80af67a04ad313df873f4c64be33"),
+    ("qwen3", "7a823b7d62f107e73bf71de0a0691b1a"),
+    ("qwen3_moe", "e2fb7808b5c1cb5d3abdd779776c8c40"),
+    ("smollm", "626ee0c34f1b4da624addca6e4b26729"),
+];
+
 #[derive(Deserialize)]
 struct Recorded {
     text: Vec<u32>,
@@ -45,13 +58,19 @@ fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
     let expected: Recorded = serde_json::from_slice(&fs::read(record).unwrap()).unwrap();
 
     let converted = draftmesh_hub::resolve(&folder, &offline(scratch.path())).unwrap();
-    let model = load(&converted);
+    let mut model = load(&converted);
     let ids = |tokens: &[Token]| Vec::from_iter(tokens.iter().map(|token| token.0));
     let tokenizer = model.tokenizer();
     assert_eq!(ids(&tokenizer.encode_text(TEXT)), expected.text);
     let (tokens, _) =
         tokenizer.encode_prompt(&[Message::new(Role::User, TEXT)], &Default::default()).unwrap();
     assert_eq!(ids(&tokens), expected.chat);
+
+    let fingerprint = model::fingerprint(&mut model).to_string();
+    assert!(
+        FINGERPRINTS.contains(&(name, &fingerprint)),
+        "{name} has the fingerprint {fingerprint}"
+    );
 
     let exact = scratch.path().join("exact.gguf");
     write_exact_copy(&converted, &files, &exact);

@@ -2,6 +2,7 @@
 
 mod draft_model;
 mod files;
+mod fingerprints;
 mod hostile_files;
 mod invariance;
 mod loading;
