@@ -22,8 +22,8 @@ const MOST_ERROR: f32 = 0.04;
 /// A conversion rounds the weights and the KV cache too, which doubles the error.
 const MOST_CONVERTED_ERROR: f32 = 0.09;
 
-/// A ledger is tied to its model's fingerprint, which covers every byte of the converted file.
-const FINGERPRINTS: &[(&str, &str)] = &[
+/// A ledger is tied to its model's id, which digests every byte of the converted file, and its logits.
+const IDS: &[(&str, &str)] = &[
     ("gemma3", "73f75e59dec3153fd15e4fa38b6318c2"),
     ("llama2", "21bbd02342dc5eac22df6aa0e002d0b5"),
     ("llama3", "87f1c7618c5a437ff3b67ca1bed4a081"),
@@ -66,11 +66,8 @@ fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
         tokenizer.encode_prompt(&[Message::new(Role::User, TEXT)], &Default::default()).unwrap();
     assert_eq!(ids(&tokens), expected.chat);
 
-    let fingerprint = model::fingerprint(&mut model).to_string();
-    assert!(
-        FINGERPRINTS.contains(&(name, &fingerprint)),
-        "{name} has the fingerprint {fingerprint}"
-    );
+    let id = model::model_id(&mut model).to_string();
+    assert!(IDS.contains(&(name, &id)), "{name} has the id {id}");
 
     let exact = scratch.path().join("exact.gguf");
     write_exact_copy(&converted, &files, &exact);
