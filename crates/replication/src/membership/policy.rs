@@ -9,6 +9,9 @@
 //! voters are *locked*, which lets one that restarts go on without hearing from all. That is not safe
 //! beside a quorum of any other list of voters. So they are locked only once their list is committed,
 //! and an entry that unlocks them is committed before the list changes again.
+//!
+//! With no witness, an even number of voters is locked only while the sites keep a dead one from losing its
+//! vote. Only the dead then have the mark, and a restarted voter must hear from all the rest.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +29,12 @@ pub(crate) fn has_witness<'a>(mut members: impl Iterator<Item = &'a Member>) -> 
 
 pub(crate) fn is_locked(members: &Membership<AnchorId, Member>) -> bool {
     members.nodes().any(|(_, member)| member.locked)
+}
+
+/// Whether any quorum of the voters may restart together. That is safe against only one old disk, which an
+/// operator accepts by adding a witness.
+pub(crate) fn any_quorum_resumes(members: &Membership<AnchorId, Member>) -> bool {
+    is_locked(members) && has_witness(members.nodes().map(|(_, member)| member))
 }
 
 /// Whether the cluster has too few voters and the replica `id` could be another. A witness also waits
@@ -59,7 +68,8 @@ pub struct Member {
     pub leaving: bool,
     /// It has no model, and only keeps the log and votes.
     pub witness: bool,
-    /// It votes, and the voters cannot change until this mark has been taken away.
+    /// It votes, and a voter that restarts may go on without it. The voters cannot change until this mark has
+    /// been taken away.
     pub locked: bool,
     /// Replicas that have been removed, each with an index after the last membership that listed it.
     /// Raft stores nothing beside its members, so each leader keeps the removals that it made.
@@ -119,7 +129,10 @@ pub(crate) enum Change {
     Demote(AnchorId),
     StopConsulting(AnchorId),
     Remove(AnchorId),
+    /// Marks every voter.
     Lock,
+    /// Marks only the voters that are dead.
+    LockWithoutTheDead,
     Unlock,
     /// The leader is itself to be demoted, so it hands over and lets its successor do that. If it
     /// demoted itself, it would no longer be consulted, yet could still count an old
@@ -127,18 +140,31 @@ pub(crate) enum Change {
     TransferLeadership,
 }
 
+impl Change {
+    /// Whether this change, which sets the marks of a lock, leaves one on `member`.
+    pub(crate) fn locks(self, member: &MemberState) -> bool {
+        let is_dead = member.health <= Health::Lost;
+        member.voter && (self == Self::Lock || (self == Self::LockWithoutTheDead && is_dead))
+    }
+}
+
 /// The next step towards the right number of healthy voters on each site, and no one leaving.
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
     let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
     let is_locked = replicas.values().any(|it| it.locked);
-    // Locked voters are safe against only one old disk, which an operator accepts by adding a witness.
-    let may_lock = has_witness && can_be_locked(replicas.values().filter(|it| it.voter).count());
+    let voters = || replicas.values().filter(|it| it.voter);
+    let lock = if has_witness { Change::Lock } else { Change::LockWithoutTheDead };
+    let may_lock = can_be_locked(voters().count());
+    // A new leader takes a dead voter for one that is only behind, so that does not end the lock.
+    let is_mark_right = |it: &MemberState| {
+        it.locked == lock.locks(it) || (it.locked && it.health < Health::Following)
+    };
     match change_of_members(replicas, has_witness) {
         Some(Change::Consult(_) | Change::Promote(_) | Change::Demote(_)) if is_locked => {
             Some(Change::Unlock)
         }
-        None if may_lock && !is_locked => Some(Change::Lock),
-        None if !may_lock && is_locked => Some(Change::Unlock),
+        None if is_locked => (!may_lock || !voters().all(is_mark_right)).then_some(Change::Unlock),
+        None => (may_lock && voters().any(|it| lock.locks(it))).then_some(lock),
         change => change,
     }
 }

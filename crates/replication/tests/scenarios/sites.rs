@@ -131,9 +131,7 @@ fn without_a_site_and_a_voter() -> Cluster {
     cluster
 }
 
-/// See `journal/bugs/bug-947-dead-voter-while-a-site-is-down.md`.
 #[test]
-#[should_panic(expected = "the restarted voter waits")]
 fn a_voter_can_restart_beside_a_dead_one_that_must_keep_its_vote_while_the_third_site_is_down() {
     let mut cluster = without_a_site_and_a_voter();
     for restarted in 1..4 {
@@ -180,6 +178,24 @@ fn two_old_disks_wait_for_the_latest_log_while_the_third_site_is_down() {
     let is_wrong = |&it: &usize| cluster.status(it).serving && cluster.state(it).kept.is_empty();
     assert!(![0, 1, 3].iter().any(is_wrong), "they serve without a commit");
     cluster.start(2);
+    cluster.recovers_on(&[0, 1, 2, 3]);
+    assert!((0..4).all(|anchor| cluster.state(anchor).kept == ["on three disks"]));
+}
+
+#[test]
+fn two_old_disks_wait_for_a_dead_voter_that_one_would_not_wait_for() {
+    let mut cluster = without_a_site_and_a_voter();
+    let copies = [1, 2].map(|anchor| (anchor, cluster.disk(anchor).copy()));
+    keep(&mut cluster, 3, "on three disks");
+    for (anchor, copy) in &copies {
+        cluster.restart_after(*anchor, |disk| disk.roll_back(copy));
+        cluster.recovers_on(&[1, 2, 3]);
+    }
+    for (anchor, copy) in &copies {
+        cluster.restart_after(*anchor, |disk| disk.roll_back(copy));
+    }
+    cluster.always(BEFORE_A_RESTART, |it| !it.status(1).serving && !it.status(2).serving);
+    cluster.start(0);
     cluster.recovers_on(&[0, 1, 2, 3]);
     assert!((0..4).all(|anchor| cluster.state(anchor).kept == ["on three disks"]));
 }
