@@ -109,7 +109,7 @@ fn the_fingerprint_depends_on_the_weights_but_not_on_the_template_or_the_context
         model::fingerprint(&mut CpuTarget::load(file.path(), &settings, one_thread()).unwrap())
     };
     let chat_template = Some("Q: {{ messages[0].content }}".into());
-    let other = Settings { chat_template, context_tokens: Some(512), ..Settings::default() };
+    let other = Settings { chat_template, context_tokens: Some(512) };
     assert_eq!(fingerprint("llama", other), fingerprint("llama", Settings::default()));
     assert_ne!(
         fingerprint("qwen2", Settings::default()),
