@@ -2,6 +2,7 @@
 
 pub(crate) mod announcements;
 mod fair_queue;
+mod key_news;
 mod request_tokenizer;
 mod window;
 
@@ -89,7 +90,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
     let model = service.model_name.clone();
     let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
-    let announcements = Announcements::new(service.ledger.clone(), status).on_link(version);
+    let announcements = Announcements::new(service.ledger.clone(), status, version);
     let mut connection = Connection {
         service,
         sender,
@@ -102,8 +103,8 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         say_working: Instant::now(),
         answers: JoinSet::new(),
         reports: JoinSet::new(),
-        link_version: version,
         process: None,
+        details: None,
     };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
@@ -126,9 +127,10 @@ struct Connection {
     say_working: Instant,
     answers: JoinSet<ToGateway>,
     reports: JoinSet<Option<(u64, Report)>>,
-    link_version: u8,
     /// The gateway's process is named in the reports for as long as this is kept.
     process: Option<Arc<u64>>,
+    /// These belong to the chat in the gateway's next message.
+    details: Option<model::ChatDetails>,
 }
 
 impl Connection {
@@ -167,9 +169,7 @@ impl Connection {
                 }
                 Some(report) = next_result(&mut self.reports) => {
                     if let Some((request_id, report)) = report {
-                        if self.link_version >= Supplement::FIRST_LINK_VERSION {
-                            self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
-                        }
+                        self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
                         self.send(ToGateway::Report { request_id, report: report.into() }).await?;
                     }
                 }
@@ -190,8 +190,12 @@ impl Connection {
     }
 
     async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
-        let (message, twin) = message.without_twin();
+        let (mut message, twin) = message.without_twin();
+        if let Some((details, (_, chat))) = self.details.take().zip(message.chat_mut()) {
+            chat.add_details(details);
+        }
         match message {
+            FromGateway::Details(details) => self.details = Some(details),
             FromGateway::OpenKeyed { .. } => unreachable!("it has just become an `Open`"),
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }
@@ -359,12 +363,7 @@ impl Connection {
         self.send(ToGateway::Deliveries(deliveries.collect())).await
     }
 
-    async fn send(&mut self, mut message: ToGateway) -> Result<(), CloseReason> {
-        if self.link_version < protocol::StreamPrivacy::LINK_VERSION {
-            for opened in message.streams_mut() {
-                opened.privacy = opened.privacy.of_chat().into();
-            }
-        }
+    async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
         // Every gateway of a service has a link to this anchor.
         if matches!(message, ToGateway::Layout(_)) {
             self.sender.pad_seldom();

@@ -14,7 +14,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::{Chat, Message, ReplyFormat, Token};
+use model::{Chat, ChatDetails, Message, ReplyFormat, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::cells::{CellLoad, Traces};
@@ -200,21 +200,42 @@ pub enum FromGateway {
         /// The stream to look for.
         stream: StreamId,
     },
+    /// The details of the chat in the message that follows. From link version 16.
+    Details(ChatDetails),
 }
 
 impl FromGateway {
+    /// The first link version that has [`Self::Details`].
+    pub const DETAILS_VERSION: u8 = 16;
+
+    /// The chat of a request that may be tokenized, and that request's id.
+    pub fn chat_mut(&mut self) -> Option<(u64, &mut Chat)> {
+        match self {
+            Self::Open { request_id, opening } | Self::OpenKeyed { request_id, opening, .. }
+                if !opening.resuming =>
+            {
+                Some((*request_id, &mut opening.chat))
+            }
+            Self::Tokenize { request_id, task: TokenizerTask::Encode(chat), .. } => {
+                Some((*request_id, chat))
+            }
+            _ => None,
+        }
+    }
+
     /// An exact `Search` for a stream alone.
     pub fn search(request_id: u64, stream: StreamId) -> Self {
         Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }
     }
 
-    /// The nearest message that link version 14 has. Such an anchor's ledger checks no twins, and its tombstones
-    /// do not say what was sealed.
-    pub fn for_version_14(self) -> Self {
-        match self {
-            Self::SearchStored { request_id, stream } => Self::search(request_id, stream),
-            other => other.without_twin().0,
+    /// The nearest message that a link of this version can carry.
+    pub fn for_link_version(mut self, version: u8) -> Self {
+        if let Self::Act { action, .. } = &mut self
+            && version < 16
+        {
+            *action = action.for_previous_release();
         }
+        self
     }
 
     /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.
@@ -261,6 +282,16 @@ pub enum StreamAction {
     /// Bar its claim for ever, unless the cell has a record of it. Only the answer [`Refusal::Fenced`] means
     /// that this was done.
     Fence,
+    /// As `Erase`, for a reply that its caller asks for again in another stream. Only that one then counts as a
+    /// chat in the daily totals. From link version 16 and ledger version 22.
+    Supersede,
+}
+
+impl StreamAction {
+    /// The nearest action that release 0.3 has.
+    pub fn for_previous_release(self) -> Self {
+        if self == Self::Supersede { Self::Erase } else { self }
+    }
 }
 
 /// A secret that a sealed reply cannot be read without.
@@ -385,8 +416,8 @@ pub enum ToGateway {
     /// Every anchor of the cluster. Sent only by an anchor that is serving, and again whenever the
     /// list changes.
     Anchors(BTreeMap<AnchorId, Address>),
-    /// Every key that the ledger has. Sent before the anchor first says that it is serving, and
-    /// again whenever the keys change.
+    /// Every key that the ledger has, or the rest of them after `SomeGrants`. Sent before the anchor first says
+    /// that it is serving, and under link version 15 also whenever the keys change.
     Grants(Vec<Grant>),
     /// The answer to a `ChangeKeys`.
     KeysChanged {
@@ -405,7 +436,7 @@ pub enum ToGateway {
         /// What the ledger said, if it could be reached.
         outcome: Result<Result<(), PageRefusal>, Refusal>,
     },
-    /// The answer to a `CatchUp`. It follows the `Grants` and the `Page` that were asked for.
+    /// The answer to a `CatchUp`. It follows the keys and the `Page` that were asked for.
     CaughtUp {
         /// As in the request.
         request_id: u64,
@@ -462,20 +493,14 @@ pub enum ToGateway {
     /// Where the cluster's witnesses are, from link version 15 on. A gateway dials them only while no anchor
     /// serves, so that a recovery on one of them can learn of its revocations.
     Witnesses(Vec<Address>),
-    /// The keys whose revocations an operator has declined through this anchor, while the ledger's version could
-    /// not record that in its history. From link version 15 on.
+    /// An anchor of release 0.3 sends this only under ledger version 20, from which no gateway serves any more.
     Declined(BTreeSet<CallerId>),
-}
-
-impl ToGateway {
-    /// The streams that it describes.
-    pub fn streams_mut(&mut self) -> &mut [Opened] {
-        match self {
-            Self::Opened { outcome: Ok(choices), .. } => choices,
-            Self::Answer { outcome: Ok(opened), .. } => std::slice::from_mut(opened),
-            _ => &mut [],
-        }
-    }
+    /// A part of a long list of keys, which the next `Grants` completes. From link version 16 on.
+    SomeGrants(Vec<Grant>),
+    /// The keys that have been added or revoked since the last were sent. From link version 16 on.
+    ChangedGrants(Vec<Grant>),
+    /// The ledger version that is in force, from link version 16 on. It decides which formats a gateway may write.
+    LedgerVersion(u32),
 }
 
 /// How an anchor is doing.

@@ -5,6 +5,7 @@
 mod attachments;
 mod backups;
 mod cells;
+mod chat_details;
 mod chat_identity;
 mod choices;
 mod clients;
@@ -17,6 +18,7 @@ mod keep_alive;
 mod keys;
 mod limits;
 mod losses;
+mod many_keys;
 mod membership;
 mod memory;
 mod messages;
