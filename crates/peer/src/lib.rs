@@ -18,6 +18,7 @@ mod download;
 mod hours;
 #[cfg(unix)]
 mod input_devices;
+mod machine_name;
 mod main_loop;
 mod model_cache;
 mod model_thread;

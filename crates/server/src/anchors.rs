@@ -2,6 +2,8 @@
 
 mod bootstrap;
 mod choice;
+mod lone_cells;
+mod replies;
 mod withdrawals;
 
 use std::collections::BTreeMap;
@@ -17,6 +19,7 @@ use protocol::{Address, AnchorId, CellId};
 use secrets::remote::Reading;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::replies::Replies;
 use self::withdrawals::Order;
 use crate::maintenance::{self, LONGEST_SILENCE, Session};
 use crate::service;
@@ -64,7 +67,16 @@ enum Verb {
     /// Drain an anchor, give its vote to another, and stop it. It may be dead already
     Remove { id: u32 },
     /// Resume service without the voters that it is waiting for. Says what could be lost, and asks
-    Recover(Consent),
+    Recover {
+        #[command(flatten)]
+        consent: Consent,
+        // It is off because a cell that served on its own would confirm erasures which no other cell
+        // hears of. There is no gain to measure. See journal/one-way-enrolment.md.
+        /// State that this cluster has never been a cell of a larger service. --yes needs this, unless the
+        /// anchors know that they are a cell
+        #[arg(long)]
+        never_a_cell: bool,
+    },
     /// If the ledger has split or was rolled back, keep the one that this anchor holds, and have the other
     /// anchors and the gateways follow it. Says what would be lost, and asks
     Choose {
@@ -87,6 +99,10 @@ struct Consent {
     /// `erasures` [default: all, but it asks if a revoked operator key or certificate could have made them]
     #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
     repeat: Vec<String>,
+    /// What to do with the ledger's running and stored replies [default: keep, but it asks if their erasures
+    /// may have been lost]
+    #[arg(long, value_name = "WHAT")]
+    replies: Option<Replies>,
 }
 
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
@@ -97,13 +113,15 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let anchors = &service::addresses_of(part, &flags.anchors, &flags.secrets).await?;
     let secrets = crate::secrets::keys::open(&flags.secrets)?;
     let (links, wait) = (maintenance::links(&flags.secrets)?, flags.wait);
-    let order = |Consent { yes, repeat }| {
+    let order = |Consent { yes, repeat, replies }| {
         let (links, secrets, secrets_path) = (&links, &secrets, flags.secrets.clone());
-        Order { links, anchors, secrets, secrets_path, yes, repeat, wait }
+        Order { links, anchors, secrets, secrets_path, yes, repeat, replies, wait }
     };
     let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
-        Verb::Recover(consent) => return bootstrap::recover(order(consent)).await,
+        Verb::Recover { consent, never_a_cell } => {
+            return bootstrap::recover(order(consent), never_a_cell).await;
+        }
         Verb::Choose { id, consent } => return choice::choose(order(consent), AnchorId(id)).await,
         Verb::List => AdminRequest::List,
         Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),

@@ -434,6 +434,7 @@ impl Gateway {
             ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::History(_)
             | ToGateway::Writes(_)
+            | ToGateway::ChangingModel(_)
             | ToGateway::Witnesses(_)
             | ToGateway::LedgerVersion(_)
             | ToGateway::Declined(_) => {}
