@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use chat_template::NoCallFormat;
-use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model, SettingValues};
+use runtime::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 /// A draft model is small, and more threads would mostly wait for each other.
@@ -201,10 +201,10 @@ impl Choice {
         values.filter_map(|(name, value)| Some((name.into(), value?))).collect()
     }
 
-    fn settings(&self) -> Result<cpu::Settings> {
+    fn settings(&self) -> Result<runtime::Settings> {
         let chat_template = self.read_template()?;
         let Self { context_tokens, guesses_end_tokens, .. } = *self;
-        Ok(cpu::Settings { context_tokens, chat_template, guesses_end_tokens })
+        Ok(runtime::Settings { context_tokens, chat_template, guesses_end_tokens })
     }
 }
 
@@ -220,7 +220,7 @@ pub fn resolve<'a>(flag: &str, models: impl IntoIterator<Item = &'a mut PathBuf>
 
 fn cpu_target(
     path: &Path,
-    settings: &cpu::Settings,
+    settings: &runtime::Settings,
     hardware: Hardware,
     serving: Option<CacheSize>,
 ) -> Result<Loaded> {

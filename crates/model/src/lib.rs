@@ -15,6 +15,7 @@ mod fingerprint;
 mod grammars;
 pub mod json_text;
 mod logit_processors;
+mod logits;
 mod logprobs;
 mod message;
 mod model_id;
@@ -44,12 +45,13 @@ pub use ending::Ending;
 pub use fingerprint::fingerprint;
 pub use grammars::{Grammar, Grammars, NextTokens, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
+pub use logits::{Logits, Scores};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{LastTurn, Message, Role, TAG_OPENERS, ToolCall, with_spaced_tags};
 pub use model_id::{check_fixed_chats, model_id};
 pub use oracle::{Reply, generate};
 pub use pass::{
-    BlockId, DraftNode, Logits, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
+    BlockId, DraftNode, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
 };
 pub use reply_format::{
     REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,

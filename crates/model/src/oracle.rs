@@ -47,7 +47,7 @@ pub(crate) fn generate_watching(
         let index = request.prompt.len() + tokens.len();
         let (blocks, cached) = (table.clone(), index - input.len());
         model.forward(&[Segment { blocks, cached, tokens: input, drafts: vec![], samples: true }]);
-        let logits = model.logits(0, None);
+        let logits = &model.logits(0, None);
         watch(logits);
         let token = sampler.sample(logits, index);
         tokens.push(token);
