@@ -1,7 +1,5 @@
 //! Patrons send the costly schemas to a real cluster, which must keep serving others meanwhile.
 
-use std::time::Duration;
-
 use futures::future::{join_all, join3};
 use lab::client::{Client, Exchange, Outcome};
 use lab::cluster::{Cluster, Settings};
@@ -9,26 +7,16 @@ use lab::oracle;
 use lab::workload::Workload;
 use serde_json::{Value, json};
 use stand_in::Weights;
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{forces_megabytes_after, nested_arrays, wide_object};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 
-/// On a starved machine a schema may not be judged in time. That gets 429, which a client repeats.
 async fn send(client: &Client, number: u64, schema: Option<Value>) -> Exchange {
     let mut request = Workload::new(Weights::built_in(), 1).request(number);
     request.chat.json_schema = schema.map(|schema| schema.to_string());
     request.chat.max_tokens = Some(600);
-    let retries = if request.chat.json_schema.is_some() { 5 } else { 0 };
-    for _ in 0..retries {
-        let exchange = client.send(request.clone(), &CancellationToken::new()).await;
-        if exchange.outcome != Outcome::Refused(429) {
-            return exchange;
-        }
-        sleep(Duration::from_secs(1)).await;
-    }
     client.send(request, &CancellationToken::new()).await
 }
 
