@@ -5,6 +5,7 @@
 //! one it gets status 200 and that type, a newline every few seconds, and then the real answer: one
 //! line of JSON with its status and headers, followed by its body.
 
+pub(crate) mod cut_guard;
 pub(crate) mod cut_off;
 
 use std::collections::BTreeMap;

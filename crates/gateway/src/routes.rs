@@ -52,7 +52,8 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
     // Keep-alives go outside those layers, which must see the real answer and its status.
     let mut api = with_common_layers(documented().into_iter().fold(Router::new(), route))
         .layer(from_fn(keep_alive::while_waiting))
-        .layer(from_fn_with_state(gateway.clone(), keep_alive::cut_off::report));
+        .layer(from_fn_with_state(gateway.clone(), keep_alive::cut_off::report))
+        .layer(from_fn(keep_alive::cut_guard::add));
     if !origins.is_empty() {
         api = api.layer(cors::layer(origins.to_vec()));
     }

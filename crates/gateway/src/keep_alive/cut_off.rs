@@ -17,7 +17,7 @@ use crate::openai::sse;
 use crate::state::Gateway;
 use crate::upstream::Reply;
 
-const FAILS_OVER: &str = "x-draftmesh-fails-over";
+pub(super) const FAILS_OVER: &str = "x-draftmesh-fails-over";
 const CUT_OFF: &[u8] = b": cut off\n";
 
 /// Where the reply is that a request is waiting for.

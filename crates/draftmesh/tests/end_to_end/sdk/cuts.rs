@@ -148,12 +148,41 @@ async fn our_transports_raise_an_error_if_their_gateway_stays_silent() {
 
 /// With this option HAProxy adds `Connection: close`, and Node 20 takes the close for the body's end.
 #[tokio::test]
-#[should_panic(expected = "a cut reply passed for a whole one")]
-async fn node_raises_an_error_if_its_gateway_is_killed_behind_a_proxy_that_closes_connections() {
+async fn every_client_raises_an_error_if_its_gateway_is_killed_behind_a_proxy_that_closes_connections()
+ {
     let routes = Routes::start_with("option httpclose").await;
-    let mut readers = routes.begin_streams(&["stock"]).await;
+    let readers = routes.begin_streams(BOTH).await;
     routes.signal(Role::Gateway, Signal::SIGKILL);
-    let [_, (node, _)] = &mut readers.scripts;
-    let ends: Value = next_line(node).await.parse().unwrap();
-    assert_eq!(ends["ended_normally"], json!([]), "a cut reply passed for a whole one");
+    readers.assert_all_raise_errors().await;
+}
+
+/// HAProxy does this to a client that uses HTTP/2.
+#[tokio::test]
+async fn every_client_raises_an_error_if_a_proxy_ends_its_stream_as_if_it_were_whole() {
+    let mut routes = Routes::start().await;
+    let listener = tokio::net::TcpListener::bind((own_host(), 0)).await.unwrap();
+    let gateway = routes.urls[0].trim_start_matches("http://").to_owned();
+    routes.urls[2] = format!("http://{}", listener.local_addr().unwrap());
+    let proxy = tokio::spawn(async move {
+        loop {
+            let (client, _) = listener.accept().await.unwrap();
+            let Ok(gateway) = TcpStream::connect(&gateway).await else { continue };
+            tokio::spawn(relay_and_end_the_body(client, gateway));
+        }
+    });
+    let readers = routes.begin_streams(BOTH).await;
+    routes.signal(Role::Gateway, Signal::SIGKILL);
+    readers.assert_all_raise_errors().await;
+    proxy.abort();
+}
+
+async fn relay_and_end_the_body(mut client: TcpStream, mut gateway: TcpStream) {
+    let ((mut asked, mut to_client), (mut answered, mut to_gateway)) =
+        (client.split(), gateway.split());
+    tokio::select! {
+        _ = tokio::io::copy(&mut asked, &mut to_gateway) => {}
+        _ = tokio::io::copy(&mut answered, &mut to_client) => {
+            _ = to_client.write_all(b"0\r\n\r\n").await;
+        }
+    }
 }
