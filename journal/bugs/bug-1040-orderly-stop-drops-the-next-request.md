@@ -7,17 +7,11 @@ The fix of [bug 726](bug-726-connection-close-hides-a-cut.md) took `Connection: 
 
 ## Fix
 Every answer of a stopping gateway again tells its client to drop the connection (`ClosingNotice` in `gateway/src/shutdown.rs`). A stream whose client may be Node gets `Keep-Alive: timeout=0`, which Node obeys without overlooking a cut. All else gets `Connection: close`.
-Node always sends `Connection: keep-alive`, and an application can set any user agent. So a client that sends that header counts as Node unless its user agent names Python or OkHttp.
-
-## Cost
-Another library that sends `Connection: keep-alive` and ignores `Keep-Alive` must notice by itself that its connection has closed. So must the client of a stream that began before SIGTERM and outlasted the delay, as in 0.2.0.
+Node's `undici` always sends `Connection: keep-alive`, and an application can set any user agent. At first, every client with that header counted as Node unless it named Python or OkHttp, so another library that ignored `Keep-Alive` still lost a request.
+But undici always writes `Host` and then `Connection` ahead of all other headers. So a client with that header now counts as Node only if it has that order, names Node, or has no user agent.
 
 ## Tests
-`a_stopping_gateway_tells_each_streaming_client_not_to_use_its_connection_again`. `sdk/cuts.rs` still shows that every client sees a cut.
-Bug 726's two tests in `api/shutdown.rs`, whose streams must lack `Connection: close`, now send Node's header.
+`a_stopping_gateway_tells_each_streaming_client_not_to_use_its_connection_again`, `a_stopping_gateway_tells_a_client_that_only_looks_like_node_to_close_its_connection` and `undici_is_known_by_the_order_of_its_headers_under_any_user_agent`. `sdk/cuts.rs` still shows that every client sees a cut.
 
 ## What is still open
-The two kinds of client under "Cost" get no notice that they obey, so one request of each can fail.
-No answer suits every client of the first kind. Node's `undici` can send the very same headers, and `Connection: close` would hide a cut from it, which is worse than one failed request.
-Resetting the connection at a cut would not show it either, since Node 20's source takes `ECONNRESET` for the end of such a body. For the second kind the headers have already been sent, and HTTP/1.1 has no later notice.
-`a_stopping_gateway_tells_a_client_that_only_looks_like_node_to_close_its_connection` shows the first kind, and is expected to fail.
+The client of a stream that began before SIGTERM and outlasted the delay gets no notice, since its headers have been sent and HTTP/1.1 has no later one. Its connection is closed as an idle one would be, and a client that does not check for that fails one request.

@@ -70,17 +70,20 @@ pub(crate) struct ClosingNotice {
 }
 
 impl ClosingNotice {
-    /// Words in the user agents of other libraries that send `Connection: keep-alive`.
-    const NOT_UNDICI: [&str; 2] = ["python", "okhttp"];
+    /// Words in the user agents of Node and of its SDKs.
+    const OF_NODE: [&str; 3] = ["node", "undici", "/js"];
 
-    /// undici sends `Connection: keep-alive` under any user agent. A proxy does not pass that on.
+    /// undici sends `Connection: keep-alive`, which a proxy does not pass on. An application may give it any
+    /// user agent or none, but cannot keep it from sending that header right after `Host`, ahead of all others.
     pub(crate) fn for_request(headers: &HeaderMap) -> Self {
         let mentions = |name, word| {
             let mut values = headers.get_all(name).iter().filter_map(|it| it.to_str().ok());
             values.any(|it| it.to_ascii_lowercase().contains(word))
         };
-        let is_another = Self::NOT_UNDICI.into_iter().any(|it| mentions(header::USER_AGENT, it));
-        Self { may_be_undici: mentions(header::CONNECTION, "keep-alive") && !is_another }
+        let resembles_undici = headers.keys().take(2).eq(&[header::HOST, header::CONNECTION])
+            || !headers.contains_key(header::USER_AGENT)
+            || Self::OF_NODE.into_iter().any(|it| mentions(header::USER_AGENT, it));
+        Self { may_be_undici: mentions(header::CONNECTION, "keep-alive") && resembles_undici }
     }
 
     pub(crate) fn add_to(self, response: &mut Response) {
@@ -108,6 +111,24 @@ pub(crate) async fn drain(
         }
         if progress() == before {
             return false;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn undici_is_known_by_the_order_of_its_headers_under_any_user_agent() {
+        let [host, keep_alive, agent] =
+            [("host", "a"), ("connection", "keep-alive"), ("user-agent", "catalogue/1.0")];
+        for (sent, is_undici) in
+            [([host, keep_alive, agent], true), ([host, agent, keep_alive], false)]
+        {
+            let headers = sent.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+            let notice = ClosingNotice::for_request(&HeaderMap::from_iter(headers));
+            assert_eq!(notice.may_be_undici, is_undici);
         }
     }
 }

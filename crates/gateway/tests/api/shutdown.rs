@@ -144,9 +144,8 @@ async fn a_stopping_gateway_tells_each_streaming_client_not_to_use_its_connectio
     }
 }
 
-/// Bug 1040. This client sends the same `Connection` header as Node, but ignores `Keep-Alive`.
+/// This client sends the same `Connection` header as Node, but ignores `Keep-Alive`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the client would use its connection again")]
 async fn a_stopping_gateway_tells_a_client_that_only_looks_like_node_to_close_its_connection() {
     let mut rig = Rig::start().await;
     check_health(&rig, 2, 2 * SECOND, 200).await;
