@@ -10,4 +10,4 @@ Both the opening chunk and the first token's event had the role.
 Whichever comes first has it, as with OpenAI. A Node program that asks for `logprobs` must therefore read the role from the opening chunk.
 
 ## Test
-`every_sdk_gets_the_role_in_its_first_chunk_and_in_no_other`
+`the_first_chunk_has_the_only_role_and_no_log_probability`

@@ -128,10 +128,10 @@ def take_event(fields, attempt):
     choice = chunk["choices"][0]
     tokens, text = choice.get("token_ids"), choice["delta"].get("content") or ""
     finish_reason, logprobs = choice.get("finish_reason"), choice.get("logprobs") or {}
-    # Each choice after the first opens with an empty chunk that has no id. Any other chunk without
+    # With logprobs, each choice opens with an empty chunk that has no id. Any other chunk without
     # an id is recorded as -1, which the checker will find to be out of order.
-    is_empty = not (tokens or text or finish_reason or logprobs)
-    if "id" not in fields and choice["index"] and is_empty:
+    is_empty = not (tokens or text or finish_reason or logprobs.get("content"))
+    if "id" not in fields and is_empty:
         return None
     if chunk["id"] not in attempt.setdefault("ids", []):
         attempt["ids"].append(chunk["id"])

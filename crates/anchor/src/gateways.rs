@@ -355,6 +355,10 @@ impl Connection {
             return Ok(());
         }
         self.window.add(committed.iter().map(Committed::weight).sum());
+        let summaries = Vec::from_iter(committed.iter().filter_map(Committed::summary));
+        if !summaries.is_empty() && self.link_version >= protocol::serving::Summary::LINK_VERSION {
+            self.send(ToGateway::Summaries(summaries)).await?;
+        }
         let deliveries = committed.iter().map(Committed::to_delivery);
         self.send(ToGateway::Deliveries(deliveries.collect())).await
     }

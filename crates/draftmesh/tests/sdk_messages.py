@@ -71,12 +71,16 @@ def stream_through_two_deaths():
         return [[stream.get_final_message() for stream in pair] for pair in streams]
 
 
+def prompt_tokens(message: anthropic.types.Message | anthropic.types.beta.BetaMessage) -> int:
+    return message.usage.input_tokens + message.usage.cache_read_input_tokens
+
+
 def whole(body):
     message = stock.messages.create(**arguments(body))
     counted = stock.messages.count_tokens(
         **arguments(body, without=["max_tokens", "stop_sequences"])
     )
-    assert counted.input_tokens == message.usage.input_tokens
+    assert counted.input_tokens == prompt_tokens(message)
     return anthropic.types.Message.model_validate(message.to_dict())
 
 
@@ -89,7 +93,7 @@ def answer_a_call(body, message):
     ]
     more = {**body, "messages": body["messages"] + turns, "max_tokens": 5}
     answer = stock.beta.messages.create(**arguments(more), betas=["prompt-caching-2024-07-31"])
-    assert answer.usage.input_tokens > message.usage.input_tokens
+    assert prompt_tokens(answer) > prompt_tokens(message)
 
 
 def error_of(client, **fields):

@@ -27,4 +27,4 @@ turns = client.beta.messages.tool_runner(
     tool_choice={"type": "tool", "name": "closing_time"},
     extra_body={"seed": 1},
 )
-print(json.dumps([message.usage.input_tokens for message in turns]))
+print(json.dumps([it.usage.input_tokens + it.usage.cache_read_input_tokens for it in turns]))

@@ -37,6 +37,8 @@ pub(crate) struct Model {
     object: &'static str,
     created: u64,
     owned_by: &'static str,
+    /// The length of a chat model's context, under vLLM's name.
+    max_model_len: Option<u32>,
     r#type: Option<&'static str>,
     display_name: Option<String>,
     created_at: Option<&'static str>,
@@ -63,7 +65,7 @@ pub(crate) async fn list(
         has_more: for_anthropic.then_some(false),
         first_id: names.first().filter(|_| for_anthropic).cloned(),
         last_id: names.last().filter(|_| for_anthropic).cloned(),
-        data: names.into_iter().map(|name| describe(name, for_anthropic)).collect(),
+        data: names.into_iter().map(|name| describe(&gateway, name, for_anthropic)).collect(),
     };
     Ok((eraser, Json(list)))
 }
@@ -83,14 +85,17 @@ pub(crate) async fn retrieve_model(
         Some(queue) => queue.model.name.clone(),
         None => gateway.model(Some(&name)).await?,
     };
-    Ok(Json(describe(id, is_anthropics_client(&headers))))
+    Ok(Json(describe(&gateway, id, is_anthropics_client(&headers))))
 }
 
-fn describe(id: String, for_anthropic: bool) -> Model {
+fn describe(gateway: &Gateway, id: String, for_anthropic: bool) -> Model {
+    let is_for_chats = gateway.embeddings.as_ref().is_none_or(|queue| queue.model.name != id);
     Model {
         object: "model",
         created: 0,
         owned_by: "draftmesh",
+        max_model_len: Some(gateway.service.context_tokens(Some(&id)))
+            .filter(|&it| is_for_chats && it > 0),
         r#type: for_anthropic.then_some("model"),
         display_name: for_anthropic.then(|| id.clone()),
         created_at: for_anthropic.then_some("1970-01-01T00:00:00Z"),

@@ -11,7 +11,7 @@ use futures::{Stream, StreamExt};
 use http_body_util::BodyExt;
 use hyper::{Method, Request};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -227,7 +227,7 @@ struct Choice {
     delta: Value,
     #[serde(default)]
     logprobs: Value,
-    token_ids: [u32; 1],
+    token_ids: Option<[u32; 1]>,
     finish_reason: Option<String>,
 }
 
@@ -243,8 +243,16 @@ fn take_event(id: &str, data: &str, at: Millis, seen: &mut Attempt) -> Result<Op
     let stream = chunk.id.context("no completion id")?;
     ensure!(*seen.stream.get_or_insert_with(|| stream.clone()) == stream, "another completion id");
     seen.model = chunk.model;
-    let [Choice { delta, logprobs, token_ids: [token], finish_reason }] =
+    let [Choice { delta, logprobs, token_ids, finish_reason }] =
         chunk.choices.context("no choice")?;
+    // With log probabilities, a reply opens with a chunk that has only the role.
+    let is_empty = delta == json!({"role": "assistant", "content": ""})
+        && logprobs["content"] == json!([])
+        && (token_ids, &finish_reason) == (None, &None);
+    if is_empty && seen.events.is_empty() {
+        return Ok(None);
+    }
+    let [token] = token_ids.context("no token")?;
     let id = id.parse().context("no event id")?;
     let text = delta["content"].as_str().context("no content")?.into();
     let extras = Extras::of(&delta, &logprobs);

@@ -107,9 +107,26 @@ pub(crate) enum Command {
     RecordModel(Fingerprint, ModelRecord),
     /// Notes the settings that an anchor prefers for new requests. From version 22.
     PreferSettings(AnchorId, SettingValues),
+    /// A `Heartbeat` with what the replies' summaries need. From version 22.
+    DetailedHeartbeat {
+        heartbeat: Heartbeat,
+        /// The anchor's clock, in seconds since 1970.
+        time: u64,
+        /// Those of each append.
+        cached_tokens: Vec<u32>,
+    },
 }
 
 impl Command {
+    /// The command that sends `heartbeat` with all the details that the ledger's `version` records.
+    pub(crate) fn heartbeat(heartbeat: Heartbeat, time: u64, version: u32) -> Self {
+        if version < 22 || heartbeat.appends.is_empty() {
+            return Self::Heartbeat(heartbeat);
+        }
+        let cached_tokens = heartbeat.appends.iter().map(|it| it.cached_tokens).collect();
+        Self::DetailedHeartbeat { heartbeat, time, cached_tokens }
+    }
+
     /// The command that submits `request` with all the checks that it needs.
     pub(crate) fn submit(mut request: StreamRequest, is_for_default: bool) -> Self {
         match request.twin.take() {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use protocol::serving::{Delivery, End, Piece, SealKey};
+use model::SpeltTokens;
+use protocol::serving::{Delivery, End, Piece, SealKey, Summary};
 use protocol::{AccountId, AnchorId, Epoch, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -29,7 +30,9 @@ pub struct Committed {
     from: Position,
     excerpt: Excerpt,
     table: TokenTable,
+    spelt: SpeltTokens,
     end: Option<End>,
+    summary: Option<Summary>,
 }
 
 impl Committed {
@@ -48,7 +51,13 @@ impl Committed {
         let table = state.streams().vocabularies().table(vocabulary)?.clone();
         let (from, excerpt) = (from.min(length), found.read(key, from, room)?);
         let end = end.filter(|_| from + excerpt.tokens.len() == length);
-        Some(Self { stream, from, excerpt, table, end })
+        let (spelt, summary) = (found.spelt_tokens(), end.and_then(|_| found.summary()));
+        Some(Self { stream, from, excerpt, table, spelt, end, summary })
+    }
+
+    /// The stream and its summary, if it finishes with these tokens and has one.
+    pub fn summary(&self) -> Option<(StreamId, Summary)> {
+        Some((self.stream, self.summary?))
     }
 
     /// The work of passing these on: one for each token, and one for each of its alternatives.
@@ -58,10 +67,11 @@ impl Committed {
 
     /// The tokens with their bytes, for a gateway. This is the only place where a [`Delivery`] is made.
     pub fn to_delivery(&self) -> Delivery {
-        let Self { stream, from, ref excerpt, ref table, end } = *self;
+        let Self { stream, from, ref excerpt, ref table, ref spelt, end, .. } = *self;
+        let bytes = |token| spelt.bytes(token).unwrap_or_else(|| table.bytes(token));
         let piece = |(at, &token)| Piece {
             origin: excerpt.origins.get(at).copied(),
-            ..Piece::with_bytes(token, excerpt.logprobs.get(at), |token| table.bytes(token))
+            ..Piece::with_bytes(token, excerpt.logprobs.get(at), bytes)
         };
         Delivery {
             stream,

@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
-use crate::command::{Command, Heartbeat};
+use crate::command::Heartbeat;
 use crate::local::{Local, Replica};
 
 pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
     loop {
         let heartbeat = local.outbox.first_tokens().await;
         let (anchor, session) = (local.anchor, local.session().unwrap_or_default());
-        _ = replica.propose(Command::Heartbeat(Heartbeat { anchor, session, ..heartbeat })).await;
+        _ = replica.propose(local.command_for(Heartbeat { anchor, session, ..heartbeat })).await;
     }
 }

@@ -261,7 +261,7 @@ impl Heartbeater {
     /// Commits count as slow from the moment that a heartbeat is overdue, until one is committed in time. After a
     /// single stall the next heartbeat is sent at once, and so ends that state.
     async fn commit(&self, heartbeat: Heartbeat) -> Result<Outcome, Unavailable> {
-        let mut committing = pin!(self.replica.propose(Command::Heartbeat(heartbeat)));
+        let mut committing = pin!(self.replica.propose(self.local.command_for(heartbeat)));
         let Ok(outcome) = timeout(SLOW_COMMIT, &mut committing).await else {
             self.local.has_slow_commits.store(true, Ordering::Relaxed);
             // On the leader, the controller may itself be waiting for a commit.

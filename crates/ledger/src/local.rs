@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::UNIX_EPOCH;
 
 use model::Fingerprint;
 use protocol::cells::Layout;
@@ -15,9 +16,10 @@ use protocol::page::Page;
 use protocol::{AnchorId, CallerId};
 use serde::Deserializer;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use crate::Settings;
-use crate::command::{Command, LoadedModel, ModelRefusal, Outcome, Session};
+use crate::command::{Command, Heartbeat, LoadedModel, ModelRefusal, Outcome, Session};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -61,6 +63,8 @@ pub(crate) struct Local {
     pub has_joined: watch::Sender<bool>,
     /// Notified when streams may be waiting for the leader to give them owners.
     pub decision_needed: Notify,
+    /// The settings, and when the anchor started. Together they give the date.
+    clock: (Settings, Instant),
     /// To avoid deadlock, lock this before `state`.
     planner: Mutex<Planner>,
     state: Mutex<State>,
@@ -105,10 +109,18 @@ impl Local {
             revision,
             has_joined: watch::Sender::default(),
             decision_needed,
+            clock: (settings.clone(), Instant::now()),
             planner,
             state,
             session,
         }
+    }
+
+    /// The command that sends `heartbeat` now.
+    pub(crate) fn command_for(&self, heartbeat: Heartbeat) -> Command {
+        let (settings, started) = &self.clock;
+        let time = settings.date(started.elapsed()).duration_since(UNIX_EPOCH).unwrap_or_default();
+        Command::heartbeat(heartbeat, time.as_secs(), self.state().version())
     }
 
     pub(crate) fn planner(&self) -> MutexGuard<'_, Planner> {

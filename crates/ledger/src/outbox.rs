@@ -193,12 +193,12 @@ fn bytes_per_token(append: &Append) -> u64 {
 
 /// Removes the first `count` tokens of `append`, and returns them as an append of their own.
 fn split_front(append: &mut Append, count: usize) -> Append {
-    let Append { stream, epoch, from, .. } = *append;
+    let Append { stream, epoch, from, cached_tokens, .. } = *append;
     append.from = from + count;
     let tokens = append.tokens.drain(..count).collect();
     let logprobs = append.logprobs.drain(..count.min(append.logprobs.len())).collect();
     let drafted_by = append.drafted_by.drain(..count.min(append.drafted_by.len())).collect();
-    Append { stream, epoch, from, tokens, logprobs, drafted_by, finish: None }
+    Append { stream, epoch, from, tokens, logprobs, drafted_by, finish: None, cached_tokens }
 }
 
 #[cfg(test)]
@@ -219,6 +219,7 @@ mod tests {
             logprobs: Vec::new(),
             drafted_by: Vec::new(),
             finish: None,
+            cached_tokens: 0,
         }]
     }
 

@@ -33,6 +33,7 @@ mod sharing;
 mod sites;
 mod slow_anchors;
 mod storage;
+mod summaries;
 mod terminal_list;
 mod tombstones;
 mod vocabularies;
@@ -387,6 +388,7 @@ fn append(stream: u128, epoch: u32, positions: Range<u32>) -> Append {
         logprobs: Vec::new(),
         drafted_by: Vec::new(),
         finish: None,
+        cached_tokens: 0,
     }
 }
 

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, RequestSettings, Role,
-    Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
+    LogitProcessors, Message, PromptDate, PromptOptions, PromptVersion, ReplyFormat,
+    RequestSettings, Role, Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
 };
 
 /// A conversation and how to continue it, as the caller put it.
@@ -124,7 +124,7 @@ impl Chat {
             tokenizer.grammars().for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
         let processors = LogitProcessors { grammar, ..self.processors.clone() };
         let (stop, logprobs, origins) = (self.stop.clone(), self.logprobs, self.origins);
-        Ok(Request {
+        let mut request = Request {
             prompt,
             seed,
             sampling,
@@ -134,7 +134,11 @@ impl Chat {
             format,
             max_tokens,
             stop,
-        })
+        };
+        if self.settings.prompt_version >= PromptVersion::V2 {
+            request.apply_to_special_tokens(tokenizer);
+        }
+        Ok(request)
     }
 
     /// The prompt's tokens, and the format of the reply that they ask for.
@@ -270,7 +274,7 @@ pub struct Request {
     pub format: ReplyFormat,
     /// At least one, and no more than the context has room for.
     pub max_tokens: u32,
-    /// The reply ends with the token that completes one of these.
+    /// Holds the [`Self::stop_strings`], and then the [`Self::spelt_tokens`].
     pub stop: Vec<String>,
 }
 

@@ -25,6 +25,7 @@ mod reply_reader;
 mod sampler;
 mod scans;
 mod settings;
+mod special_tokens;
 mod tokenizer;
 pub mod tool_parameters;
 mod tools;
@@ -55,6 +56,7 @@ pub use reply_format::{
 pub use reply_reader::ReplyReader;
 pub use sampler::{Sampling, best_first, keep_best};
 pub use settings::{DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues};
+pub use special_tokens::SpeltTokens;
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{Tool, ToolChoice, Tools, tools_as_text, with_strict_tools};
 

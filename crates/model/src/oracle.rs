@@ -59,7 +59,9 @@ pub(crate) fn generate_watching(
     };
     table.into_iter().for_each(|block| model.free(block));
 
-    let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
+    let spelt = request.spelt_tokens();
+    let bytes = tokens.iter().flat_map(|&it| spelt.bytes(it).unwrap_or(tokenizer.bytes(it)));
+    let bytes: Vec<u8> = bytes.copied().collect();
     let mut reader = ReplyReader::of(request);
     let mut parts = reader.push(&bytes);
     parts.extend(&reader.finish());

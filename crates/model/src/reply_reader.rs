@@ -45,7 +45,12 @@ impl ReplyReader {
     }
 
     pub(crate) fn of(request: &Request) -> Self {
-        Self::new(request.format.clone(), &request.stop, request.seed, request.prompt.len() as u32)
+        Self::new(
+            request.format.clone(),
+            request.stop_strings(),
+            request.seed,
+            request.prompt.len() as u32,
+        )
     }
 
     /// Takes more bytes, and returns the parts that are now certain.

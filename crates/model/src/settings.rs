@@ -27,6 +27,7 @@ pub enum PromptVersion {
     V1,
     /// A template is given names and reasoning, a last turn of the assistant's can be continued, users'
     /// text cannot spell a marker, and the fallback format for tools says when to answer.
+    /// Stop strings and biases also apply to control tokens, and to each end token.
     #[default]
     V2,
 }

@@ -131,6 +131,16 @@ pub trait Tokenizer: Vocabulary {
         Ok(())
     }
 
+    /// The tokens that have no text and that `text` spells, each with its spelling.
+    fn control_tokens_in(&self, _text: &str) -> Vec<(Token, String)> {
+        Vec::new()
+    }
+
+    /// Whether `token` is [`Vocabulary::end_of_reply`], or one of the end tokens that are merged into it.
+    fn ends_reply(&self, token: Token) -> bool {
+        token == self.end_of_reply()
+    }
+
     /// Equal for two tokenizers only if their tokens mean the same.
     fn fingerprint(&self) -> Fingerprint;
 }

@@ -88,4 +88,7 @@ pub struct Append {
     pub drafted_by: Vec<Option<DraftSource>>,
     /// Set if the reply ends with these tokens.
     pub finish: Option<(Finish, DraftCounts)>,
+    /// How many tokens of the prompt this anchor read from its KV cache. A command carries this beside the append.
+    #[serde(skip)]
+    pub cached_tokens: u32,
 }

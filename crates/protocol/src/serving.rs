@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cells::{CellLoad, Traces};
 pub use self::chat_identity::first_turn;
-pub use self::delivery::{Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs};
+pub use self::delivery::{
+    Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs, Summary,
+};
 pub use self::limit::Limit;
 use crate::cells::{Layout, RouteRequest, Routing};
 use crate::changes::ChangeCount;
@@ -465,6 +467,8 @@ pub enum ToGateway {
     /// The keys whose revocations an operator has declined through this anchor, while the ledger's version could
     /// not record that in its history. From link version 15 on.
     Declined(BTreeSet<CallerId>),
+    /// The summaries of the replies that finish in the `Deliveries` that follow. From link version 16 on.
+    Summaries(Vec<(StreamId, Summary)>),
 }
 
 impl ToGateway {

@@ -108,6 +108,8 @@ pub(crate) struct Stream {
     /// How much of the text the model has cached. It is never the whole text, because the last
     /// token is the input of the next pass.
     pub(crate) cached: Checked<usize>,
+    /// How much of the text it has skipped, because that was imported or computed for other streams.
+    skipped: usize,
     pub(crate) timing: Timing,
     pub(crate) sampling: SamplingMeter,
     counts: DraftCounts,
@@ -140,6 +142,7 @@ impl Stream {
             arrived: now.checked_sub(pause).unwrap_or(now),
             phase: Phase::WaitingForCache,
             cached: Checked::new(0),
+            skipped: 0,
             timing: Timing { most_tokens, ..Timing::default() },
             sampling: SamplingMeter::default(),
             counts: DraftCounts::default(),
@@ -167,8 +170,10 @@ impl Stream {
     /// Skips the part of its text that has been imported or computed for other streams. Returns
     /// false if that is still going on, so that its own prefill must wait.
     pub(crate) fn skip_cached(&mut self, cache: &mut KvCache) -> bool {
-        let cached = self.table().and_then(|table| cache.resume(table));
-        cached.inspect(|&cached| self.cached = Checked::new(cached)).is_some()
+        let Some(cached) = self.table().and_then(|table| cache.resume(table)) else { return false };
+        self.skipped += cached.saturating_sub(*self.cached);
+        self.cached = Checked::new(cached);
+        true
     }
 
     /// The most cache that it can come to need.
@@ -223,6 +228,7 @@ impl Stream {
             logprobs: Vec::new(),
             drafted_by: Vec::new(),
             finish: Some((Finish::GrammarLimit, self.counts)),
+            cached_tokens: 0,
         })
     }
 
@@ -255,7 +261,9 @@ impl Stream {
             drafted_by.extend(sources[..tokens.len() - 1].iter().copied().map(Some));
             drafted_by.push(None);
         }
-        Append { stream: self.id, epoch: self.epoch, from, tokens, logprobs, drafted_by, finish }
+        let (stream, epoch) = (self.id, self.epoch);
+        let cached_tokens = self.skipped.min(self.request.prompt.len()) as u32;
+        Append { stream, epoch, from, tokens, logprobs, drafted_by, finish, cached_tokens }
     }
 }
 

@@ -190,6 +190,17 @@ impl Tokenizer for ChatTokenizer {
         Err(Unservable::new("messages", message))
     }
 
+    fn control_tokens_in(&self, text: &str) -> Vec<(Token, String)> {
+        let found = self.special.finder.find_iter(text);
+        let spelt =
+            found.map(|it| (self.special.tokens[it.pattern()], text[it.range()].to_owned()));
+        spelt.filter(|(token, _)| self.vocabulary.bytes(*token).is_empty()).collect()
+    }
+
+    fn ends_reply(&self, token: Token) -> bool {
+        self.vocabulary.ends_reply(token)
+    }
+
     fn fingerprint(&self) -> Fingerprint {
         self.vocabulary.fingerprint()
     }

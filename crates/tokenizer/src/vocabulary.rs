@@ -117,6 +117,10 @@ impl Vocabulary {
         self.entries.len()
     }
 
+    pub(crate) fn ends_reply(&self, token: Token) -> bool {
+        token == self.end_of_reply() || self.other_endings.verified().contains(&(token.0 as usize))
+    }
+
     /// The tokens of these kinds that have any text or spelling, each with its bytes.
     pub(crate) fn of_kinds<'a>(
         &'a self,

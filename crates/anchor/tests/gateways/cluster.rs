@@ -292,6 +292,7 @@ pub(crate) struct Reply {
     pub tokens: Vec<Token>,
     pub bytes: Vec<u8>,
     pub end: Option<End>,
+    pub summary: Option<protocol::serving::Summary>,
     pub gone: bool,
     pub deliveries: usize,
 }
@@ -433,6 +434,11 @@ impl Gateway {
             | ToGateway::Writes(_)
             | ToGateway::Witnesses(_)
             | ToGateway::Declined(_) => {}
+            ToGateway::Summaries(summaries) => {
+                for (stream, summary) in summaries {
+                    self.replies.get_mut(&stream.0).unwrap().summary = Some(summary);
+                }
+            }
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {
                     sleep(self.reading_time).await;

@@ -1,5 +1,6 @@
 //! What a gateway sees of three anchors, while they come and go.
 
+mod cached_tokens;
 mod caches;
 mod cluster;
 mod copies;

@@ -64,6 +64,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
         logprobs: Vec::new(),
         drafted_by: Vec::new(),
         finish: None,
+        cached_tokens: 0,
     }]);
     let follow = FromGateway::Follow { stream, from, key: None };
     // Each follow asks for the whole reply again.

@@ -32,6 +32,53 @@ fn it_answers_a_question_and_stops() {
     assert_eq!(reply.finish, Finish::Stop);
 }
 
+/// The reply to a chat with these `stop` strings, in which `bias` is added to the token with this `spelling`.
+fn reply_with_bias(spelling: &str, bias: f32, stop: &[&str], ignore_eos: bool) -> model::Reply {
+    let mut model = load(&FILE);
+    let tokenizer = model.tokenizer();
+    let stop = stop.iter().map(|text| text.to_string()).collect();
+    let messages = question("Which city is the capital of Japan?");
+    let mut chat =
+        Chat { temperature: 0.0, max_tokens: Some(20), stop, ignore_eos, ..Chat::new(messages) };
+    chat.processors.logit_bias = vec![(tokenizer.encode_text(spelling)[0], bias)];
+    let request = chat.prepare(&*tokenizer, model.context_tokens(), 0).unwrap();
+    model::generate(&mut model, &request)
+}
+
+#[test]
+fn a_stop_string_matches_the_control_tokens_that_it_spells() {
+    for (stop, tokens, finish) in [
+        ("<file_sep>", 1, Finish::Stop),
+        ("<file_sep><file_sep>", 2, Finish::Stop),
+        ("<file_sep>x", 20, Finish::Length),
+        ("<", 20, Finish::Length),
+    ] {
+        let reply = reply_with_bias("<file_sep>", 100.0, &[stop], false);
+        assert_eq!((reply.tokens.len(), reply.finish), (tokens, finish), "{stop}");
+        assert_eq!(reply.text.is_empty(), stop != "<file_sep>x", "{stop}");
+    }
+}
+
+#[test]
+fn the_first_version_of_prompts_leaves_stop_strings_and_biases_as_they_were_sent() {
+    let tokenizer = load(&FILE).tokenizer();
+    let mut chat = Chat { stop: vec!["<file_sep>".into()], ..Chat::new(question("Hi")) };
+    chat.processors.logit_bias = vec![(tokenizer.encode_text("<|endoftext|>")[0], 100.0)];
+    chat.settings.prompt_version = model::PromptVersion::V1;
+    let request = chat.prepare(&*tokenizer, 256, 0).unwrap();
+    assert_eq!((request.stop, request.processors), (chat.stop, chat.processors));
+}
+
+#[test]
+fn a_bias_or_a_stop_string_applies_to_each_end_token() {
+    for end in ["<|im_end|>", "<|endoftext|>"] {
+        assert_eq!(reply_with_bias(end, 100.0, &[], false).tokens.len(), 1, "{end}");
+        assert_eq!(reply_with_bias(end, -100.0, &[], false).finish, Finish::Length, "{end}");
+        assert_eq!(reply_with_bias(end, 100.0, &[], true).finish, Finish::Length, "{end}");
+        assert_eq!(reply_with_bias(end, 100.0, &[end], true).tokens.len(), 1, "{end}");
+    }
+}
+
 #[test]
 fn json_that_it_would_write_anyway_is_unchanged_by_a_grammar() {
     let mut model = load(&FILE);

@@ -92,7 +92,7 @@ impl MessageEvents {
             Some(Ok(finished)) => {
                 self.switch_to(None);
                 let (delta, usage) =
-                    (self.message.end(finished), self.message.usage(finished.tokens));
+                    (self.message.end(finished), self.message.usage(Some(finished)));
                 self.writer.add(MessageEvent::MessageDelta { delta, usage });
                 self.writer.add(MessageEvent::MessageStop);
             }

@@ -4,7 +4,7 @@
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use model::{DEFAULT_MAX_TOKENS, Finish, ReplyParts, ToolCall};
-use protocol::{Position, StreamId};
+use protocol::StreamId;
 use serde::ser::Error;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -59,9 +59,15 @@ pub(super) struct MessageEnd<'a> {
     stop_sequence: Option<&'a str>,
 }
 
+/// The counts of cached tokens come with a message's end. Until then, `input_tokens` is the whole prompt.
+#[serde_with::skip_serializing_none]
 #[derive(Serialize, ToSchema)]
 pub(super) struct MessageUsage {
+    /// The tokens of the prompt that were not read from the cache.
     input_tokens: u32,
+    cache_read_input_tokens: Option<u32>,
+    /// Caching is never asked for, so no tokens are counted apart for it.
+    cache_creation_input_tokens: Option<u32>,
     output_tokens: u32,
 }
 
@@ -110,7 +116,7 @@ impl MessageReply {
             content,
             stop_reason: end.stop_reason,
             stop_sequence: end.stop_sequence,
-            usage: self.usage(finished.map_or(Position(0), |finished| finished.tokens)),
+            usage: self.usage(finished),
         }
     }
 
@@ -139,8 +145,14 @@ impl MessageReply {
         MessageEnd { stop_reason: Some(reason), stop_sequence }
     }
 
-    pub(super) fn usage(&self, tokens: Position) -> MessageUsage {
-        MessageUsage { input_tokens: self.reply.opened.prompt_tokens, output_tokens: tokens.0 }
+    pub(super) fn usage(&self, finished: Option<Finished>) -> MessageUsage {
+        let cached = finished.and_then(Finished::cached_tokens);
+        MessageUsage {
+            input_tokens: self.reply.opened.prompt_tokens.saturating_sub(cached.unwrap_or(0)),
+            cache_read_input_tokens: cached,
+            cache_creation_input_tokens: cached.map(|_| 0),
+            output_tokens: finished.map_or(0, |finished| finished.tokens.0),
+        }
     }
 }
 

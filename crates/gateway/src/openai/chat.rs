@@ -76,8 +76,7 @@ async fn answer(
     cut_off::note_wait_for(&replies[0]);
 
     let stream_headers = headers::stream_headers(&replies[0].opened, replies[0].cell);
-    let encoder =
-        CompletionEncoder::new(endpoint, replies[0].stream, &replies[0].opened, output, headers);
+    let encoder = CompletionEncoder::new(endpoint, replies[0].stream, &replies[0].opened, output);
     if streamed {
         let events = CompletionEvents(encoder, Choices::new(replies, reading.seen));
         return Ok((stream_headers, sse::respond(events)).into_response());

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::serving::{Delivery, FromGateway, Opened, SealKey};
+use protocol::integrity::Checked;
+use protocol::serving::{Delivery, FromGateway, Opened, SealKey, Summary};
 use protocol::{AnchorId, Epoch, StreamId};
 use tokio::sync::watch;
 
@@ -139,6 +140,17 @@ impl Follows {
                 tracing::error!(%stream, "anchors disagree about a stream's committed tokens");
                 self.abort(stream, StreamError::Contradicted, connections);
             }
+        }
+    }
+
+    /// Readers are not woken for a summary, since the reply's end comes next.
+    pub(super) fn summarize(&mut self, summaries: Vec<(StreamId, Summary)>) {
+        for (stream, summary) in summaries {
+            let Some(follow) = self.streams.get(&stream) else { continue };
+            follow.transcript.send_if_modified(|transcript| {
+                transcript.summary = Checked::new(Some(summary));
+                false
+            });
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use model::{Finish, ReplyParts, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
-use protocol::serving::{DraftCounts, Opened, Origin};
+use protocol::serving::{DraftCounts, Opened, Origin, Summary};
 use protocol::{CallerId, CellId, Position, StreamId};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -94,9 +94,16 @@ pub(crate) struct Finished {
     pub(crate) drafts: DraftCounts,
     pub(crate) reasoning_tokens: u32,
     pub(crate) has_calls: bool,
+    /// A reply that finished before ledger version 22 has none.
+    pub(crate) summary: Option<Summary>,
 }
 
 impl Finished {
+    /// How many tokens of its prompt were read from the KV cache, if that was recorded.
+    pub(crate) fn cached_tokens(self) -> Option<u32> {
+        self.summary.map(|summary| summary.cached_tokens)
+    }
+
     pub(crate) fn reason(self) -> &'static str {
         finish_reason(self.finish, self.has_calls)
     }
@@ -251,8 +258,15 @@ impl Reply {
         let end = transcript.end().filter(|_| self.read == transcript.length());
         let (tokens, reasoning_tokens, has_calls) =
             (self.read, self.reasoning_tokens, self.calls > 0);
-        let finished =
-            |(finish, drafts)| Finished { tokens, finish, drafts, reasoning_tokens, has_calls };
+        let summary = *transcript.summary.verified();
+        let finished = |(finish, drafts)| Finished {
+            tokens,
+            finish,
+            drafts,
+            reasoning_tokens,
+            has_calls,
+            summary,
+        };
         Progress { steps, end: end.map(|end| end.map(finished)) }
     }
 

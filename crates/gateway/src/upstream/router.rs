@@ -310,6 +310,7 @@ impl AnchorRouter {
                     self.follows.deliver(delivery, &mut self.connections);
                 }
             }
+            ToGateway::Summaries(summaries) => self.follows.summarize(summaries),
             ToGateway::Load(load) => self.load = Some(load),
             ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Witnesses(addresses) => self.witnesses = addresses,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use model::Finish;
 use protocol::Position;
 use protocol::integrity::{Checked, checksum, verify};
-use protocol::serving::{Delivery, DraftCounts, End, Piece};
+use protocol::serving::{Delivery, DraftCounts, End, Piece, Summary};
 use serde::Serialize;
 
 /// Why a reply will never be complete.
@@ -62,6 +62,7 @@ impl PackedPiece {
 pub(super) struct Transcript {
     pieces: Vec<PackedPiece>,
     end: Checked<Option<Result<(Finish, DraftCounts), StreamError>>>,
+    pub(super) summary: Checked<Option<Summary>>,
 }
 
 /// The result of merging a delivery into a transcript. Only `Grew` and `Ended` changed it.

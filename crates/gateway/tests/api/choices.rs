@@ -111,43 +111,27 @@ async fn hanging_up_cancels_every_choice_even_before_they_are_known_to_have_open
     }
 }
 
+/// The SDKs' helpers count a first chunk's log probabilities twice. LangChain.js takes the role from the first
+/// chunk, and other programs join every role that they get.
 #[tokio::test(start_paused = true)]
-async fn an_sdks_helper_gets_no_log_probability_in_a_first_chunk_and_others_get_only_tokens() {
-    let (body, helper) =
-        (request(json!({"logprobs": true})), [("x-stainless-helper-method", "stream")]);
-    for (headers, expected) in [(&helper[..], json!([null, "a", "b"])), (&[], json!(["a", "b"]))] {
-        let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
-        let events = ledger.call(&mut rig, CHAT, headers, &body).await.events().await;
-        let [chunks @ .., Event::Done, Event::Closed] = &events[..] else { panic!("{events:?}") };
-        let token = |it: &Event| it.json()["choices"][0]["logprobs"]["content"][0]["token"].clone();
-        assert_eq!(Value::from_iter(chunks.iter().map(token)), expected);
-    }
-}
-
-/// LangChain.js takes the role from the first chunk, and other programs join every role that they get.
-#[tokio::test(start_paused = true)]
-async fn every_sdk_gets_the_role_in_its_first_chunk_and_in_no_other() {
-    for (language, logprobs, expected) in [
-        ("js", true, json!([["assistant", ""], [null, "a"], [null, "b"]])),
-        ("js", false, json!([["assistant", "a"], [null, "b"]])),
-        ("python", true, json!([["assistant", "a"], [null, "b"]])),
+async fn the_first_chunk_has_the_only_role_and_no_log_probability() {
+    for (logprobs, expected) in [
+        (true, json!([["assistant", "", null], [null, "a", "a"], [null, "b", "b"]])),
+        (false, json!([["assistant", "a", null], [null, "b", null]])),
     ] {
-        let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
-        let (headers, body) =
-            ([("x-stainless-lang", language)], request(json!({"logprobs": logprobs})));
-        let events = ledger.call(&mut rig, CHAT, &headers, &body).await.events().await;
-        let [chunks @ .., Event::Done, Event::Closed] = &events[..] else { panic!("{events:?}") };
-        let deltas = chunks.iter().map(|it| it.json()["choices"][0]["delta"].clone());
-        assert_eq!(Value::from_iter(deltas.map(|it| json!([it["role"], it["content"]]))), expected);
+        for headers in [&[][..], &[("x-stainless-helper-method", "stream")]] {
+            let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
+            let body = request(json!({"logprobs": logprobs}));
+            let events = ledger.call(&mut rig, CHAT, headers, &body).await.events().await;
+            let [chunks @ .., Event::Done, Event::Closed] = &events[..] else {
+                panic!("{events:?}")
+            };
+            let described = chunks.iter().map(|chunk| {
+                let choice = &chunk.json()["choices"][0];
+                let token = &choice["logprobs"]["content"][0]["token"];
+                json!([choice["delta"]["role"], choice["delta"]["content"], token])
+            });
+            assert_eq!(Value::from_iter(described), expected);
+        }
     }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Node's helper would count the first one twice")]
-async fn an_sdks_helper_gets_no_log_probability_in_a_first_chunk_although_its_header_is_dropped() {
-    let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
-    let body = request(json!({"logprobs": true}));
-    let events = ledger.call(&mut rig, CHAT, &[], &body).await.events().await;
-    let first = events[0].json()["choices"][0]["logprobs"]["content"][0].clone();
-    assert!(first.is_null(), "Node's helper would count the first one twice");
 }

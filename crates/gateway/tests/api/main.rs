@@ -36,6 +36,7 @@ mod rig;
 mod sealing;
 mod shutdown;
 mod sites;
+mod summaries;
 mod threads;
 mod tools;
 mod usage;

@@ -22,7 +22,9 @@ impl State {
 /// count, so an idle ledger can be rolled back with no loss.
 fn is_write(command: &Command) -> bool {
     match command {
-        Command::Heartbeat(it) => !it.appends.is_empty() || !it.cancelled.is_empty(),
+        Command::Heartbeat(it) | Command::DetailedHeartbeat { heartbeat: it, .. } => {
+            !it.appends.is_empty() || !it.cancelled.is_empty()
+        }
         Command::Submit(_)
         | Command::SubmitForDefault(_)
         | Command::SubmitKeyed { .. }
@@ -73,7 +75,12 @@ impl Parts {
                 Outcome::Recorded
             }
             Command::Join(join) => self.join(join, events),
-            Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
+            Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, None, events),
+            Command::DetailedHeartbeat { mut heartbeat, time, cached_tokens } => {
+                let appends = heartbeat.appends.iter_mut().zip(cached_tokens);
+                appends.for_each(|(append, cached)| append.cached_tokens = cached);
+                self.heartbeat(heartbeat, Some(time), events)
+            }
             Command::Submit(request) => self.submit(request, false),
             Command::SubmitForDefault(request) => self.submit(request, true),
             Command::SubmitKeyed { request, is_for_default, twin } => {
@@ -284,10 +291,16 @@ impl Parts {
         self.streams.describe(stream, None)
     }
 
-    fn heartbeat(&mut self, heartbeat: Heartbeat, events: &mut Vec<Event>) -> Outcome {
+    /// Only a heartbeat that has a `time` adds to the summaries of its replies.
+    fn heartbeat(
+        &mut self,
+        heartbeat: Heartbeat,
+        time: Option<u64>,
+        events: &mut Vec<Event>,
+    ) -> Outcome {
         let Heartbeat { anchor, session, intent, .. } = heartbeat;
         for append in &heartbeat.appends {
-            if let Err(Rejection::Alarm(alarm)) = self.append(anchor, append) {
+            if let Err(Rejection::Alarm(alarm)) = self.append(anchor, append, time) {
                 events.push(Event::Alarm(anchor, append.stream, alarm));
             }
         }
@@ -321,9 +334,14 @@ impl Parts {
         Outcome::Alive(session)
     }
 
-    fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
+    fn append(
+        &mut self,
+        anchor: AnchorId,
+        append: &Append,
+        time: Option<u64>,
+    ) -> Result<(), Rejection> {
         let mut stream = self.streams.get_mut(append.stream).ok_or(Rejection::Stale)?;
-        let appended = stream.append(anchor, append, &self.clocks);
+        let appended = stream.append(anchor, append, time, &self.clocks);
         match (appended, append.finish) {
             (Ok(()), Some((finish, counts))) => {
                 drop(stream);

@@ -284,9 +284,13 @@ impl Streams {
         let (account, vocabulary) = (stream.request.account, stream.vocabulary);
         self.running_charges.subtract(account, stream.request.most_bytes);
         self.last_end = Some(clocks.now());
+        let summary = stream.summary().filter(|_| matches!(end, End::Finished(..)));
+        let spelt_tokens = stream.spelt_tokens();
         let (opened, plain) = stream.into_reply();
-        let bytes = plain.bytes(&opened);
-        let value = Arc::new(Ended::new(id, opened, end, vocabulary, plain));
+        let bytes = plain.bytes(&opened) + spelt_tokens.length_in_bytes() as u64;
+        let mut ended = Ended::new(id, opened, end, vocabulary, plain);
+        (*ended.summary, *ended.spelt_tokens) = (Checked::new(summary), Checked::new(spelt_tokens));
+        let value = Arc::new(ended);
         self.ended.insert(id, Entry { value, account, bytes, written: Duration::MAX });
         // A resume needs every choice, so none of them ages until all have ended.
         if !id.choices().any(|choice| self.running.contains_key(&choice)) {

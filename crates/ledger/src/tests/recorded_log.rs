@@ -128,6 +128,8 @@ fn history() -> Vec<Command> {
     cluster.append(Append { from: Position(0), ..append(1, 0, 5..6) });
     cluster.append(ending(Finish::Length, append(3, 0, 1..MAX_TOKENS)));
     cluster.finish(4);
+    let cached = Append { cached_tokens: 2, ..append(11, 0, 1..2) };
+    cluster.append_at(VERSION, 1, ending(Finish::Stop, cached));
     for (stream, action) in
         [(4, StreamAction::Find), (6, StreamAction::Cancel), (7, StreamAction::Erase)]
     {

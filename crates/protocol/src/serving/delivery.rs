@@ -72,6 +72,22 @@ pub enum End {
     Deadly,
 }
 
+/// What the ledger recorded of a reply as it finished. Every reading of the reply gets the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The tokens of its prompt that were read from the KV cache, on the anchor that made its first token.
+    pub cached_tokens: u32,
+    /// The limit that was applied to its length, which may be the default or the room in the context.
+    pub max_tokens: u32,
+    /// When it finished, in seconds since 1970.
+    pub completed: u64,
+}
+
+impl Summary {
+    /// The first link version that carries one.
+    pub const LINK_VERSION: u8 = 16;
+}
+
 /// Statistics of a stream's drafts, counted only on the anchor that finished it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftCounts {

@@ -1,6 +1,5 @@
 //! A completion on the wire: whole, or as one server-sent event for each token.
 
-use axum::http::HeaderMap;
 use model::{ReplyParts, Token, ToolCall};
 use protocol::integrity::CheckedVec;
 use protocol::serving::Opened;
@@ -19,10 +18,6 @@ use crate::openai::sse::{Batch, EventSource, data};
 use crate::upstream::{Finished, Reply, Step, StreamError};
 
 const CHUNK: &str = "chat.completion.chunk";
-/// The header by which an SDK says that one of its helpers, such as `stream()`, will read the answer.
-const SDK_HELPER: &str = "x-stainless-helper-method";
-/// The header in which OpenAI's SDKs name their language.
-const SDK_LANGUAGE: &str = "x-stainless-lang";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Endpoint {
@@ -37,10 +32,6 @@ pub(super) struct CompletionEncoder {
     bare: bool,
     opened: Opened,
     options: OutputParams,
-    /// Whether the request has [`SDK_HELPER`].
-    is_for_sdk_helper: bool,
-    /// Whether the request is from Node's SDK, which can pass any stream on to a helper in another program.
-    is_for_node_sdk: bool,
 }
 
 /// A completion that is being streamed.
@@ -131,7 +122,13 @@ struct Usage {
     prompt_tokens: u32,
     completion_tokens: u32,
     total_tokens: u64,
+    prompt_tokens_details: Option<PromptDetails>,
     completion_tokens_details: Option<UsageDetails>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct PromptDetails {
+    cached_tokens: u32,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -145,13 +142,10 @@ impl CompletionEncoder {
         stream: StreamId,
         opened: &Opened,
         options: OutputParams,
-        headers: &HeaderMap,
     ) -> Self {
         let bare = endpoint == Endpoint::Completions;
         let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
-        let is_for_sdk_helper = headers.contains_key(SDK_HELPER);
-        let is_for_node_sdk = headers.get(SDK_LANGUAGE).is_some_and(|it| it == "js");
-        Self { id, bare, opened: opened.clone(), options, is_for_sdk_helper, is_for_node_sdk }
+        Self { id, bare, opened: opened.clone(), options }
     }
 
     /// The body of a completion that is not streamed.
@@ -195,7 +189,7 @@ impl CompletionEncoder {
         let ChoiceStep { index, ref step, finished } = *token;
         let mut role = (step.position == Position(1)).then_some("assistant");
         if role.is_some() && step.logprob.is_some() && !self.bare {
-            self.opening_chunk(events, index, role.take_if(|_| self.is_for_node_sdk));
+            self.opening_chunk(events, index, role.take());
         }
         let delta = (!self.bare).then(|| Delta {
             role,
@@ -206,7 +200,8 @@ impl CompletionEncoder {
         let choice = self.choice(index, &step.parts.content, std::slice::from_ref(step), finished);
         let choices = [Choice { delta, ..choice }];
         let counts_usage = self.options.stream_options.continuous_usage_stats == Some(true);
-        let usage = counts_usage.then(|| self.usage(id.0, 0));
+        let usage =
+            counts_usage.then(|| self.usage(id.0, 0, finished.and_then(Finished::cached_tokens)));
         // Send the draft statistics here only if no usage chunk will carry them. aiperf drops
         // statistics that come twice.
         let metrics = finished.filter(|_| !self.sends_final_usage()).map(|it| it.drafts.into());
@@ -221,17 +216,12 @@ impl CompletionEncoder {
         );
     }
 
-    /// The stream helpers of OpenAI's SDKs count the log probabilities of a choice's first chunk twice: Node's
-    /// for every choice, and Python's for all but the first. So they get a chunk with no token first.
-    ///
-    /// Node's SDK gets the `role` here and not with the first token, since LangChain.js takes it from the
-    /// first chunk, and other programs join all the roles that they are sent.
+    /// The stream helpers of OpenAI's SDKs count the log probabilities of a choice's first chunk twice, so that
+    /// chunk has no token. It has the choice's only `role`, since LangChain.js takes that from the first chunk, and
+    /// other programs join all the roles that they are sent.
     fn opening_chunk(&self, events: &mut Vec<u8>, index: u8, role: Option<&'static str>) {
-        if index == 0 && !self.is_for_sdk_helper && !self.is_for_node_sdk {
-            return;
-        }
-        let delta = Some(Delta { role, ..Delta::default() });
-        let logprobs = ChoiceLogprobs::chat(&[]).filter(|_| self.is_for_node_sdk);
+        let (delta, logprobs) =
+            (Some(Delta { role, ..Delta::default() }), ChoiceLogprobs::chat(&[]));
         data(
             events,
             &self.envelope(CHUNK, &[Choice { index, delta, logprobs, ..Choice::default() }]),
@@ -278,7 +268,10 @@ impl CompletionEncoder {
         ends: &[Finished],
     ) -> Completion<'a> {
         let sum = |count: fn(&Finished) -> u32| ends.iter().map(count).sum();
-        let usage = Some(self.usage(sum(|end| end.tokens.0), sum(|end| end.reasoning_tokens)));
+        // The prompt is counted once, and a later choice may have read what an earlier one prefilled.
+        let cached = ends.iter().filter_map(|end| end.cached_tokens()).min();
+        let usage =
+            Some(self.usage(sum(|end| end.tokens.0), sum(|end| end.reasoning_tokens), cached));
         Completion {
             usage,
             metrics: ends.first().map(|end| end.drafts.into()),
@@ -286,12 +279,13 @@ impl CompletionEncoder {
         }
     }
 
-    fn usage(&self, completion_tokens: u32, reasoning_tokens: u32) -> Usage {
+    fn usage(&self, completion_tokens: u32, reasoning_tokens: u32, cached: Option<u32>) -> Usage {
         let prompt_tokens = self.opened.prompt_tokens;
         Usage {
             prompt_tokens,
             completion_tokens,
             total_tokens: u64::from(prompt_tokens) + u64::from(completion_tokens),
+            prompt_tokens_details: cached.map(|cached_tokens| PromptDetails { cached_tokens }),
             completion_tokens_details: (reasoning_tokens > 0)
                 .then_some(UsageDetails { reasoning_tokens }),
         }
@@ -357,13 +351,8 @@ mod tests {
     #[tokio::test]
     async fn a_completion_is_not_written_from_text_that_has_gone_bad_while_it_was_gathered() {
         let (mut reply, options) = (reply(&["Yes", "."]), serde_json::from_str("{}").unwrap());
-        let encoder = CompletionEncoder::new(
-            Endpoint::ChatCompletions,
-            StreamId(1),
-            &reply.opened,
-            options,
-            &HeaderMap::new(),
-        );
+        let encoder =
+            CompletionEncoder::new(Endpoint::ChatCompletions, StreamId(1), &reply.opened, options);
         let (mut steps, end) = reply.whole().await;
         steps.damage()[0].parts.content = "Yet".into();
         assert!(stops(|| encoder.body(vec![(steps, end)])));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use model::{Finish, Message, Role, ToolCall};
 use protocol::integrity::checksum;
-use protocol::serving::Opened;
+use protocol::serving::{Opened, Summary};
 use serde::Serialize;
 use serde_json::{Value, json};
 use utoipa::ToSchema;
@@ -132,18 +132,26 @@ impl ResponseHead {
     }
 
     pub(super) fn ended(&self, output: Vec<OutputItem>, ending: Ending) -> ResponseObject {
-        let Ending::Finished(Finished { tokens, finish, drafts, reasoning_tokens, .. }) = ending
-        else {
+        let Ending::Finished(finished) = ending else {
             return ResponseObject { output, status: "cancelled", ..self.in_progress() };
         };
+        let Finished { tokens, finish, drafts, reasoning_tokens, summary, .. } = finished;
         let (input_tokens, output_tokens) = (self.opened.prompt_tokens.into(), tokens.0.into());
         let usage = ResponseUsage {
             input_tokens,
-            input_tokens_details: json!({"cached_tokens": 0}),
+            input_tokens_details: json!({"cached_tokens": finished.cached_tokens().unwrap_or(0)}),
             output_tokens,
             output_tokens_details: json!({"reasoning_tokens": reasoning_tokens}),
             total_tokens: input_tokens + output_tokens,
         };
+        let mut object = self.in_progress();
+        if let Some(Summary { max_tokens, completed, .. }) = summary {
+            let completed_at = (finish == Finish::Stop).then_some(completed);
+            object.settings.insert("completed_at".into(), completed_at.into());
+            let limit = object.settings.entry("max_output_tokens".into()).or_default();
+            *limit =
+                limit.as_u64().map_or(max_tokens.into(), |it| it.min(max_tokens.into())).into();
+        }
         ResponseObject {
             output,
             status: ending.status(),
@@ -151,7 +159,7 @@ impl ResponseHead {
             incomplete_details: (finish != Finish::Stop)
                 .then(|| json!({"reason": "max_output_tokens"})),
             metrics: Some(drafts.into()),
-            ..self.in_progress()
+            ..object
         }
     }
 }

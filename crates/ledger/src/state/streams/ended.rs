@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use imbl::Vector;
-use model::{Fingerprint, Logprobs, Token};
-use protocol::serving::{End, Opened, Origin, Refusal, SealKey};
+use model::{Fingerprint, Logprobs, SpeltTokens, Token};
+use protocol::integrity::Checked;
+use protocol::serving::{End, Opened, Origin, Refusal, SealKey, Summary};
+use protocol::versioned::Since;
 use protocol::{Position, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,9 @@ pub(crate) struct Ended {
     content: Content,
     /// Covers how the stream ended, and for a sealed stream, all that is not ciphertext.
     checksum: [u8; 8],
+    /// Set only if the reply is complete.
+    pub(super) summary: Since<22, Checked<Option<Summary>>>,
+    pub(super) spelt_tokens: Since<22, Checked<SpeltTokens>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,7 +80,8 @@ impl Ended {
                 Content::Sealed(sealed)
             }
         };
-        let mut ended = Self { opened, end, vocabulary, content, checksum: [0; 8] };
+        let (checksum, summary, spelt_tokens) = Default::default();
+        let mut ended = Self { opened, end, vocabulary, content, checksum, summary, spelt_tokens };
         // The cipher would vouch for text that had already gone bad, so such a record gets no checksum.
         if is_sound {
             ended.checksum = ended.compute_checksum();

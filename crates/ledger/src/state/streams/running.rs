@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use imbl::Vector;
-use model::{Fingerprint, Finish, Logprobs, Token};
+use model::{Fingerprint, Finish, Logprobs, SpeltTokens, Token};
 use protocol::integrity::{Checked, checksum};
-use protocol::serving::{Opened, Origin};
+use protocol::serving::{Opened, Origin, Summary};
 use protocol::usage::{Subject, Tally};
 use protocol::versioned::Since;
 use protocol::{AnchorId, Append, Epoch, Position, Privacy, StreamPrivacy};
@@ -54,6 +54,8 @@ pub(crate) struct Running {
     pub crashes: Crashes,
     /// The level that the anchors' settings gave every stream when this one was admitted.
     service_privacy: Since<21, Privacy>,
+    /// As of its latest append, if that gave a time.
+    summary: Since<22, Option<Summary>>,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
@@ -116,6 +118,7 @@ impl Running {
             first_tokens: None,
             crashes: Crashes::default(),
             service_privacy: Since(service_privacy),
+            summary: Since(None),
         }
     }
 
@@ -204,6 +207,7 @@ impl Running {
         &mut self,
         anchor: AnchorId,
         append: &Append,
+        time: Option<u64>,
         clocks: &Clocks,
     ) -> Result<(), Rejection> {
         // The epoch alone is not enough. A stream's id can be used again once the ledger has
@@ -213,6 +217,9 @@ impl Running {
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
         let repeated = append.tokens.len() - fresh.len();
+        if let Some(time) = time {
+            self.summarize(append, time);
+        }
         let drafted_by = append.drafted_by.iter().skip(repeated);
         self.extend(Excerpt {
             tokens: fresh.to_vec(),
@@ -226,6 +233,30 @@ impl Running {
             self.first_tokens.get_or_insert((self.last_token, self.reply.len() as u64));
         }
         Ok(())
+    }
+
+    /// Call it before `append` is added. A later owner finds the whole prompt in the blocks that were copied
+    /// to it, so only the count that comes with the first token says what the cache saved.
+    fn summarize(&mut self, append: &Append, time: u64) {
+        let cached_tokens = match *self.summary {
+            _ if self.reply.is_empty() => append.cached_tokens,
+            earlier => earlier.map_or(0, |it| it.cached_tokens),
+        };
+        let (max_tokens, completed) =
+            (self.request.generation.max_tokens, time.max(self.request.created));
+        *self.summary = Some(Summary { cached_tokens, max_tokens, completed });
+    }
+
+    pub(in crate::state) fn summary(&self) -> Option<Summary> {
+        *self.summary
+    }
+
+    /// The request can be large, so it is verified only if it has any such tokens.
+    pub(in crate::state) fn spelt_tokens(&self) -> SpeltTokens {
+        match self.request.generation.spelt_tokens() {
+            none if none == SpeltTokens::default() => none,
+            _ => self.request.verified().generation.spelt_tokens(),
+        }
     }
 
     pub(in crate::state) fn extend(&mut self, fresh: Excerpt) {
@@ -308,6 +339,7 @@ impl Checksummed for Running {
             first_tokens,
             crashes,
             service_privacy,
+            summary,
             logprobs: _,
             origins: _,
             checksums: _,
@@ -323,6 +355,7 @@ impl Checksummed for Running {
             first_tokens,
             crashes,
             service_privacy,
+            summary,
         ))
     }
 }

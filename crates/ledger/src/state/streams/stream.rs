@@ -1,7 +1,7 @@
 //! The states that a stream goes through, and what a reader may learn of it in each.
 
-use model::{Fingerprint, Token};
-use protocol::serving::{End, Opened, Refusal, SealKey};
+use model::{Fingerprint, SpeltTokens, Token};
+use protocol::serving::{End, Opened, Refusal, SealKey, Summary};
 use protocol::{AccountId, Position, StreamId};
 
 use super::ended::{Ended, without_secrets};
@@ -32,6 +32,21 @@ impl<'a> Stream<'a> {
             Self::Running(running) => Some((Position::after(&running.reply), None)),
             Self::Ended(.., ended) => Some((ended.committed(), Some(ended.end()))),
             Self::Pending | Self::Refused(_) | Self::Erased => None,
+        }
+    }
+
+    /// What was recorded of it as it finished.
+    pub(crate) fn summary(self) -> Option<Summary> {
+        let Self::Ended(.., ended) = self else { return None };
+        *ended.summary.verified()
+    }
+
+    /// The control tokens that have text in its reply.
+    pub(crate) fn spelt_tokens(self) -> SpeltTokens {
+        match self {
+            Self::Running(running) => running.spelt_tokens(),
+            Self::Ended(.., ended) => ended.spelt_tokens.verified().clone(),
+            Self::Pending | Self::Refused(_) | Self::Erased => SpeltTokens::default(),
         }
     }
 
