@@ -352,6 +352,7 @@ impl Gateway {
             match self.receiver.recv().await.unwrap() {
                 ToGateway::KeysChanged { outcome, .. } => return outcome.unwrap(),
                 ToGateway::Grants(grants) => self.grants = grants.into(),
+                ToGateway::ChangedGrants(grants) => _ = self.grants.merge(grants),
                 _ => {}
             }
         }
@@ -407,6 +408,7 @@ impl Gateway {
     async fn hear(&mut self) {
         match self.receiver.recv().await.unwrap() {
             ToGateway::Grants(grants) => self.grants = grants.into(),
+            ToGateway::ChangedGrants(grants) => _ = self.grants.merge(grants),
             ToGateway::Status(status) => {
                 (self.serving, self.membership) = (status.serving, status.membership);
             }
@@ -414,6 +416,7 @@ impl Gateway {
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome.map(|it| vec![it])),
             ToGateway::KeysChanged { .. }
             | ToGateway::CaughtUp { .. }
+            | ToGateway::SomeGrants(_)
             | ToGateway::Page(_)
             | ToGateway::Layout(_)
             | ToGateway::Routed { .. }
@@ -433,6 +436,7 @@ impl Gateway {
             ToGateway::History(_)
             | ToGateway::Writes(_)
             | ToGateway::Witnesses(_)
+            | ToGateway::LedgerVersion(_)
             | ToGateway::Declined(_) => {}
             ToGateway::Summaries(summaries) => {
                 for (stream, summary) in summaries {
