@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cells::{CellLoad, Traces};
 pub use self::chat_identity::first_turn;
-pub use self::delivery::{Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs};
+pub use self::delivery::{
+    Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs, Summary,
+};
 pub use self::limit::Limit;
 use crate::cells::{Layout, RouteRequest, Routing};
 use crate::changes::ChangeCount;
@@ -504,6 +506,8 @@ pub enum ToGateway {
     /// Whether the anchors are about to restart with another model. From link version 16 on, it is sent a few
     /// times a second while that is so, and once when it no longer is.
     ChangingModel(bool),
+    /// The summaries of the replies that finish in the `Deliveries` that follow. From link version 16 on.
+    Summaries(Vec<(StreamId, Summary)>),
 }
 
 /// How an anchor is doing.

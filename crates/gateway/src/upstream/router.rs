@@ -316,6 +316,7 @@ impl AnchorRouter {
                     self.follows.deliver(delivery, &mut self.connections);
                 }
             }
+            ToGateway::Summaries(summaries) => self.follows.summarize(summaries),
             ToGateway::Load(load) => self.load = Some(load),
             ToGateway::ChangingModel(is_changing) => self.is_changing_model = is_changing,
             ToGateway::Anchors(listed) => self.handle_listing(listed),

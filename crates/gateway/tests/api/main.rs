@@ -38,6 +38,7 @@ mod rig;
 mod sealing;
 mod shutdown;
 mod sites;
+mod summaries;
 mod threads;
 mod tools;
 mod usage;
