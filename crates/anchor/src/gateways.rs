@@ -105,6 +105,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         reports: JoinSet::new(),
         process: None,
         details: None,
+        link_version: version,
     };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
@@ -129,6 +130,7 @@ struct Connection {
     reports: JoinSet<Option<(u64, Report)>>,
     /// The gateway's process is named in the reports for as long as this is kept.
     process: Option<Arc<u64>>,
+    link_version: u8,
     /// These belong to the chat in the gateway's next message.
     details: Option<model::ChatDetails>,
 }

@@ -72,8 +72,17 @@ mod tests {
     /// Notes a pass in which `peer` supplied the first of two tokens.
     fn verify(uncommitted: &mut Uncommitted, epoch: u32, from: u32, peer: u64) {
         let (epoch, from, tokens) = (Epoch(epoch), Position(from), vec![Token(7); 2]);
-        let (logprobs, drafted_by, finish) = Default::default();
-        let append = Append { stream: STREAM, epoch, from, tokens, logprobs, drafted_by, finish };
+        let (logprobs, drafted_by, finish, cached_tokens) = Default::default();
+        let append = Append {
+            stream: STREAM,
+            epoch,
+            from,
+            tokens,
+            logprobs,
+            drafted_by,
+            finish,
+            cached_tokens,
+        };
         uncommitted.add(&[append], vec![vec![PeerId(peer)]]);
     }
 

@@ -54,7 +54,7 @@ async function mayReconnect() {
 }
 
 /** Ends a stream and erases it. Returns the HTTP status, or 0 if there was no answer. */
-export async function erase({ credential, key, isSuperseded }) {
+export async function erase({ credential, key, isSuperseded = false }) {
   const headers = { ...bearer(credential), "Idempotency-Key": key };
   if (isSuperseded) headers["X-Draftmesh-Superseded"] = "1";
   const signal = AbortSignal.timeout(SILENCE_MS);
