@@ -25,7 +25,9 @@ Every node rewrote its whole file of keys, and a directory sent each cell the wh
 - **Cells.** From version 22, a directory's node sends a cell only what has changed since the last copy that the cell confirmed to it. A cell that lacks the earlier changes ignores those, and is sent everything.
 
 With 10 anchors and 20,000 keys, the same check now found that adding a key paused a reply for 0.09 s, against 0.07 s before the change, and that no link was lost. That was a development build on a crowded machine.
-There, founding that cluster once took 90 s. The command decoded all the founders' folders in one task, within one time limit, so each now has a task of its own.
+Beside five anchors of 0.3, which send whole lists, the pause was 0.25 s. A gateway of 0.3 still stalls beside upgraded anchors.
+
+On that machine, founding the larger cluster once took 90 s. The command decoded all the founders' folders in one task, within one time limit, so each now has a task of its own.
 
 ## What still grows with the keys
 - A new link carries the whole list, and so does a directory node's first copy to each cell after it starts.
@@ -38,4 +40,4 @@ They count the keys that are read or written, or bytes, and never time.
 - `a_long_list_is_taken_in_by_short_steps` and `links_that_keep_ending_at_once_are_dialled_less_and_less_often`
 - `a_change_among_thousands_of_keys_reads_and_sends_only_that_key`
 - `a_change_among_thousands_of_keys_writes_only_itself`, and the others in `crates/secrets/tests/key_files.rs`
-- `a_cell_takes_changes_of_the_keys_only_if_it_has_all_that_came_before_them`
+- `a_cell_takes_changes_of_the_keys_only_if_it_has_all_that_came_before_them` and `a_new_key_reaches_every_cell_and_gateway_without_a_copy_of_the_others`

@@ -10,6 +10,7 @@ mod forgetting;
 mod leases;
 mod lost_changes;
 mod lost_enrolment;
+mod many_keys;
 mod model_names;
 mod one_key;
 mod orders;
