@@ -156,6 +156,11 @@ impl Upstream {
         self.router().awaited()
     }
 
+    /// Whether the anchors are restarting with another model, or are about to.
+    pub(crate) fn is_changing_model(&self) -> bool {
+        self.router().is_changing_model
+    }
+
     /// The name of the anchors' model, if any has ever been heard from.
     pub(crate) fn known_model(&self) -> Option<String> {
         self.router().model.clone()
@@ -195,9 +200,10 @@ impl Upstream {
             // The ledger may have opened the streams although no answer came.
             Err(Refusal::Unavailable) => true,
             // One anchor has refused, but another may yet admit the request. A tombstone bars that.
-            Err(_) if attempts.into_inner() > 1 => {
-                self.erase(opening.stream, opening.caller, opening.routing).await.is_err()
-            }
+            Err(_) if attempts.into_inner() > 1 => self
+                .erase(opening.stream, StreamAction::Erase, opening.caller, opening.routing)
+                .await
+                .is_err(),
             Err(_) => false,
         };
         if may_run_unread {
@@ -266,10 +272,11 @@ impl Upstream {
     pub(crate) async fn erase(
         &self,
         stream: StreamId,
+        erasure: StreamAction,
         caller: CallerId,
         routing: Option<Routing>,
     ) -> Result<(), Refusal> {
-        match self.act(stream, StreamAction::Erase, caller, None, routing).await {
+        match self.act(stream, erasure, caller, None, routing).await {
             Ok(_) | Err(Refusal::Erased) => Ok(()),
             Err(refusal) => Err(refusal),
         }

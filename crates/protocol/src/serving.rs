@@ -14,7 +14,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::{Chat, Message, ReplyFormat, Token};
+use model::{Chat, ChatDetails, Message, ReplyFormat, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::cells::{CellLoad, Traces};
@@ -200,12 +200,42 @@ pub enum FromGateway {
         /// The stream to look for.
         stream: StreamId,
     },
+    /// The details of the chat in the message that follows. From link version 16.
+    Details(ChatDetails),
 }
 
 impl FromGateway {
+    /// The first link version that has [`Self::Details`].
+    pub const DETAILS_VERSION: u8 = 16;
+
+    /// The chat of a request that may be tokenized, and that request's id.
+    pub fn chat_mut(&mut self) -> Option<(u64, &mut Chat)> {
+        match self {
+            Self::Open { request_id, opening } | Self::OpenKeyed { request_id, opening, .. }
+                if !opening.resuming =>
+            {
+                Some((*request_id, &mut opening.chat))
+            }
+            Self::Tokenize { request_id, task: TokenizerTask::Encode(chat), .. } => {
+                Some((*request_id, chat))
+            }
+            _ => None,
+        }
+    }
+
     /// An exact `Search` for a stream alone.
     pub fn search(request_id: u64, stream: StreamId) -> Self {
         Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }
+    }
+
+    /// The nearest message that a link of this version can carry.
+    pub fn for_link_version(mut self, version: u8) -> Self {
+        if let Self::Act { action, .. } = &mut self
+            && version < 16
+        {
+            *action = action.for_previous_release();
+        }
+        self
     }
 
     /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.
@@ -252,6 +282,16 @@ pub enum StreamAction {
     /// Bar its claim for ever, unless the cell has a record of it. Only the answer [`Refusal::Fenced`] means
     /// that this was done.
     Fence,
+    /// As `Erase`, for a reply that its caller asks for again in another stream. Only that one then counts as a
+    /// chat in the daily totals. From link version 16 and ledger version 22.
+    Supersede,
+}
+
+impl StreamAction {
+    /// The nearest action that release 0.3 has.
+    pub fn for_previous_release(self) -> Self {
+        if self == Self::Supersede { Self::Erase } else { self }
+    }
 }
 
 /// A secret that a sealed reply cannot be read without.
@@ -461,17 +501,9 @@ pub enum ToGateway {
     ChangedGrants(Vec<Grant>),
     /// The ledger version that is in force, from link version 16 on. It decides which formats a gateway may write.
     LedgerVersion(u32),
-}
-
-impl ToGateway {
-    /// The streams that it describes.
-    pub fn streams_mut(&mut self) -> &mut [Opened] {
-        match self {
-            Self::Opened { outcome: Ok(choices), .. } => choices,
-            Self::Answer { outcome: Ok(opened), .. } => std::slice::from_mut(opened),
-            _ => &mut [],
-        }
-    }
+    /// Whether the anchors are about to restart with another model. From link version 16 on, it is sent a few
+    /// times a second while that is so, and once when it no longer is.
+    ChangingModel(bool),
 }
 
 /// How an anchor is doing.

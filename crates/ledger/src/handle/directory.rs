@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
-use protocol::cells::enrolment::{NamedModel, Records};
+use protocol::cells::enrolment::{ModelReport, NamedModel, Records};
 use protocol::cells::operating::{CellsError, LostKeys};
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::holdings::{LOST_CELL, LOST_CHATS};
@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::enrolment::{in_parts, private_chats};
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, DirectoryCommand, Outcome};
+use crate::lost_chats;
 use crate::placement::check_room_in_directory;
 
 /// The directory as one replica has it, without the claims themselves.
@@ -89,6 +90,12 @@ impl Ledger {
     /// leave that model's name.
     pub fn permitted_model(&self, cell: CellId) -> Option<(NamedModel, BTreeSet<CellId>)> {
         self.local.state().directory()?.permitted_model(cell)
+    }
+
+    /// Whether this replica would withhold a cell that reported this model.
+    pub fn would_withhold(&self, cell: CellId, report: &ModelReport) -> bool {
+        let directory = self.local.state().directory().cloned();
+        directory.is_some_and(|it| it.would_withhold(cell, report.clone()))
     }
 
     /// The record of a chat, if it has been stricter than its key.
@@ -169,6 +176,12 @@ impl Ledger {
         }
     }
 
+    /// Adds a write to the history, by which a rollback is noticed. The ledger does not count a change that is made
+    /// at a given revision, although an operator may be told of it.
+    pub async fn count_write(&self) -> Result<(), CellsError> {
+        self.try_commit(Command::Route(Vec::new())).await.map(drop).ok_or(CellsError::Unavailable)
+    }
+
     /// Answers each request, with one commit for all of them, or none if they only read.
     pub async fn route(&self, requests: &[RouteRequest]) -> Vec<Result<Routing, Refusal>> {
         let mut answers = vec![None; requests.len()];
@@ -188,8 +201,9 @@ impl Ledger {
             let mut to_commit = Vec::new();
             for (request, answer) in requests.iter().zip(&mut *answers).filter(|it| it.1.is_none())
             {
-                match self.read_route(request).transpose() {
-                    None => to_commit.push((*request, answer)),
+                let request = lost_chats::allow_for_route(&self.local.state(), *request);
+                match self.read_route(&request).transpose() {
+                    None => to_commit.push((request, answer)),
                     read => *answer = read.filter(|_| has_caught_up),
                 }
             }

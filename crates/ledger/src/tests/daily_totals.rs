@@ -112,6 +112,18 @@ fn several_choices_are_one_chat_and_those_that_are_cut_short_count_the_tokens_th
 }
 
 #[test]
+fn a_reply_that_is_superseded_by_another_stream_counts_as_one_chat_with_the_tokens_of_both() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.append(append(1, 0, 0..3));
+    assert_eq!(cluster.act(1, StreamAction::Supersede), Err(Refusal::Erased));
+    cluster.open(&OpenStream { privacy: Privacy::Private, ..opening(2) }).unwrap();
+    cluster.append(append(2, 0, 0..4));
+    cluster.finish(2);
+    assert_eq!(chats_and_tokens(&cluster), (1, PROMPT_TOKENS, 3 + 5));
+}
+
+#[test]
 fn speed_leaves_out_the_wait_for_the_first_token() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
@@ -257,12 +269,4 @@ fn a_crash_loop_takes_few_sheets_and_spoils_neither_an_accepted_rollback_nor_the
         }
         assert_eq!(after_restore(original, image, 2, 1), 103);
     }
-}
-
-#[test]
-#[should_panic(expected = "the backup replaced a later count")]
-fn a_backup_adds_to_the_day_of_a_crash_loop_after_a_rollback_that_no_one_accepted() {
-    let original = after_a_crash_loop();
-    let image = rolled_back(&original, false);
-    assert_eq!(after_restore(original, image, 2, 1), 103, "the backup replaced a later count");
 }

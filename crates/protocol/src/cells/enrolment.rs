@@ -115,12 +115,6 @@ impl CellRequest {
     /// The link version from which an anchor understands this.
     pub fn first_link_version(&self) -> u8 {
         match self {
-            Self::Status
-            | Self::Inventory
-            | Self::Sweep { .. }
-            | Self::Peers(_)
-            | Self::Leases(_) => 14,
-            Self::Commit(update) if update.first_ledger_version() <= 20 => 14,
             Self::Commit(update) if update.first_ledger_version() > 21 => 16,
             _ => 15,
         }
@@ -131,16 +125,8 @@ impl CellUpdate {
     /// The ledger version from which a cell can commit this.
     pub fn first_ledger_version(&self) -> u32 {
         match self {
-            Self::Enrol { .. }
-            | Self::Copy(..)
-            | Self::RaiseFloor(_)
-            | Self::TakeOver(_)
-            | Self::Leases(_) => 20,
-            Self::NoteWrite(_)
-            | Self::PermitModel(..)
-            | Self::NoteWithheld(_)
-            | Self::KeepClaims(..) => 21,
             Self::CopyChanges(..) => 22,
+            _ => 21,
         }
     }
 }

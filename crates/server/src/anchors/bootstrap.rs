@@ -12,9 +12,10 @@ use replication::operator::{self, Recovery, Refusal};
 use secrets::{Export, Folder};
 use tokio::time::{Instant, sleep};
 
-use super::POLL_INTERVAL;
+use super::lone_cells::{Answers, confirm_recovery};
+use super::replies::Replies;
 use super::withdrawals::{self, Order, only_in};
-use crate::confirmation::confirm;
+use super::{POLL_INTERVAL, replies};
 use crate::maintenance::{NoneServes, Session};
 use crate::secrets::imports;
 
@@ -32,7 +33,7 @@ there is any such thing, or how much. It could be:
   - erasures, so that an erased stream can be read again, or runs again;
   - revocations, so that a revoked key or join token works again;
   - new keys, and orders to drain or remove an anchor; or
-  - records of private chats, so for a day no peer will draft a chat's later turns.";
+  - records of private chats, so no peer will draft any chat that is continued within a day.";
 
 pub(super) const UNDO: &str = "\
 Now undo what may have come back:
@@ -42,6 +43,10 @@ Now undo what may have come back:
 
 pub(super) const UNDO_ORDERS: &str =
     "Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
+
+const IF_DISKS_ARE_OLD: &str = "\
+These anchors have every erasure, unless their disks were restored from copies. If they were, give
+--replies erase, or replies that have been erased since will come back.";
 
 const NO_MODEL: &str =
     "A witness has no model, so nothing is served until an anchor returns or joins.";
@@ -146,13 +151,24 @@ async fn listed(links: &Links, anchors: &[Address]) -> Vec<Address> {
 }
 
 /// Says what could be lost, asks, and forces the survivors to resume.
-pub(super) async fn recover(mut order: Order<'_>) -> Result<()> {
+pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<()> {
     let Order { links, anchors, secrets, yes, wait, .. } = order;
     let mut plan = operator::plan_recovery(links, anchors).await?;
     println!("{}", describe(&plan));
     let mut agreed = select_withdrawals(&mut order, &plan).await?;
     println!("{}", imports::add_to(&mut plan, links, secrets).await?);
-    confirm("resume", yes)?;
+    // A revocation that only another copy has shows that the survivors' disks are old.
+    let expects_loss =
+        plan.may_lack_commits || agreed.revoked.revision() > 0 || !agreed.declined.is_empty();
+    // Reading a large ledger would lengthen the outage, so it is done only if replies may have to be erased.
+    if order.replies.map_or(expects_loss, |decision| decision == Replies::Erase) {
+        let kept = order.read_logs(&plan.addresses[..1]).await?;
+        replies::settle(&order, &kept, expects_loss, &mut agreed)?;
+    }
+    if !expects_loss && order.replies.is_none() {
+        println!("{IF_DISKS_ARE_OLD}");
+    }
+    confirm_recovery(links, &plan.addresses, secrets, Answers { yes, never_a_cell }).await?;
     order.save(plan.ledger.cluster, &mut agreed)?;
     let outcome = operator::recover(links, anchors, &plan, wait).await;
     // The source founds the new ledger as soon as every other survivor has answered it.

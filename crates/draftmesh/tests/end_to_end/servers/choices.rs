@@ -13,14 +13,14 @@ use super::rig::{Server, cluster, copy, pilot, signal, sum, until};
 use super::service::set_up;
 
 /// Stores a response, and returns its path.
-async fn store(server: &Server, key: &str) -> String {
+pub(crate) async fn store(server: &Server, key: &str) -> String {
     let request = json!({"model": "default", "input": "Hello", "max_output_tokens": 16});
     let response = server.set_up("POST /v1/responses", key, &request.to_string()).await;
     format!("/v1/responses/{}", response["id"].as_str().unwrap())
 }
 
 /// The first status of a fetch that does not ask the client to try again.
-async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
+pub(crate) async fn fetch(server: &Server, path: &str, key: &str) -> u16 {
     let mut status = 0;
     until(async || {
         status = server.http(&format!("GET {path}"), key, "").await.0;
@@ -43,7 +43,7 @@ async fn until_a_write_is_recorded(machine: &Server) -> Option<u64> {
 }
 
 /// Restarts every anchor, and does `work` with each server meanwhile. The gateways keep running.
-async fn while_anchors_are_off(servers: &mut [Server], work: impl Fn(usize, &Server)) {
+pub(crate) async fn while_anchors_are_off(servers: &mut [Server], work: impl Fn(usize, &Server)) {
     for server in &mut *servers {
         server.anchor.take().unwrap().kill().await.unwrap();
     }
@@ -130,7 +130,7 @@ async fn a_recovery_keeps_a_revocation_that_only_a_running_gateway_knows_of() {
     let plan =
         async || String::from_utf8(survivor.try_run("anchors recover").await.stdout).unwrap();
     until(async || plan().await.contains("Revoked elsewhere")).await;
-    survivor.run("anchors recover --yes").await;
+    survivor.run("anchors recover --yes --never-a-cell").await;
     assert!(!survivor.run("secrets list DIR").await.contains("leaked"));
     assert_eq!(fetch(survivor, &path, &added).await, 401);
 }
