@@ -10,6 +10,7 @@ mod leases;
 mod lost_changes;
 mod lost_chats;
 mod lost_enrolment;
+mod many_keys;
 mod model_names;
 mod one_key;
 mod one_way_enrolment;
