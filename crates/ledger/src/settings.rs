@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use model::{Fingerprint, RequestSettings, SettingValues};
+use protocol::cells::Layout;
 use protocol::cluster::MembershipId;
 use protocol::export::{EmbeddingDigests, Export};
 use protocol::usage::Today;
@@ -50,6 +51,8 @@ pub struct Settings {
     pub export: Export,
     /// Whether that export comes from a backup.
     pub is_restored: bool,
+    /// The layout that the secrets folder held at the start. With one, the cluster never serves on its own.
+    pub recorded_layout: Option<Layout>,
     /// The keys that an earlier release left in the secrets folder, which this anchor commits before it joins.
     pub old_keys: Option<Export>,
     /// See [`replication::Settings::old_formats`].
@@ -75,6 +78,8 @@ pub struct Settings {
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
     pub vocabulary: Fingerprint,
+    /// The fingerprint by which peers know that vocabulary, if it may differ.
+    pub drafters_vocabulary: Option<Fingerprint>,
     /// The bytes of that vocabulary's tokens. An anchor takes them from its model too.
     pub token_table: TokenTable,
     /// Where peers reach this anchor.
@@ -135,6 +140,7 @@ impl Settings {
             found: false,
             export: Export::default(),
             is_restored: false,
+            recorded_layout: None,
             old_keys: None,
             old_formats: None,
             trust_disk: false,
@@ -147,6 +153,7 @@ impl Settings {
             preferred_settings: RequestSettings::default().values(),
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
+            drafters_vocabulary: None,
             token_table: TokenTable::default(),
             peer_address: Address::new(),
             peer_access: PeerAccess::FULL,

@@ -21,6 +21,8 @@ use super::key_news::KeyNews;
 
 /// The link version from which a gateway is told of the ledger's version.
 const FIRST_WITH_LEDGER_VERSION: u8 = 16;
+/// The link version from which a gateway is told of a change of model.
+const FIRST_WITH_MODEL_CHANGES: u8 = 16;
 /// How often an anchor looks for new writes, and a lone one for a change of its membership.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often an anchor says how busy its cell is. A gateway hears that from each of the cell's anchors.
@@ -35,6 +37,8 @@ pub(crate) struct Announcements {
     history: Option<History>,
     /// As they were last sent.
     witnesses: Vec<Address>,
+    /// As it was last sent.
+    is_changing_model: bool,
     /// As it was last sent.
     ledger_version: u32,
     key_news: KeyNews,
@@ -63,6 +67,7 @@ impl Announcements {
             status: Status { boot_id: ledger.boot_id(), site: ledger.site().clone(), ..status },
             history: None,
             witnesses: Vec::new(),
+            is_changing_model: false,
             ledger_version: 0,
             key_news: KeyNews::new(link_version),
             link_version,
@@ -120,6 +125,14 @@ impl Announcements {
         is_news.then_some(ToGateway::LedgerVersion(now))
     }
 
+    /// It is repeated, since a gateway takes the change to be over whenever any anchor begins to serve.
+    fn next_model_change(&mut self) -> Option<ToGateway> {
+        let now = self.ledger.is_changing_model();
+        let is_news = std::mem::replace(&mut self.is_changing_model, now) || now;
+        (is_news && self.link_version >= FIRST_WITH_MODEL_CHANGES)
+            .then_some(ToGateway::ChangingModel(now))
+    }
+
     fn next_setting(&mut self) -> Option<ToGateway> {
         fn take<T: Clone>(watched: &mut watch::Receiver<T>) -> Option<T> {
             watched.has_changed().unwrap_or(false).then(|| watched.borrow_and_update().clone())
@@ -131,7 +144,12 @@ impl Announcements {
         if let Some(page) = take(&mut self.page).filter(|page| page.revision > 0) {
             return Some(ToGateway::Page(page.verified().clone()));
         }
-        take(&mut self.layout)?.map(|layout| ToGateway::Layout(layout.verified().clone()))
+        let layout = take(&mut self.layout)??;
+        // A cell may have been waiting for this in order to serve.
+        if !self.status.serving {
+            self.serving.mark_changed();
+        }
+        Some(ToGateway::Layout(layout.verified().clone()))
     }
 
     /// Waits for any news. None is lost if the wait is given up.
@@ -145,39 +163,40 @@ impl Announcements {
             let is_serving = self.status.serving;
             let is_cell = !self.status.model.is_empty() && self.layout.borrow().is_some();
             tokio::select! {
-                            biased;
-                            Ok(()) = self.grants.changed() => self.grants.mark_changed(),
-                            Ok(()) = self.page.changed() => self.page.mark_changed(),
-                            Ok(()) = self.layout.changed() => self.layout.mark_changed(),
-                            Ok(()) = self.serving.changed() => {
-                                let is_serving = *self.serving.borrow_and_update();
-                                if let Some(history) = self.next_history(false) {
-                                    self.serving.mark_changed();
-                                    return history;
-                                }
-                                self.status.serving = is_serving;
-                                return self.status();
-                            }
-                            Ok(()) = self.awaited.changed() => return self.status(),
-                            Ok(()) = self.full.changed() => return self.status(),
-                            // Pass on the list of anchors only while serving. Otherwise this replica's list may
-                            // be out of date.
-                            Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
-                            () = sleep_until(self.say_load), if is_serving && is_cell => {
-                                self.say_load = Instant::now() + SAY_LOAD_EVERY;
-                                return ToGateway::Load(self.ledger.cell_load());
-                            }
-                            () = sleep_until(self.review), if is_serving => {
-                                self.review = Instant::now() + REVIEW_EVERY;
-                                if self.is_membership_outdated() {
-                                    return self.status();
-                                }
-                                let news = self.next_witnesses().or_else(|| self.next_ledger_version());
-            if let Some(news) = news.or_else(|| self.next_history(true)) {
-                                    return news;
-                                }
-                            }
-                        }
+                biased;
+                Ok(()) = self.grants.changed() => self.grants.mark_changed(),
+                Ok(()) = self.page.changed() => self.page.mark_changed(),
+                Ok(()) = self.layout.changed() => self.layout.mark_changed(),
+                Ok(()) = self.serving.changed() => {
+                    let is_serving = *self.serving.borrow_and_update();
+                    if let Some(history) = self.next_history(false) {
+                        self.serving.mark_changed();
+                        return history;
+                    }
+                    self.status.serving = is_serving && !self.ledger.awaits_enrolment();
+                    return self.status();
+                }
+                Ok(()) = self.awaited.changed() => return self.status(),
+                Ok(()) = self.full.changed() => return self.status(),
+                // Pass on the list of anchors only while serving. Otherwise this replica's list may
+                // be out of date.
+                Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
+                () = sleep_until(self.say_load), if is_serving && is_cell => {
+                    self.say_load = Instant::now() + SAY_LOAD_EVERY;
+                    return ToGateway::Load(self.ledger.cell_load());
+                }
+                () = sleep_until(self.review), if is_serving => {
+                    self.review = Instant::now() + REVIEW_EVERY;
+                    if self.is_membership_outdated() {
+                        return self.status();
+                    }
+                    let news = self.next_witnesses().or_else(|| self.next_ledger_version());
+                    let news = news.or_else(|| self.next_history(true));
+                    if let Some(news) = news.or_else(|| self.next_model_change()) {
+                        return news;
+                    }
+                }
+            }
         }
     }
 

@@ -268,8 +268,9 @@ impl Parts {
         routing: Option<Routing>,
     ) -> Result<Opened, Refusal> {
         self.settings.check_key(account)?;
-        let is_new = matches!(action, StreamAction::Erase | StreamAction::Fence)
-            && !self.streams.has_record_of(stream);
+        let is_new =
+            matches!(action, StreamAction::Erase | StreamAction::Supersede | StreamAction::Fence)
+                && !self.streams.has_record_of(stream);
         if is_new {
             self.check_routing(routing)?;
         }
@@ -283,8 +284,9 @@ impl Parts {
                 }
             }
             StreamAction::Cancel => self.end(stream, End::Cancelled),
-            StreamAction::Erase => {
-                stream.choices().for_each(|choice| self.end(choice, End::Cancelled));
+            StreamAction::Erase | StreamAction::Supersede => {
+                let is_a_chat = action == StreamAction::Erase;
+                stream.choices().for_each(|choice| self.end_as(choice, End::Cancelled, is_a_chat));
                 self.streams.erase(stream, account, self.clocks.expiry(), self.version());
             }
         }
@@ -300,8 +302,11 @@ impl Parts {
     ) -> Outcome {
         let Heartbeat { anchor, session, intent, .. } = heartbeat;
         for append in &heartbeat.appends {
-            if let Err(Rejection::Alarm(alarm)) = self.append(anchor, append, time) {
-                events.push(Event::Alarm(anchor, append.stream, alarm));
+            let (stream, end) = (append.stream, append.from + append.tokens.len());
+            match self.append(anchor, append, time) {
+                Ok(()) => events.push(Event::Appended(anchor, stream, append.epoch, end)),
+                Err(Rejection::Alarm(alarm)) => events.push(Event::Alarm(anchor, stream, alarm)),
+                Err(Rejection::Stale) => {}
             }
         }
         if self.anchors.session(anchor) != Some(session) {

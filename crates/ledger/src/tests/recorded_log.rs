@@ -130,9 +130,12 @@ fn history() -> Vec<Command> {
     cluster.finish(4);
     let cached = Append { cached_tokens: 2, ..append(11, 0, 1..2) };
     cluster.append_at(VERSION, 1, ending(Finish::Stop, cached));
-    for (stream, action) in
-        [(4, StreamAction::Find), (6, StreamAction::Cancel), (7, StreamAction::Erase)]
-    {
+    for (stream, action) in [
+        (4, StreamAction::Find),
+        (6, StreamAction::Cancel),
+        (7, StreamAction::Erase),
+        (8, StreamAction::Supersede),
+    ] {
         _ = cluster.act(stream, action);
     }
     [24, 25].into_iter().for_each(|stream| cluster.finish(stream));
