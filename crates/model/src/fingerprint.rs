@@ -62,9 +62,7 @@ pub(crate) fn digest_reply(digest: &mut blake3::Hasher, model: &mut dyn Model, r
 
 /// Adds every bit of `logits` to a digest, in whatever order they were listed.
 fn digest_logits(digest: &mut blake3::Hasher, logits: &Logits) {
-    let mut by_token = logits.clone();
-    by_token.sort_unstable_by_key(|&(token, _)| token);
-    for (token, logit) in by_token {
+    for (token, logit) in logits.by_token() {
         digest.update(&token.0.to_le_bytes()).update(&logit.to_le_bytes());
     }
 }

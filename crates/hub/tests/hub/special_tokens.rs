@@ -1,7 +1,7 @@
 //! A conversion's tokens mean what its checkpoint says, and nothing is inferred from their spelling.
 
-use cpu::CpuTarget;
 use model::{Chat, Message, Model, PromptForm, Role, Token};
+use runtime::CpuTarget;
 use serde_json::{Value, json};
 
 use crate::checkpoints::{Files, llama, save, with};
@@ -115,7 +115,7 @@ fn a_tag_that_is_not_special_is_text_in_a_file_that_does_not_list_its_end_tokens
     assert!(logits_after(model, &question).iter().any(|it| it.0 == token));
 
     // Peers cannot tell this from the earlier reading, but a ledger can.
-    let settings = cpu::Settings { guesses_end_tokens: true, ..Default::default() };
+    let settings = runtime::Settings { guesses_end_tokens: true, ..Default::default() };
     let hardware =
         cpu::Hardware { threads: 1.try_into().unwrap(), instructions: cpu::InstructionSet::best() };
     let earlier = CpuTarget::load(file.path(), &settings, hardware).unwrap().tokenizer();
