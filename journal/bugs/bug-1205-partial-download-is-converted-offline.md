@@ -13,6 +13,7 @@ Offline, "not in the cache" was read as "not in the model".
 | Demand evidence for every optional file | It would refuse nearly every download by `transformers`, which never asks for `adapter_config.json` unless PEFT is installed. |
 | Convert, and check again when the hub is in reach | The replies are wrong meanwhile, and the second conversion changes a running cluster's model. |
 | Excuse a missing `chat_template.jinja` if `tokenizer_config.json` has a template | Built first. The new test showed that a model can have both, and that they can differ. |
+| Always demand evidence for the four usual files | It refused whole downloads by an older `hf download`, which notes nothing. So the template and the map of special tokens are excused if the cache has no notes at all and the settings supply them. |
 | Use a saved list of the commit's files, and otherwise demand evidence for the files that `transformers` always asks for | Chosen. |
 
 ## The cure
@@ -20,7 +21,7 @@ Offline, "not in the cache" was read as "not in the model".
 Our own downloads now write those notes, so a copy of the cache works offline.
 
 ## Cost
-A whole download by an older `hf download`, which wrote neither a list nor notes, is refused offline if the model lacks a usual file. The error gives two ways on.
+A whole download by an older `hf download`, which wrote neither a list nor notes, is refused offline if the model has no `generation_config.json` or no template. The error gives two ways on.
 With no list, a missing adapter or second template is still taken to be absent, as it is in `transformers`.
 
 ## Tests

@@ -28,10 +28,14 @@ impl Repository<'_> {
     pub(super) fn offline_description(&self) -> Result<PathBuf, Error> {
         let settings = text_file::read(self.snapshot.join(TOKENIZER_SETTINGS)).unwrap_or_default();
         let settings: Value = serde_json::from_str(&settings).unwrap_or_default();
-        let mut expected =
-            vec!["generation_config.json", TOKENIZER_SETTINGS, "chat_template.jinja"];
-        // Where the settings list the added tokens, this older file is not read.
-        if settings["added_tokens_decoder"].is_null() {
+        let mut expected = vec!["generation_config.json", TOKENIZER_SETTINGS];
+        // A download of a whole repository notes no absences, and many models have no need of these two files.
+        let notes_absences = self.note_of_absence("").exists();
+        let lacks = |key: &str| settings[key].is_null();
+        if lacks("chat_template") || notes_absences {
+            expected.push("chat_template.jinja");
+        }
+        if lacks("added_tokens_decoder") && (lacks("eos_token") || notes_absences) {
             expected.push("special_tokens_map.json");
         }
         self.whole(|path| checkpoint::DESCRIPTION.contains(&path), &expected)

@@ -138,6 +138,13 @@ fn a_download_that_lacks_an_optional_file_is_refused_offline_and_completed_onlin
 }
 
 #[test]
+fn a_whole_download_that_notes_no_absent_file_is_used_offline() {
+    let (hub, snapshot) = cached();
+    fs::remove_dir_all(snapshot.join("../../.no_exist")).unwrap();
+    assert!(fs::read(CONVERTED(&hub).unwrap()).unwrap() == convert(&llama()).unwrap());
+}
+
+#[test]
 fn a_saved_list_of_the_commits_files_decides_what_a_download_lacks() {
     let (hub, snapshot) = cached();
     let trees = snapshot.join("../../trees");
