@@ -16,7 +16,7 @@ use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use protocol::AnchorId;
 use protocol::report::{Report, Supplement};
-use protocol::serving::{FromGateway, Refusal, Status, ToGateway, TokenizerTask};
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -85,6 +85,8 @@ enum CloseReason {
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let version = link.version();
+    let _earlier_gateway =
+        (version < FromGateway::DETAILS_VERSION).then(|| service.ledger.note_earlier_gateway());
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
@@ -196,6 +198,13 @@ impl Connection {
         if let Some((details, (_, chat))) = self.details.take().zip(message.chat_mut()) {
             chat.add_details(details);
         }
+        if let Some((_, chat)) = message.chat_mut() {
+            // An anchor that cannot follow the settings starts no stream, but can still find one.
+            chat.settings = self.service.request_settings().unwrap_or_default();
+            if self.link_version < FromGateway::DETAILS_VERSION {
+                chat.settings.prompt_version = model::PromptVersion::V1;
+            }
+        }
         match message {
             FromGateway::Details(details) => self.details = Some(details),
             FromGateway::OpenKeyed { .. } => unreachable!("it has just become an `Open`"),
@@ -227,12 +236,12 @@ impl Connection {
                     ToGateway::Opened { request_id, outcome }
                 });
             }
-            FromGateway::Open { request_id, mut opening } => {
+            FromGateway::Open { request_id, opening } => {
                 let service = self.begin_work(request_id);
                 self.preparing.spawn(async move {
                     let lookup = Lookup::of(&opening);
                     let request = async {
-                        opening.chat.settings = service.request_settings()?;
+                        service.request_settings()?;
                         service.tokenizer.prepare(opening).await
                     };
                     (request_id, lookup, request.await.map(|it| it.with_twin(twin)))
@@ -245,13 +254,11 @@ impl Connection {
                     ToGateway::Answer { request_id, outcome }
                 });
             }
-            FromGateway::Tokenize { request_id, account, mut task } => {
+            FromGateway::Tokenize { request_id, account, task } => {
                 let service = self.begin_work(request_id);
                 self.answers.spawn(async move {
                     let outcome = async {
-                        if let TokenizerTask::Encode(chat) = &mut task {
-                            chat.settings = service.request_settings()?;
-                        }
+                        service.request_settings()?;
                         service.tokenizer.run(account, task).await
                     };
                     ToGateway::Tokenized { request_id, outcome: outcome.await }

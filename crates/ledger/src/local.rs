@@ -30,6 +30,8 @@ pub(crate) struct Local {
     pub anchor: AnchorId,
     pub model: LoadedModel,
     pub model_record: Option<crate::ModelRecord>,
+    /// Each link to a gateway of release 0.3 holds a clone of this.
+    pub earlier_gateways: Arc<()>,
     /// The reason, once the ledger has refused this anchor for having another model.
     pub other_model: watch::Sender<Option<ModelRefusal>>,
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
@@ -87,6 +89,7 @@ impl Local {
                 is_fallback: settings.gave_up_new_model,
             },
             model_record: settings.model_record.clone(),
+            earlier_gateways: Arc::default(),
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
             has_slow_commits: AtomicBool::new(false),

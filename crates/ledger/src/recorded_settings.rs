@@ -4,7 +4,9 @@
 //! From version 22, the first anchor with that id records the model's fingerprint and settings beside it.
 //! After that the record decides who may join, and the id is only a name.
 
-use model::Fingerprint;
+use std::sync::Arc;
+
+use model::{Fingerprint, SettingValues};
 use replication::Unavailable;
 
 use crate::Settings;
@@ -48,7 +50,10 @@ fn news(settings: &Settings, local: &Local) -> Vec<Command> {
     let (target, id) = (state.settings().target(), local.model.fingerprint);
     let record = local.model_record.as_ref().filter(|_| target.lacks_record_of(id));
     let members = state.anchors().members().map(|member| member.id);
-    let preferred = &settings.preferred_settings;
+    // A gateway of release 0.3 sends too little of a chat for later prompts, and all gateways must give one text.
+    let has_earlier_gateway = Arc::strong_count(&local.earlier_gateways) > 1;
+    let none = SettingValues::new();
+    let preferred = if has_earlier_gateway { &none } else { &settings.preferred_settings };
     let is_heard = target.request_settings.has_heard(local.anchor, preferred, members);
     let preference = (!is_heard).then(|| Command::PreferSettings(local.anchor, preferred.clone()));
     record.map(|it| Command::RecordModel(id, it.clone())).into_iter().chain(preference).collect()

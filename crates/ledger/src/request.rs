@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Chat, Fingerprint, Request};
+use model::{Chat, Fingerprint, PromptVersion, Request};
 use protocol::cells::Routing;
 use protocol::cells::leases::Shortage;
 use protocol::drafting::TicketKey;
@@ -45,8 +45,25 @@ impl Lookup {
 }
 
 impl BodyDigest {
-    fn of(OpenStream { caller, privacy, label, .. }: &OpenStream, chat: &Chat) -> Self {
-        Self(digest("draftmesh request body", &(caller, chat, privacy, label)))
+    /// Follows the first half of a digest whose last four bytes cover the chat's details.
+    const HAS_DETAILS: [u8; 4] = *b"\xfedt\x01";
+
+    /// The chat's [details](Chat::details) are covered only under the versions of prompts that read them. A
+    /// request that only resumes is sent without them.
+    fn of(OpenStream { caller, privacy, label, resuming, .. }: &OpenStream, chat: &Chat) -> Self {
+        let mut bytes: [u8; 16] = digest("draftmesh request body", &(caller, chat, privacy, label));
+        if chat.settings.prompt_version >= PromptVersion::V2 && !resuming {
+            let details: [u8; 4] = digest("draftmesh request details", &chat.details());
+            bytes[8..].copy_from_slice(&[Self::HAS_DETAILS, details].concat());
+        }
+        Self(bytes)
+    }
+
+    /// Whether two requests are the same. Their details count only if both digests cover them.
+    pub(crate) fn matches(self, other: Self) -> bool {
+        let has_details = |it: Self| it.0[8..12] == Self::HAS_DETAILS;
+        let length = if has_details(self) == has_details(other) { 16 } else { 8 };
+        self.0[..length] == other.0[..length]
     }
 }
 

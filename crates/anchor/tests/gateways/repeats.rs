@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use model::{Message, Role};
-use protocol::serving::{OpenStream, Refusal};
+use protocol::serving::{FromGateway, OpenStream, Refusal};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Gateway, host, opening};
@@ -41,5 +41,19 @@ fn a_replica_that_lags_does_not_refuse_a_repeat_as_if_it_were_new() {
         };
         let (answer, ()) = tokio::join!(lagging.open(under_system_prompt(50_000, 1)), healing);
         assert!(matches!(answer, Ok(_) | Err(Refusal::Unavailable)), "{answer:?}");
+    });
+}
+
+#[test]
+fn a_request_that_differs_only_in_a_name_is_no_repeat() {
+    Cluster::start().with_gateway(0, async |gateway| {
+        // The anchors agree on the version of prompts within a heartbeat of their all having joined.
+        sleep(Duration::from_secs(5)).await;
+        let mut named = opening(1);
+        named.chat.messages[0].name = Some("Ann".into());
+        gateway.open(opening(1)).await.unwrap();
+        gateway.send(FromGateway::Details(named.chat.details().unwrap())).await;
+        assert_eq!(gateway.open(named).await, Err(Refusal::Conflict));
+        gateway.open(opening(1)).await.unwrap();
     });
 }

@@ -109,6 +109,11 @@ impl Ledger {
         self.local.model_id(self.local.state().settings().target())
     }
 
+    /// While the result is kept, this anchor prefers the settings of release 0.3 for new requests.
+    pub fn note_earlier_gateway(&self) -> std::sync::Arc<()> {
+        self.local.earlier_gateways.clone()
+    }
+
     /// The cluster's settings for new requests, or `None` if only a later release can follow them.
     pub fn request_settings(&self) -> Option<RequestSettings> {
         RequestSettings::read(self.local.state().settings().target().request_settings.in_force())

@@ -141,7 +141,7 @@ impl Streams {
             }
             Some(stream) => stream.describe(request.seal)?,
         };
-        if body != Some(request.body) {
+        if !body.is_some_and(|body| body.matches(request.body)) {
             return Err(Refusal::Conflict);
         }
         let others = (1..request.choices)

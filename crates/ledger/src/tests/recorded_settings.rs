@@ -76,3 +76,18 @@ fn once_a_model_is_recorded_it_is_known_by_its_fingerprint_and_settings_and_not_
     assert_eq!(anchor(NEW, "3").model_id(target), NEW);
     assert!(anchor(OLD, "3").contradicts(target) && !anchor(OLD, "2").contradicts(target));
 }
+
+#[test]
+fn a_repeat_finds_its_stream_across_a_change_of_the_version_of_prompts() {
+    use model::PromptVersion::{V1, V2};
+    let under = |version, name: Option<&str>| {
+        let mut opening = opening(1);
+        opening.chat.settings.prompt_version = version;
+        opening.chat.messages[0].name = name.map(String::from);
+        crate::Lookup::of(&opening).body
+    };
+    assert!(under(V1, None).matches(under(V2, Some("Ann"))));
+    assert!(under(V2, Some("Ann")).matches(under(V1, None)));
+    assert!(!under(V2, Some("Ann")).matches(under(V2, Some("Bob"))));
+    assert!(!under(V1, None).matches(crate::Lookup::of(&opening(2)).body));
+}
