@@ -66,6 +66,8 @@ since changed; [a table below](#old-words) translates them.
 - [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
+- [runtime-split.md](runtime-split.md): one file for each family, and a runtime that walks its layers.
+- [recorded-settings.md](recorded-settings.md): a fingerprint of arithmetic alone, and the settings that a cluster records.
 
 ## Serving clients
 - [clients-requests.md](clients-requests.md): taking requests as real clients write them, and other servers' fields.
@@ -122,6 +124,7 @@ since changed; [a table below](#old-words) translates them.
 - [cells-at-scale-again.md](cells-at-scale-again.md): 120 anchors on the final code, with quotas, usage totals and several small clusters to compare with.
 - [peers-across-cells.md](peers-across-cells.md): how terminals find a cell and a model, and why cells are not balanced by drafting power.
 - [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.
+- [one-way-enrolment.md](one-way-enrolment.md): why a cell never goes back to being a cluster on its own.
 
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
@@ -142,6 +145,7 @@ since changed; [a table below](#old-words) translates them.
   speed-up is.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
+- [shutting-out-0.2.md](shutting-out-0.2.md): refusing the programs of 0.2, and still opening what they stored.
 
 ## Checking
 - [release-check.md](release-check.md): the independent check before 0.2, and why a reply must have the same events in every release.
@@ -165,6 +169,7 @@ since changed; [a table below](#old-words) translates them.
 - [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.
 - [check-of-the-new-ledger.md](check-of-the-new-ledger.md): the same check after the redesign of the ledger.
 - [old-bugs-after-the-redesign.md](old-bugs-after-the-redesign.md): the scripts of the first 79 bugs, run again on the new ledger.
+- [test-time.md](test-time.md): where the tests' running time went, and how it was cut.
 
 ## Single bugs
 [bugs/](bugs/README.md) has a file for each bug, and the verdicts of the checks that found them.

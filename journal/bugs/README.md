@@ -260,7 +260,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [435](bug-435-three-crashes-without-shared-memory.md): without shared memory, three crashes in turn pause replies for over 5 s.
 - [436](bug-436-full-ledger-passes-the-memory-limit.md): a full ledger takes an anchor past 1.5 GiB.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
-- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
+- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (outside the promises): an old copy of one disk hides the loss of a second.
 - [449](bug-449-pipe-in-the-place-of-a-marker.md): a pipe or a link in the place of a gateway's file was opened by its anchor.
 - [456](bug-456-long-call-is-hashed-at-every-token.md): a gateway hashed all of an unfinished tool call at every token.
 - [463](bug-463-restoring-a-snapshot-stalls-the-replica.md): restoring a snapshot stalled the rest of the replica.
@@ -362,20 +362,20 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [622](bug-622-slow-prompts-delay-others.md) (open): slow prompts delay those of other accounts.
 - [623](bug-623-schemas-that-turn-costly-together.md): schemas that turned costly together paused their key's other replies.
 - [624](bug-624-system-prompt-charged-to-an-address.md): an address was charged for the operator's system prompt.
-- [628](bug-628-same-name-is-one-row.md) (open): terminals with one join token and host name are listed as one.
+- [628](bug-628-same-name-is-one-row.md): terminals with one join token and host name are listed as one.
 - [629](bug-629-forgotten-cells-totals-vanish.md): a forgotten cell's totals and terminals vanished.
-- [630](bug-630-counts-out-by-a-pass.md) (open): terminals' counts of tokens are lost in a crash, or out by one pass.
+- [630](bug-630-counts-out-by-a-pass.md): terminals' counts of tokens are lost in a crash, or out by one pass.
 - [631](bug-631-no-drafts-for-long-texts.md): a terminal sends no drafts for a text that is too long for its memory.
 - [632](bug-632-newcomers-wait-for-a-trial.md): newcomers waited for a trial after others had left.
 - [633](bug-633-honest-peers-quarantined.md): honest peers were quarantined for being late.
-- [637](bug-637-prediction-overstates-peers.md) (open): `predict` overstated what peers gain under load.
+- [637](bug-637-prediction-overstates-peers.md): `predict` overstated what peers gain under load.
 - [639](bug-639-forgotten-cells-key-gets-a-second-reply.md): a forgotten cell's key got a second reply.
-- [640](bug-640-slow-cell-keeps-a-keys-places.md) (open): a key within its limit is refused beside a slow cell (open).
+- [640](bug-640-slow-cell-keeps-a-keys-places.md): a key within its limit is refused beside a slow cell (open).
 - [642](bug-642-replaced-directory-denies-a-new-key.md): a gateway took the word of a directory that had been replaced.
 - [643](bug-643-erased-key-of-a-future-cell.md): an erased key of a cell yet to come started a stream.
 - [644](bug-644-two-clusters-added-as-one.md): `cells add` of two clusters added one.
-- [645](bug-645-lost-cell-keeps-a-keys-places.md) (open): a lost cell keeps a key's places (open).
-- [646](bug-646-request-on-its-way-to-a-lost-cell.md) (open): a request on its way to a cell that was lost got 503.
+- [645](bug-645-lost-cell-keeps-a-keys-places.md): a lost cell keeps a key's places (open).
+- [646](bug-646-request-on-its-way-to-a-lost-cell.md): a request on its way to a cell that was lost got 503.
 - [647](bug-647-fourth-cell-is-not-tried.md): a request got 429 although a fourth cell had room.
 - [648](bug-648-private-chat-needs-the-directory.md): a chat page with no peers could not begin a chat without the directory.
 - [649](bug-649-served-model-denied-under-a-cells-key.md): a served model got 404 under another cell's key.
@@ -384,7 +384,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [654](bug-654-embedding-files-in-turn.md): gateways that never ran together gave different vectors under one name.
 - [655](bug-655-one-gateway-stops-all.md): a gateway with other files stopped embeddings on all.
 - [656](bug-656-doctor-and-embeddings.md): `doctor` did not check embeddings.
-- [658](bug-658-two-shortest-spellings.md) (open): a double with two shortest spellings is refused.
+- [658](bug-658-two-shortest-spellings.md): a double with two shortest spellings is refused.
 - [659](bug-659-lenient-tool-refused.md): a tool that is not strict could be refused.
 - [660](bug-660-comma-with-no-key.md): a comma was allowed that no key could follow.
 - [662](bug-662-hang-up-overtakes-its-request.md): a cancellation that overtook its own request cancelled nothing.
@@ -403,7 +403,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [676](bug-676-only-64-ancestors.md): a disk from before a pilot's last 64 starts needed an operator.
 - [677](bug-677-gateway-accepts-a-lost-key.md): a running gateway accepted a key that a rollback had lost.
 - [678](bug-678-join-lacks-named-files.md): `join` lacks the files that the settings name.
-- [679](bug-679-damaged-files-keep-text.md) (open): `damaged-*` files kept text past the retention.
+- [679](bug-679-damaged-files-keep-text.md) (outside the promises): `damaged-*` files kept text past the retention.
 - [680](bug-680-outvoted-before-the-first-snapshot.md): a faulty release was outvoted over and over in a new ledger's first minutes.
 - [681](bug-681-short-drain-leaves-no-event.md): a short drain left no event.
 - [682](bug-682-click-misses-while-scrolling.md): a click on the chat page missed while a reply scrolled it.
@@ -433,7 +433,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [712](bug-712-container-backup-empties-the-last.md): a failed backup in a container empties the last good one.
 - [713](bug-713-stale-server-replaces-a-backup.md): a server that missed a revocation of certificates replaces the backup.
 - [714](bug-714-second-servers-backup-drops-files.md): a backup from a second server drops the first one's files.
-- [715](bug-715-restore-beside-live-anchors.md) (open): `restore` founded a second cluster beside serving anchors.
+- [715](bug-715-restore-beside-live-anchors.md) (outside the promises): `restore` founded a second cluster beside serving anchors.
 - [716](bug-716-restore-takes-refusal-for-death.md): `restore` takes anchors that refuse its certificate for dead.
 - [717](bug-717-repeated-restore-makes-one-server.md): a repeated `restore` reports three servers and has made one.
 - [718](bug-718-rotation-drops-a-name.md): `secrets rotate` dropped a name that was added before.
@@ -458,7 +458,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [737](bug-737-old-shards.md): old shards were served in place of new weights.
 - [738](bug-738-damaged-cache.md): a damaged download was converted, or served for embeddings.
 - [739](bug-739-adapter-ignored.md): a LoRA adapter was ignored.
-- [740](bug-740-unnamed-end-tokens.md) (open): replies ended at tokens that the checkpoint does not name.
+- [740](bug-740-unnamed-end-tokens.md): replies ended at tokens that the checkpoint does not name.
 - [741](bug-741-named-tokens.md): a template got the wrong special tokens.
 - [742](bug-742-embedding-settings.md): an embedding model's own settings were ignored.
 - [743](bug-743-other-owner.md): another owner's embedding model of the same name was answered.
@@ -468,7 +468,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [747](bug-747-long-number-in-a-call.md): a long number in an earlier call was rounded.
 - [748](bug-748-tool-round-trip-differs.md): the turn after a tool call differed between the APIs.
 - [749](bug-749-other-vectors-than-asked-for.md): a request for 16-bit vectors got 32-bit ones.
-- [750](bug-750-first-log-probability-twice.md) (open): Node's SDK got the first log probability twice.
+- [750](bug-750-first-log-probability-twice.md): Node's SDK got the first log probability twice.
 - [751](bug-751-cut-call-shows-as-text.md): a cut tool call showed as text.
 - [752](bug-752-stop-strings-matched-two-ways.md): stop strings were matched in two ways.
 - [753](bug-753-created-keeps-the-clock-of-the-start.md): `created` kept the clock of the anchor's start.
@@ -503,9 +503,9 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [782](bug-782-mass-revocation-pauses-replies.md): a mass revocation paused replies.
 - [783](bug-783-lone-anchor-of-a-site.md): the loss of an anchor that was alone on its site paused replies for longer.
 - [784](bug-784-tests-changed-with-no-second-reader.md): seven changes to tests had no second reader.
-- [785](bug-785-tests-that-were-looser-and-accepted.md) (open): six changes to tests were "looser, and accepted".
+- [785](bug-785-tests-that-were-looser-and-accepted.md) (outside the promises): six changes to tests were "looser, and accepted".
 - [900](bug-900-chat-that-the-assistant-opens.md): a private chat that the assistant opened reached peers at its first question.
-- [901](bug-901-proxy-hides-a-cut-from-node.md) (open): behind some proxies, Node takes a cut reply for a whole one.
+- [901](bug-901-proxy-hides-a-cut-from-node.md): behind some proxies, Node takes a cut reply for a whole one.
 - [902](bug-902-tool-runner-gets-400.md): Anthropic's tool runner got 400.
 - [903](bug-903-open-question-after-private.md): the chat page sent a question as open after Private was pressed.
 - [904](bug-904-slow-upload-taken-for-silence.md): the JavaScript transport could not send a streamed request whose upload took over 10 s.
@@ -544,15 +544,15 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [937](bug-937-two-cells-added-together-share-a-name.md): two cells that were added together gave one name to two models.
 - [938](bug-938-chosen-old-directory-disagrees-with-its-cells.md): a rolled-back directory that was chosen disagreed with its cells.
 - [939](bug-939-accepted-rollback-and-erasures.md): accepting a rollback did not say that erased replies had come back.
-- [940](bug-940-choice-is-forgotten.md) (open): a ledger that was given up displaced the chosen one.
+- [940](bug-940-choice-is-forgotten.md): a ledger that was given up displaced the chosen one.
 - [941](bug-941-emptied-rival.md) (open): emptying the rival's disk did not end a split.
 - [942](bug-942-greeting-gets-400.md): a chat that opened with the assistant's greeting got 400.
 - [943](bug-943-cache-without-blobs-calls-the-hub.md): a cache without blobs called the hub at every start.
 - [944](bug-944-unread-file-stops-embeddings.md): a file that nothing reads stopped embeddings.
 - [945](bug-945-greeted-chat-opens-after-an-outage.md): a private chat that began with a greeting became open after an outage of the directory.
 - [946](bug-946-rollback-to-before-the-upgrade.md): a rollback to before the upgrade went unnoticed.
-- [947](bug-947-dead-voter-while-a-site-is-down.md) (open): a dead voter blocks every restart while a site is down.
-- [948](bug-948-later-disks-are-overwritten.md) (open): later disks that were put back one at a time were overwritten.
+- [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocks every restart while a site is down.
+- [948](bug-948-later-disks-are-overwritten.md): later disks that were put back one at a time were overwritten.
 - [949](bug-949-removed-founder-joins-again.md): a removed and erased founder joined again.
 - [950](bug-950-doctor-misses-a-full-secrets-disk.md): `doctor` passed although the secrets folder's disk was full.
 - [951](bug-951-advice-to-move-a-restore-fails.md): the advice to move a restore led to another refusal.
@@ -591,7 +591,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [988](bug-988-dashboard-gives-up-a-slow-save.md): the dashboard gave up a save whose upload took over 15 s.
 - [989](bug-989-erased-repeat-blames-its-parent.md): a repeat of an erased response got 400 if its parent was gone too.
 - [990](bug-990-recovery-on-a-witness-revives-a-key.md): a recovery on a witness brought back a revoked key.
-- [991](bug-991-choose-opens-a-private-chat.md) (open): `anchors choose` and `recover` opened private chats to peers.
+- [991](bug-991-choose-opens-a-private-chat.md): `anchors choose` and `recover` opened private chats to peers.
 - [992](bug-992-slow-snapshot-never-catches-up.md): an anchor behind a slow link was sent one snapshot after another.
 - [993](bug-993-rollback-overwrites-a-learner.md): a rollback of the voters overwrote a learner's later copy.
 - [994](bug-994-gateway-misses-the-choice.md): a gateway that missed a choice stayed down.
@@ -630,18 +630,18 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1049](bug-1049-corrupt-keys-file-stops-a-server.md) (open): a corrupt keys.json stops an anchor at every start.
 - [1050](bug-1050-gateway-reports-a-loss-that-it-cannot-know.md) (open): a gateway that has missed 1,024 timelines reports lost writes.
 - [1051](bug-1051-recovered-cell-never-rejoins.md): a cell that was recovered from an old image never rejoined.
-- [1052](bug-1052-restored-usage-replaces-later-totals.md) (open): restored totals replaced those counted since a rollback.
-- [1053](bug-1053-recovery-from-a-0-2-image-is-not-accepted.md) (open): gateways refused a ledger that was recovered from an image of release 0.2.
+- [1052](bug-1052-restored-usage-replaces-later-totals.md): restored totals replaced those counted since a rollback.
+- [1053](bug-1053-recovery-from-a-0-2-image-is-not-accepted.md): gateways refused a ledger that was recovered from an image of release 0.2.
 - [1054](bug-1054-waiting-directory-is-listed-as-serving.md): a directory's waiting nodes were listed as serving.
 - [1055](bug-1055-leaders-give-way-during-a-copy.md): leaders kept giving way while a voter copied the ledger.
 - [1056](bug-1056-node-gets-the-role-twice.md): Node's SDK got a reply's role twice.
 - [1057](bug-1057-page-leaves-a-stopping-gateway.md): the chat page left a stopping gateway that no other could replace.
 - [1058](bug-1058-refused-forget-idles-peers.md) (open): a `cells forget` that was refused made every chat private.
-- [1059](bug-1059-blank-page-during-an-upgrade.md) (open): the chat page could stay blank while gateways of two releases shared an address.
+- [1059](bug-1059-blank-page-during-an-upgrade.md): the chat page could stay blank while gateways of two releases shared an address.
 - [1060](bug-1060-demotion-is-late-on-slow-disks.md) (open): on slow disks, a dead leader keeps its vote for over 2 s (partly open).
 - [1061](bug-1061-cancellation-waits-behind-others.md): a cancellation waited behind those for a lost cell.
 - [1062](bug-1062-refusals-as-a-name-changes-its-model.md): requests got 503 for a moment as a name passed to a new model.
-- [1063](bug-1063-surviving-gateway-refuses-a-restored-key.md) (open): a gateway that survives a restore refused a key that `restore` listed as working.
+- [1063](bug-1063-surviving-gateway-refuses-a-restored-key.md) (outside the promises): a gateway that survives a restore refused a key that `restore` listed as working.
 - [1064](bug-1064-dashboard-beside-the-previous-release.md): the dashboard failed on two answers from a gateway of 0.2.0.
 - [1065](bug-1065-chat-page-passes-for-a-balancer.md): a stopping gateway took the chat page for a load balancer.
 - [1066](bug-1066-kept-connection-stays-with-a-cut-off-gateway.md): behind a TCP balancer, a client never left a gateway that was cut off.
@@ -654,7 +654,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1077](bug-1077-refused-forget-keeps-its-acceptance.md): a `cells forget --accept-repeats` that was refused kept the acceptance.
 - [1078](bug-1078-gateway-keeps-a-lost-directorys-key-and-page.md): gateways kept a key and a page that were lost with the directory.
 - [1079](bug-1079-rolled-back-directory-and-lost-cell-wait-for-each-other.md): a rolled-back directory and a lost cell waited for each other.
-- [1080](bug-1080-privacy-loosened-in-mid-upgrade-stays-private.md) (open): `privacy` that is loosened in the midst of an upgrade stays private (open).
+- [1080](bug-1080-privacy-loosened-in-mid-upgrade-stays-private.md): `privacy` that is loosened in the midst of an upgrade stays private (open).
 - [1082](bug-1082-first-cell-is-removed-with-its-replies.md): `cells remove` dropped the first cell with its replies, if that was still joining.
 - [1083](bug-1083-two-old-disks-among-locked-voters.md): two old disks lost a commit in a cluster with no witness.
 - [1084](bug-1084-slow-leader-demotes-beside-a-hung-disk.md): a leader with slow syncs took a vote beside a hung disk.
@@ -664,12 +664,41 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1096](bug-1096-private-misses-a-closed-duplicates-stream.md): Private left the open stream of a closed duplicate running.
 - [1097](bug-1097-closed-duplicates-reply-outlasts-other-endings.md): a closed duplicate's reply outlasted the idle time, and End chat in a third tab.
 - [1098](bug-1098-short-outage-fails-sdks-behind-a-tcp-balancer.md): behind a TCP balancer, a short loss of the quorum failed stock SDKs.
-- [1100](bug-1100-erasure-by-a-cell-on-its-own-is-lost.md) (open): an erasure that a cell confirmed on its own is lost.
-- [1101](bug-1101-page-saved-by-a-cell-on-its-own-is-lost.md) (open): a page that a cell saved on its own is lost.
-- [1102](bug-1102-choose-in-mid-upgrade-misses-a-revocation.md) (open): in mid-upgrade, `choose` misses a revocation that a running gateway holds.
-- [1103](bug-1103-declined-key-stays-declined.md) (open): a declined key stays declined, so a later revocation of it is dropped.
-- [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md) (open): a cell that had served on its own was not read again.
+- [1100](bug-1100-erasure-by-a-cell-on-its-own-is-lost.md): an erasure that a cell confirmed on its own is lost.
+- [1101](bug-1101-page-saved-by-a-cell-on-its-own-is-lost.md): a page that a cell saved on its own is lost.
+- [1102](bug-1102-choose-in-mid-upgrade-misses-a-revocation.md): in mid-upgrade, `choose` misses a revocation that a running gateway holds.
+- [1103](bug-1103-declined-key-stays-declined.md): a declined key stays declined, so a later revocation of it is dropped.
+- [1105](bug-1105-cell-that-served-on-its-own-is-not-read-again.md): a cell that had served on its own was not read again.
 - [1106](bug-1106-apt-does-not-upgrade-the-package.md): apt did not upgrade the package.
 - [1107](bug-1107-a-reinstalled-package-does-not-start-at-boot.md): a package that was removed and installed again did not start at boot.
-- [1108](bug-1108-the-test-of-costly-schemas-needs-spare-cores.md): the test of costly schemas needed spare cores.
+- [1108](bug-1108-the-test-of-costly-schemas-needs-spare-cores.md) (open): the test of costly schemas needed spare cores.
 - [1109](bug-1109-power-cut-after-a-slow-witness.md) (open): after a slow witness, three of four machines do not return from a power cut.
+
+## Found at 8dd34066, or since
+- [1200 to 1202](bug-1200-template-is-not-given-the-whole-message.md): a template was not given the whole message.
+- [1203](bug-1203-stops-and-biases-missed-special-tokens.md): stop strings and biases missed special tokens.
+- [1204](bug-1204-cached-tokens-were-always-zero.md): cached tokens were always zero.
+- [1205](bug-1205-partial-download-is-converted-offline.md): offline, a download that lacked an optional file was converted as if the model had none.
+- [1206](bug-1206-reranker-is-served-for-embeddings.md): a reranker was served as an embedding model.
+- [1207](bug-1207-end-chat-misses-a-closed-tab.md): End chat said "erased" while a closed tab's reply ran on.
+- [1208](bug-1208-private-counts-two-chats.md): a question counted as two chats if Private was pressed during its reply.
+- [1209](bug-1209-chats-read-counts-sendings.md): "Chats read" counted each sending of a chat.
+- [1210](bug-1210-system-prompt-that-does-not-fit.md): a system prompt that did not fit the context was saved in silence.
+- [1211](bug-1211-own-save-passes-for-anothers.md): an operator's own save of the page passed for someone else's.
+- [1212](bug-1212-commands-print-untrue-things.md): five commands told the operator something untrue.
+- [1213](bug-1213-one-key-stalls-a-gateway.md): among thousands of keys, one change of keys stalled a gateway.
+- [1214](bug-1214-agents-loop-under-the-fallback-format.md): agents looped under the fallback format for tools.
+- [1215](bug-1215-attachments-got-a-parsers-message.md): images and files got a parser's message.
+- [1216](bug-1216-up-loses-a-port.md): `up` exited if a port that it had chosen was taken.
+- [1217 and 1218](bug-1217-private-after-a-change-of-prompt.md): Private after a change of system prompt, and small faults of the pages.
+- [1219 to 1223](bug-1219-hub-client-differs-from-the-library.md): the hub client differed from `huggingface_hub`.
+- [1224 to 1226](bug-1224-peer-works-while-it-is-needed.md): when a terminal counts as free.
+- [1310](bug-1310-users-can-spell-markers.md): a user's text could forge a tool's result.
+- [1330](bug-1330-wiped-terminal-forgets-a-revocation.md): a nightly wipe made a terminal forget that certificates were revoked.
+- [1340](bug-1340-private-chat-opens-a-day-after-a-loss.md): a private chat whose record was lost opened to peers after a day.
+- [1341](bug-1341-order-to-forget-is-no-write.md): a rollback that undid only `cells forget` went unnoticed.
+- [1350](bug-1350-restore-revives-revoked-keys.md): `restore` revived revoked keys by default.
+- [1351](bug-1351-rollback-revives-erased-replies.md): accepting a rollback revived erased replies.
+- [1352](bug-1352-recovery-of-two-old-images.md): a recovery of two old images revived erased replies without asking.
+- [1360](bug-1360-a-misnamed-request-for-privacy-ran-as-open.md): a misnamed request for privacy ran as open.
+- [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text.

@@ -1,4 +1,4 @@
-# Bug 1352: a recovery of two old images revives erased replies without asking
+# Bug 1352: a recovery of two old images revived erased replies without asking
 
 ## How it showed
 A test of [bug 1351](bug-1351-rollback-revives-erased-replies.md) lost one server of three, and put the other two back to images. `anchors recover --yes` asked nothing, and an erased reply could be read again.
