@@ -27,3 +27,11 @@ A file named `removed` is made before anything is deleted. A later start finds i
 
 ## Tests
 `replication/tests/scenarios/removed_disks.rs`, and `a_removed_server_is_told_to_give_up_its_ledger_before_it_joins_again` with real processes.
+
+## What is left (bug 1371)
+An independent reading found four cases in which a removed anchor erases the last copy of a write that a rollback has lost. A member gives way by the same rules, but a removed anchor used to keep its files.
+
+- Its disk is corrupt, so its log is in quarantine and is not compared. A quarantine does not record whether it holds a corrupt disk or one that was given up.
+- The history has forgotten its timelines, and "cannot tell" counts as complete.
+- Any later acceptance of a loss counts, although that `choose` could not list a removed anchor.
+- `ChangeModel`, `KeepUsage` and `ForgetTerminals` are not counted as writes.

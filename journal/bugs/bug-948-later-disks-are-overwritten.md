@@ -68,3 +68,7 @@ and the generated cases in `random_rollbacks.rs`. A later disk that the real 0.2
 
 For disks of release 0.2: `a_later_disk_of_release_0_2_is_kept_although_that_release_had_not_recorded_the_commit`, `a_later_disk_of_release_0_2_is_kept_although_the_voters_went_on_under_that_release`
 and `a_disk_of_release_0_2_that_has_missed_the_raise_waits_for_a_choice_even_while_the_voters_restart`.
+
+## Still open for disks of 0.2
+An independent reading found that the tests for 0.2's disks had been reordered, so that the voters counted a write before the later disk started. If all servers are upgraded and started together, the leader is still at version 20, and overwrites
+a write whose commit 0.2 had not recorded. No program of 0.2 runs in that case, so refusing those does not close it. The two earlier tests are back, and the second is expected to fail.

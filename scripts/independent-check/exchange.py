@@ -128,10 +128,15 @@ def take_event(fields, attempt):
     choice = chunk["choices"][0]
     tokens, text = choice.get("token_ids"), choice["delta"].get("content") or ""
     finish_reason, logprobs = choice.get("finish_reason"), choice.get("logprobs") or {}
-    # With logprobs, each choice opens with an empty chunk that has no id. Any other chunk without
-    # an id is recorded as -1, which the checker will find to be out of order.
+    # Each choice after the first opens with an empty chunk that has no id, as does the first with
+    # logprobs. Any other chunk without an id
+    # is recorded as -1, which the checker will find to be out of order.
     is_empty = not (tokens or text or finish_reason or logprobs.get("content"))
-    if "id" not in fields and is_empty:
+    opened = attempt.setdefault("opened_choices", [])
+    may_open = choice["index"] not in opened and bool(choice["index"] or logprobs)
+    if choice["index"] not in opened:
+        opened.append(choice["index"])
+    if "id" not in fields and is_empty and may_open:
         return None
     if chunk["id"] not in attempt.setdefault("ids", []):
         attempt["ids"].append(chunk["id"])

@@ -288,3 +288,35 @@ fn a_disk_of_release_0_2_that_has_missed_the_raise_waits_for_a_choice_even_while
     cluster.commits_through(&[3]);
     assert_eq!(cluster.take_restarts(), [(3, Error::GivenUp)]);
 }
+
+/// All servers are upgraded together, so the later disk of a learner meets voters that have yet to count a write.
+fn upgrade_a_later_learner(work: fn(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::serving(4, 8);
+    roll_back_after(&mut cluster, work);
+    cluster.commits_through(&[0, 1, 2]);
+    cluster.restart_after(3, MemoryDisk::remove_extensions);
+    assert_eq!(cluster.stored(3).kept, [LATER]);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.stored(3).kept, [LATER], "the later disk was overwritten");
+    cluster
+}
+
+#[test]
+fn a_later_disk_is_kept_during_the_upgrade_until_an_operator_accepts_the_loss() {
+    let mut cluster = upgrade_a_later_learner(|cluster| {
+        keep(cluster, 1, LATER);
+        cluster.run(ms(2_000));
+    });
+    begin_timeline(&mut cluster, 1, false);
+    keeps_its_disk(&mut cluster, 3);
+    begin_timeline(&mut cluster, 2, true);
+    cluster.commits_through(&[3]);
+    assert_eq!(cluster.take_restarts(), [(3, Error::GivenUp)]);
+}
+
+/// Release 0.2 recorded only one commit in 256.
+#[test]
+#[should_panic(expected = "the later disk was overwritten")]
+fn a_later_disk_is_kept_during_the_upgrade_although_its_release_had_not_recorded_the_commit() {
+    upgrade_a_later_learner(write_and_go_on);
+}

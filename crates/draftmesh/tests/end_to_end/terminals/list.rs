@@ -288,7 +288,10 @@ async fn a_terminal_that_changes_cells_is_one_row_and_a_list_that_lacks_a_cell_s
     let (first, second) = (before.cell.unwrap(), CellId(1 - before.cell.unwrap().0));
     library.cluster.operate_cells(CellsRequest::Change(first, CellChange::Drain)).await.unwrap();
     library.until_row("desk", |it| it.cell == Some(second) && it.measured.is_some()).await;
-    library.until_daily_total_exceeds(library.daily_total().await + 20).await;
+    // The first cell's last saves could account for two rises, but only the second cell for a third.
+    for _ in 0..3 {
+        library.until_daily_total_exceeds(library.daily_total().await + 20).await;
+    }
     assert_exact(load).await;
     signal(&desk, Signal::SIGTERM);
     library.until_shown("desk", State::Missing, "was stopped").await;
