@@ -274,13 +274,15 @@ impl Parts {
         self.end_as(id, end, true);
     }
 
-    /// Unless it `is_a_chat`, only its reply's tokens go into the daily totals.
+    /// Unless it `is_a_chat`, only its tokens go into the daily totals.
     fn end_as(&mut self, id: StreamId, end: End, is_a_chat: bool) {
         match self.streams.running().get(&id) {
             Some(stream) => {
                 self.anchors.unassign(stream.placement.owner, id);
                 let running = id.choices().filter(|it| self.streams.running().contains_key(it));
-                self.daily_totals.add([stream.usage(is_a_chat && running.count() == 1)]);
+                let (model, subject, mut tally) = stream.usage(running.count() == 1);
+                tally.chats *= u64::from(is_a_chat);
+                self.daily_totals.add([(model, subject, tally)]);
             }
             None => self.streams.drop_pending(|it| it.completion() == id.completion()),
         }

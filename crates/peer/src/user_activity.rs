@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+#[cfg(unix)]
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 use std::{env, io, thread};
@@ -15,7 +17,7 @@ use std::{env, io, thread};
 use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// On Linux one watcher sees the input of all users, and its files have this name.
+/// On Linux one watcher sees the input of all users, and its file has this name.
 const ONLY_USER: &str = "input";
 const LOCK_EXTENSION: &str = "watching";
 
@@ -27,7 +29,7 @@ pub(crate) fn record(
     // On Windows each user runs a watcher, and may write only files of their own.
     let user = env::var("USERNAME").ok().filter(|_| cfg!(windows)).unwrap_or(ONLY_USER.into());
     let (file, lock) = (folder.join(&user), lock_file(folder, &user));
-    let lock = File::options().read(true).append(true).create(true).open(lock)?;
+    let lock = File::options().read(true).append(cfg!(windows)).create(cfg!(windows)).open(lock)?;
     lock.lock_shared()?;
     loop {
         if has_new_input() {
@@ -42,6 +44,9 @@ pub(crate) fn record(
 pub struct Activity {
     pub(crate) folder: PathBuf,
     idle_after: Duration,
+    /// A watcher has been seen to run. Until then, some other program may be what touches the folder.
+    #[cfg(unix)]
+    has_had_watcher: Arc<AtomicBool>,
     /// `None` before the first look.
     seen: Arc<Mutex<Option<BTreeMap<PathBuf, Touch>>>>,
 }
@@ -58,7 +63,13 @@ struct Touch {
 impl Activity {
     /// The machine counts as in use until `idle_after` has passed with no change in `folder`.
     pub fn new(folder: PathBuf, idle_after: Duration) -> Self {
-        Self { folder, idle_after, seen: Arc::default() }
+        Self {
+            folder,
+            idle_after,
+            #[cfg(unix)]
+            has_had_watcher: Arc::default(),
+            seen: Arc::default(),
+        }
     }
 
     /// The time since a file changed is measured on the monotonic clock, so setting the date cannot
@@ -78,30 +89,34 @@ impl Activity {
         let files = files.filter(|file| file.extension().is_none_or(|it| it != LOCK_EXTENSION));
         let touches = files.filter_map(touch).collect();
         let touches = seen.insert(touches);
-        check_watchers(&self.folder)?;
-        Ok(touches.values().any(|it| it.age + it.noticed.elapsed() < self.idle_after))
-    }
-}
-
-/// Fails if a watcher that should be running in `folder` is not. Any patron can end one on Windows.
-fn check_watchers(folder: &Path) -> io::Result<()> {
-    #[cfg(windows)]
-    let users = crate::windows::sessions::active_users()?;
-    // A program other than `watch-input` may be what touches the folder.
-    #[cfg(unix)]
-    let users = Some(ONLY_USER).filter(|user| lock_file(folder, user).exists());
-    for user in users.iter() {
-        let is_held = |file: File| matches!(file.try_lock(), Err(TryLockError::WouldBlock));
-        if !File::open(lock_file(folder, user)).is_ok_and(is_held) {
+        if self.lacks_a_watcher()? {
             return Err(io::Error::other("`draftmesh-peer watch-input` is not running"));
         }
+        Ok(touches.values().any(|it| it.age + it.noticed.elapsed() < self.idle_after))
     }
-    Ok(())
+
+    #[cfg(unix)]
+    fn lacks_a_watcher(&self) -> io::Result<bool> {
+        let is_running = is_watching(&self.folder, ONLY_USER);
+        Ok(self.has_had_watcher.fetch_or(is_running, Ordering::Relaxed) && !is_running)
+    }
+
+    /// Each user has a watcher, and can end it.
+    #[cfg(windows)]
+    fn lacks_a_watcher(&self) -> io::Result<bool> {
+        let users = crate::windows::sessions::active_users()?;
+        Ok(users.iter().any(|user| !is_watching(&self.folder, user)))
+    }
 }
 
-/// The file on which a user's watcher holds a lock for as long as it runs.
+/// The file on which a user's watcher holds a lock for as long as it runs. On Linux that is the folder itself.
 fn lock_file(folder: &Path, user: &str) -> PathBuf {
-    folder.join(format!("{user}.{LOCK_EXTENSION}"))
+    if cfg!(windows) { folder.join(format!("{user}.{LOCK_EXTENSION}")) } else { folder.into() }
+}
+
+fn is_watching(folder: &Path, user: &str) -> bool {
+    let is_held = |file: File| matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+    File::open(lock_file(folder, user)).is_ok_and(is_held)
 }
 
 #[cfg(test)]
@@ -116,7 +131,7 @@ mod tests {
     fn nothing_can_be_told_once_the_watcher_has_ended() {
         let folder = tempfile::tempdir().unwrap();
         let activity = Activity::new(folder.path().into(), IDLE_AFTER);
-        let lock = File::create(lock_file(folder.path(), ONLY_USER)).unwrap();
+        let lock = File::open(folder.path()).unwrap();
         lock.lock_shared().unwrap();
         assert!(!activity.was_recent().unwrap());
         lock.unlock().unwrap();

@@ -91,12 +91,12 @@ async fn answer(
     responses((status = NO_CONTENT)))]
 pub(crate) async fn erase(
     State(gateway): State<Arc<Gateway>>,
-    Caller { id: caller, .. }: Caller,
+    Caller { id: caller, permit, .. }: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
     let stream = StreamName::keyed(caller, key_to_erase(&headers)?);
-    // The chat page sends this when Private starts a reply again.
-    match headers.contains_key("x-draftmesh-superseded") {
+    // The chat page sends this when Private starts a reply again. A key may not take chats out of its own totals.
+    match permit.account().is_patrons() && headers.contains_key("x-draftmesh-superseded") {
         true => gateway.service.erase_by(StreamAction::Supersede, stream, caller).await?,
         false => gateway.service.erase(stream, caller).await?,
     }

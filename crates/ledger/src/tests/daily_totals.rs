@@ -120,7 +120,7 @@ fn a_reply_that_is_superseded_by_another_stream_counts_as_one_chat_with_the_toke
     cluster.open(&OpenStream { privacy: Privacy::Private, ..opening(2) }).unwrap();
     cluster.append(append(2, 0, 0..4));
     cluster.finish(2);
-    assert_eq!(chats_and_tokens(&cluster), (1, PROMPT_TOKENS, 3 + 5));
+    assert_eq!(chats_and_tokens(&cluster), (1, 2 * PROMPT_TOKENS, 3 + 5));
 }
 
 #[test]

@@ -296,8 +296,8 @@ impl Running {
 
     /// What its end adds to the daily totals. The choices of a completion share one prompt, so only the
     /// last of them to end counts that and the chat.
-    pub(in crate::state) fn usage(&self, counts_chat: bool) -> (&str, Subject, Tally) {
-        let (chats, reply_tokens) = (u64::from(counts_chat), self.reply.len() as u64);
+    pub(in crate::state) fn usage(&self, is_last_choice: bool) -> (&str, Subject, Tally) {
+        let (chats, reply_tokens) = (u64::from(is_last_choice), self.reply.len() as u64);
         let (began, untimed) = self.first_tokens.unwrap_or((self.last_token, reply_tokens));
         let tally = Tally {
             chats,
