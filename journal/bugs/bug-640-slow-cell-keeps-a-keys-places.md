@@ -15,7 +15,9 @@ Until the slow cell answers, no other node can tell whether it has just started 
 So for any timeout there is a cell slow enough to have a key refused, and longer timeouts would only move the threshold. They would also delay the other keys' rounds, and the detection of lost links. A gateway does try the slow cell itself, if that has the model.
 
 ## Fix
-The refusal stays, but it was a 429 that called the service full, which was untrue and sent the operator to look for capacity. It is now a 503, which says that a cell or the directory does not answer, and names `draftmesh cells forget`.
+The refusal stays, but it was a 429 that called the service full, which was untrue and sent the operator to look for capacity. It now has the code `quota_held_elsewhere`, and says that a cell or the directory does not answer, and names `draftmesh cells forget`.
+
+We first made it a 503. Seed 11000015 of the simulation then failed: the loss of one anchor kept the directory from a cell for a moment, and a request got 503, which the promises rule out for that fault. So the status stays 429, as in 0.3.
 
 ## Test
-`a_key_whose_only_place_is_in_a_slow_cell_gets_503_elsewhere_until_that_answers_in_time`
+`a_key_whose_only_place_is_in_a_slow_cell_is_told_so_until_that_answers_in_time`

@@ -12,7 +12,7 @@ No fix keeps the promise that `--at-once` holds for all cells together. The dire
 Leases that time out would need the cell to stop using its places when it has not heard from the directory. It cannot tell being cut off from the directory being down, and requests are promised to go on then. So one of two promises would have to go.
 
 ## Fix
-The refusal stays, but it was a 429 that called the service full, which was untrue and sent the operator to look for capacity. It is now a 503, which says that a cell or the directory does not answer, and names `draftmesh cells forget`.
+The refusal stays, but it was a 429 that called the service full, which was untrue and sent the operator to look for capacity. It now has the code `quota_held_elsewhere`, and says that a cell or the directory does not answer, and names `draftmesh cells forget`.
 
 ## Test
-`a_key_whose_only_place_is_in_a_lost_cell_gets_503_until_that_is_forgotten`
+`a_key_whose_only_place_is_in_a_lost_cell_is_told_so_until_that_is_forgotten`

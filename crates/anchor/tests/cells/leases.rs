@@ -229,12 +229,12 @@ async fn ask_with_one_place() -> (u16, String) {
 /// No other cell can tell whether the silent one has just started a stream with the place.
 #[track_caller]
 fn assert_told_of_a_silent_cell((status, text): (u16, String)) {
-    assert_eq!(status, 503, "{text}");
+    assert_eq!(status, 429, "{text}");
     assert!(text.contains("draftmesh cells forget") && !text.contains("full"), "{text}");
 }
 
 #[test]
-fn a_key_whose_only_place_is_in_a_slow_cell_gets_503_elsewhere_until_that_answers_in_time() {
+fn a_key_whose_only_place_is_in_a_slow_cell_is_told_so_until_that_answers_in_time() {
     // Only the first cell has the model that is asked for.
     let mut service = with_gateways(Service::with(Setup::TWO_MODELS));
     let opening = OpenStream { model: Some("other".into()), ..endless(1, 1) };
@@ -248,12 +248,12 @@ fn a_key_whose_only_place_is_in_a_slow_cell_gets_503_elsewhere_until_that_answer
     service.run(cancel(1, 1));
     assert_told_of_a_silent_cell(service.run(ask_with_one_place()));
     set_latency(&service, 2);
-    let answer = eventually(async || Some(ask_with_one_place().await.0).filter(|it| *it != 503));
+    let answer = eventually(async || Some(ask_with_one_place().await.0).filter(|it| *it != 429));
     assert_eq!(service.run(answer), 200);
 }
 
 #[test]
-fn a_key_whose_only_place_is_in_a_lost_cell_gets_503_until_that_is_forgotten() {
+fn a_key_whose_only_place_is_in_a_lost_cell_is_told_so_until_that_is_forgotten() {
     let mut service = with_gateways(Service::apart());
     service.run(start(1, 1, 1)).unwrap();
     service.cut_power(nodes(1));

@@ -152,10 +152,13 @@ impl From<Refusal> for ApiError {
                 .about("Idempotency-Key"),
             Refusal::Revoked => error(StatusCode::UNAUTHORIZED, "invalid_api_key"),
             Refusal::Erased | Refusal::Unknown => error(StatusCode::GONE, "stream_erased"),
-            // The key may be within its limit, and the service may have room.
-            Refusal::Full { limit: Limit::Lease, retry_after } => {
-                Self::unreachable(Limit::Lease).retry_after(*retry_after)
-            }
+            // The service may have room. It is no 503, since one anchor's failure is enough to cause it.
+            Refusal::Full { limit: Limit::Lease, retry_after } => Self::new(
+                StatusCode::TOO_MANY_REQUESTS,
+                "quota_held_elsewhere",
+                Limit::Lease.to_string(),
+            )
+            .retry_after(*retry_after),
             Refusal::Full { retry_after, .. } => {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
             }
