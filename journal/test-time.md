@@ -1,0 +1,33 @@
+# The tests' running time
+
+## Problem
+`scripts/test` took 24 minutes on 32 cores, and had taken 10 two releases earlier.
+
+## Where the time went
+These are processor times on a 32-core Xeon virtual machine that was also doing other work, so they are upper bounds. A wrapper recorded each test's wall and processor time.
+
+| part | core-minutes |
+|---|---|
+| the build, with incremental state and line tables | 155 |
+| the same without either, and with the end-to-end tests as one program | 123 |
+| the simulations | 100 |
+| the rehearsals | 28 |
+| the end-to-end tests | about 50, in 58 minutes of wall time |
+
+All of it would take under 12 minutes if it kept every core busy, so most of the loss was in packing.
+
+- Every test of the lab and of the programs reserved four cores. The end-to-end tests use under one on average, since they mostly wait, and most of the lab's use one.
+- Each simulation reserved four cores too, and started a thread for every core.
+- Each of the 28 end-to-end programs took about 30 s to compile and link, and 300 MB. The build left 24 GB on the disk, and now leaves 2.5.
+
+## Changes
+- `.config/nextest.toml` reserves what each kind of test uses, and starts the longest first. A simulation runs six seeds at once, and reserves six cores.
+- The end-to-end tests are one program. The test of an abandoned grammar keeps its own, since it looks for its process's only worker.
+- The full run builds without incremental state or line tables, and lints while it builds. A panic still names its line, but a backtrace does not.
+- `scripts/test --crate NAME` checks one crate.
+
+No test, seed or check was dropped. Running fewer seeds on each change was considered, and rejected for that reason: the seeds caught a wrong status on the day of this change ([bug 640](bugs/bug-640-slow-cell-keeps-a-keys-places.md)).
+
+## A test that failed once
+`an_anchor_that_refuses_the_backups_certificate_or_is_paused_counts_as_alive` failed under load, because an anchor answered after `SIGSTOP` had been sent to it. A process stops only once one of its threads has been scheduled to take the signal.
+The rig now waits until the process has stopped.
