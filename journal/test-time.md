@@ -28,6 +28,9 @@ All of it would take under 12 minutes if it kept every core busy, so most of the
 
 No test, seed or check was dropped. Running fewer seeds on each change was considered, and rejected for that reason: the seeds caught a wrong status on the day of this change ([bug 640](bugs/bug-640-slow-cell-keeps-a-keys-places.md)).
 
-## A test that failed once
+## Tests that failed once
 `an_anchor_that_refuses_the_backups_certificate_or_is_paused_counts_as_alive` failed under load, because an anchor answered after `SIGSTOP` had been sent to it. A process stops only once one of its threads has been scheduled to take the signal.
 The rig now waits until the process has stopped.
+
+`a_long_call_is_not_taken_for_a_hang` failed while a second build shared the machine. Its worker runs only on idle cores, and got none for long enough to count as hung. The sandbox's tests now reserve three cores each.
+That does not protect them from other programs, so they can still fail on a machine that has no idle core.

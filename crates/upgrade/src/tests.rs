@@ -19,6 +19,12 @@ use crate::{Error, LoadedModel, convert, find, read_data};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
 
+/// The other fixtures have the present format, which the replica reads by itself.
+fn fixtures_of_earlier_formats() -> impl Iterator<Item = PathBuf> {
+    let all = fs::read_dir(FIXTURES).unwrap().map(|it| it.unwrap().path());
+    all.filter(|it| it.file_name().unwrap().to_str().unwrap().starts_with("format-"))
+}
+
 /// The data folder of each server in a fixture.
 fn unpack(fixture: impl AsRef<Path>) -> (TempDir, Vec<PathBuf>) {
     let (root, archive) = (tempfile::tempdir().unwrap(), Path::new(FIXTURES).join(fixture));
@@ -59,8 +65,8 @@ fn snapshot_in(folder: &Path) -> String {
 
 #[test]
 fn every_folder_is_read_without_a_change_and_all_its_ledgers_files_are_named() {
-    for fixture in fs::read_dir(FIXTURES).unwrap() {
-        let (_root, folders) = unpack(fixture.unwrap().path());
+    for fixture in fixtures_of_earlier_formats() {
+        let (_root, folders) = unpack(fixture);
         for folder in &folders {
             let mut named = read(folder).unwrap().unwrap().files;
             named.sort();
@@ -167,7 +173,7 @@ fn a_log_that_the_old_release_had_set_aside_is_read_with_its_snapshot_under_eith
 
 #[test]
 fn replies_that_were_running_or_abandoned_run_on_from_their_tokens() {
-    for fixture in fs::read_dir(FIXTURES).unwrap().map(|it| it.unwrap().path()) {
+    for fixture in fixtures_of_earlier_formats() {
         let (_root, folders) = unpack(&fixture);
         let Ok(Found::Ledger(old)) = find(&Folder::new(folders.last().unwrap())) else { panic!() };
         let name = fixture.file_name().unwrap().to_str().unwrap();

@@ -22,10 +22,11 @@ fn serve_at_once(mut anchor: Anchor, streams: u32, privacy: Privacy) -> (TokenCo
         anchor.let_peers_answer(rng, 0.0);
         let elapsed = (anchor.price)(&plan);
         anchor.now += elapsed;
-        counts += anchor
-            .engine
-            .advance(plan.run(&mut *anchor.model, &Clock::stopped()), elapsed, anchor.now)
-            .counts;
+        let output = plan.run(&mut *anchor.model, &Clock::stopped());
+        let progress = anchor.engine.advance(output, elapsed, anchor.now);
+        // Every pass is committed at once.
+        anchor.engine.count_accepted(progress.suppliers.concat());
+        counts += progress.counts;
     }
     let credited: u64 = anchor.engine.take_accepted_tokens().values().sum();
     assert_eq!(credited as usize, counts.draft_accepted - counts.own_accepted);
