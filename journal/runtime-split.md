@@ -47,11 +47,15 @@ So was the output of `draftmesh generate`, with log probabilities, for ten reque
 The tests now pin the values that 0.3.0 gave for the tiny models, which this release calls model ids. A property test checks that a masked dense row and a list
 with the same scores give the same tokens and log probabilities.
 
-Speed was compared only on a busy machine, with the example `passes` in the dev profile, SmolLM2-135M, 2 threads and 64 tokens of context. The two runs of one program differ by as much
-as the programs do, so these figures rule out only a large loss.
+Speed did not change measurably. We timed release 0.3.0 and commit f0cbe795 alternately, five times each, on an otherwise idle 32-core AMD EPYC (Zen 3, AVX2). Both were release builds
+of the example `passes`, run on one conversion of SmolLM2-360M-Instruct as `passes MODEL.gguf 8 200 1 1+4 32 32+3 128`. The table gives the median and the range of the five runs.
 
-| streams | before, first run (ms a pass) | before, second run | after, first run | after, second run |
-|---|---|---|---|---|
-| 1 | 13.3 | 12.6 | 11.5 | 17.4 |
-| 8, with 3 draft tokens each | 44.4 | 43.5 | 37.5 | 47.8 |
-| 32 | 41.9 | 48.8 | 37.7 | 40.1 |
+| streams | before (ms a pass) | after (ms a pass) |
+|---|---|---|
+| 1 | 6.4 (5.9–6.9) | 6.2 (5.9–8.2) |
+| 1, with 4 draft tokens | 9.2 (9.1–10.3) | 8.8 (8.6–12.6) |
+| 32 | 24.5 (23.1–30.0) | 25.6 (22.8–27.5) |
+| 32, with 3 draft tokens each | 78.3 (74.7–89.9) | 78.4 (75.2–92.1) |
+| 128 | 81.3 (78.2–96.5) | 80.8 (78.1–83.5) |
+
+Each run lasts about 2 s, so the noise could hide a change of 5%. The AVX-512 kernels were not timed.
