@@ -28,6 +28,10 @@ All of it would take under 12 minutes if it kept every core busy, so most of the
 
 No test, seed or check was dropped. Running fewer seeds on each change was considered, and rejected for that reason: the seeds caught a wrong status on the day of this change ([bug 640](bugs/bug-640-slow-cell-keeps-a-keys-places.md)).
 
+## Result
+From a fresh clone, `scripts/test` took 19 minutes 52 seconds and 425 core-minutes, of which the tests took 14 minutes. Fault tests ran beside it on several of the 32 cores, so this does not show whether an idle machine meets the target of 15 minutes.
+`scripts/test --crate ledger` took 83 s after an edit. Its first run, which builds the dependencies, took about three minutes.
+
 ## Tests that failed once
 `an_anchor_that_refuses_the_backups_certificate_or_is_paused_counts_as_alive` failed under load, because an anchor answered after `SIGSTOP` had been sent to it. A process stops only once one of its threads has been scheduled to take the signal.
 The rig now waits until the process has stopped.
