@@ -8,12 +8,13 @@ use serde_json::{Value, json};
 use crate::{Layer, refuse};
 
 /// No size of a published model is near this, and products of such sizes do not overflow.
-const LARGEST_SIZE: u64 = 1 << 24;
+pub(crate) const LARGEST_SIZE: u64 = 1 << 24;
 
 /// Indexing gives `null` for a key that is not there.
 pub(crate) struct Config {
     pub(crate) model_type: String,
     keys: Value,
+    defaults: Value,
 }
 
 impl Config {
@@ -33,7 +34,20 @@ impl Config {
                 keys[key] = value.clone();
             }
         }
-        Ok(Self { model_type: model_type.into(), keys })
+        // A default RoPE gives way to one in either key, and to nothing less.
+        if keys["rope_parameters"] == defaults["rope_parameters"]
+            || keys["rope_parameters"].is_null()
+        {
+            let is_replaced = is_given(&keys["rope_scaling"]);
+            keys["rope_parameters"] =
+                if is_replaced { Value::Null } else { defaults["rope_parameters"].clone() };
+        }
+        Ok(Self { model_type: model_type.into(), keys, defaults: defaults.clone() })
+    }
+
+    /// Whether the family has a default for this key. Only such a family obeys `partial_rotary_factor`.
+    pub(crate) fn has_default(&self, key: &str) -> bool {
+        self.defaults.get(key).is_some()
     }
 
     pub(crate) fn size(&self, key: &str) -> Result<usize, Error> {
@@ -81,7 +95,6 @@ impl Config {
             (is_set("use_bidirectional_attention"), "use_bidirectional_attention"),
             (is_set("attn_logit_softcapping"), "attn_logit_softcapping"),
             (is_set("final_logit_softcapping"), "final_logit_softcapping"),
-            (is_partial(&self.keys), "RoPE on part of a head"),
             (self.differs("layer_types", layer_types), "this layer_types"),
             (is_set("sliding_window_pattern"), "this sliding_window_pattern"),
             (has_dense_layers, "a mixture of experts with dense layers"),
@@ -102,7 +115,7 @@ pub(crate) fn number(object: &Value, key: &str) -> Result<f64, Error> {
     object[key].as_f64().filter(|&number| number > 0.0).ok_or_else(|| Error::malformed(key))
 }
 
-/// Whether an object of the file asks for RoPE on only part of each head.
-pub(crate) fn is_partial(object: &Value) -> bool {
-    object["partial_rotary_factor"].as_f64().is_some_and(|factor| factor != 1.0)
+/// Whether a value is an object with any keys.
+pub(crate) fn is_given(value: &Value) -> bool {
+    value.as_object().is_some_and(|keys| !keys.is_empty())
 }

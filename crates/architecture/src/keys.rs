@@ -43,7 +43,16 @@ impl Keys {
     }
 
     pub(crate) fn float(&self, key: &str) -> Option<f64> {
-        self.values.get(key)?.as_f64().filter(|&number| number > 0.0)
+        self.number(key).filter(|&number| number > 0.0)
+    }
+
+    /// A float that counts even if it is zero or negative.
+    pub(crate) fn number(&self, key: &str) -> Option<f64> {
+        self.values.get(key)?.as_f64()
+    }
+
+    pub(crate) fn flag(&self, key: &str) -> Option<bool> {
+        self.values.get(key)?.as_bool()
     }
 
     pub(crate) fn text(&self, key: &str) -> Option<&str> {
@@ -61,6 +70,10 @@ impl Keys {
 
     pub(crate) fn set_float(&mut self, key: &str, number: f64) {
         self.values.insert(key.into(), MetadataValue::F32(number as f32));
+    }
+
+    pub(crate) fn set_flag(&mut self, key: &str, flag: bool) {
+        self.values.insert(key.into(), MetadataValue::Bool(flag));
     }
 
     pub(crate) fn set_text(&mut self, key: &str, text: &str) {

@@ -19,7 +19,7 @@ pub use conversion::{Conversion, Origin, Weight};
 pub use families::names;
 use keys::Keys;
 pub use layers::{Activation, Attention, Dense, Experts, FeedForward, Layer, Mixer};
-pub use rope::{Pairing, Rope};
+pub use rope::{Pairing, QueryGrowth, Rope};
 pub use tensors::{Change, EMBEDDING, OUTPUT, OUTPUT_NORM, is_quantized, name_in_layer};
 
 /// The metadata key and value with which a file asks for a KV cache of 8 bits.

@@ -10,7 +10,7 @@ use crate::{Backend, Input};
 pub enum Pairing {
     /// The first and the second, the third and the fourth, and so on.
     Neighbours,
-    /// One from each half of the head.
+    /// One from each half of the rotated dimensions.
     Halves,
 }
 
@@ -19,8 +19,13 @@ pub enum Pairing {
 pub struct Rope {
     /// Which dimensions make a pair.
     pub pairing: Pairing,
-    /// The frequency of each pair, in radians for each position.
+    /// The frequency of each pair, in radians for each position. The pairs are at the start of a head,
+    /// and any other dimensions are left alone.
     pub frequencies: Vec<f64>,
+    /// Multiplies the rotated dimensions.
+    pub magnitude: f64,
+    /// A rate and a period, with which a query is multiplied by `1 + rate * ln(1 + floor(position / period))`.
+    pub query_growth: Option<(f64, usize)>,
 }
 
 /// One RoPE's rotations for the tokens of a micro-batch.
@@ -28,22 +33,39 @@ pub struct Rotations {
     pairing: Pairing,
     /// For each token, the sine and cosine of each pair.
     turns: Vec<Vec<(f32, f32)>>,
+    /// For each token, what its queries are multiplied by.
+    query_scales: Vec<f32>,
 }
 
 impl Rope {
     /// The rotations at the positions of these tokens.
     pub fn at(&self, backend: &Backend, batch: &[Input]) -> Rotations {
         let mut turns = vec![Vec::new(); batch.len()];
+        let scale = |value: f64| (value * self.magnitude) as f32;
         backend.threads.for_each_chunk(&mut turns, 1, |token, turns| {
             let turn = |frequency: &f64| libm::sincos(batch[token].position() as f64 * frequency);
             let exact = self.frequencies.iter().map(turn);
-            turns[0] = exact.map(|(sin, cos)| (sin as f32, cos as f32)).collect();
+            turns[0] = exact.map(|(sin, cos)| (scale(sin), scale(cos))).collect();
         });
-        Rotations { pairing: self.pairing, turns }
+        let query_scale = |input: &Input| {
+            let growth = |(rate, period): (f64, usize)| {
+                rate * libm::log((1 + input.position() / period) as f64)
+            };
+            (1.0 + self.query_growth.map_or(0.0, growth)) as f32
+        };
+        Rotations {
+            pairing: self.pairing,
+            turns,
+            query_scales: batch.iter().map(query_scale).collect(),
+        }
     }
 }
 
 impl Rotations {
+    pub(crate) fn query_scale(&self, token: usize) -> f32 {
+        self.query_scales[token]
+    }
+
     pub(crate) fn rotate(&self, token: usize, head: &mut [f32]) {
         let turns = &self.turns[token];
         let turn = |((x, y), &(sin, cos)): ((&mut f32, &mut f32), &(f32, f32))| {

@@ -90,5 +90,6 @@ fn rope(rope: &architecture::Rope) -> Rope {
         architecture::Pairing::Neighbours => Pairing::Neighbours,
         architecture::Pairing::Halves => Pairing::Halves,
     };
-    Rope { pairing, frequencies: rope.frequencies() }
+    let query_growth = rope.query_growth.map(|it| (it.rate, it.period));
+    Rope { pairing, frequencies: rope.frequencies(), magnitude: rope.magnitude(), query_growth }
 }

@@ -305,7 +305,8 @@ impl<'a> Task<'a> {
             rotations.rotate(token, values);
         }
         if part == Part::Query {
-            values.iter_mut().for_each(|value| *value *= heads.query_scale);
+            let scale = heads.query_scale * rotations.query_scale(token);
+            values.iter_mut().for_each(|value| *value *= scale);
         }
     }
 }

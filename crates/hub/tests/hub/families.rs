@@ -27,11 +27,14 @@ const IDS: &[(&str, &str)] = &[
     ("gemma3", "73f75e59dec3153fd15e4fa38b6318c2"),
     ("llama2", "21bbd02342dc5eac22df6aa0e002d0b5"),
     ("llama3", "87f1c7618c5a437ff3b67ca1bed4a081"),
+    ("llama_yarn", "5aa96b8fb474507dabc8eac9145845d7"),
     ("mistral", "36c7daa1073c3259c5dc56088cbf95f4"),
     ("mixtral", "31b60af50bf7aeb6a348e66e588dc7fb"),
     ("qwen2", "adfc80af67a04ad313df873f4c64be33"),
+    ("qwen2_proportional", "4ee0a6913028ca671f887b69d30386a1"),
     ("qwen3", "7a823b7d62f107e73bf71de0a0691b1a"),
     ("qwen3_moe", "e2fb7808b5c1cb5d3abdd779776c8c40"),
+    ("qwen3_yarn", "222a47a38c89ba9f0664eca930907049"),
     ("smollm", "626ee0c34f1b4da624addca6e4b26729"),
 ];
 
@@ -131,6 +134,31 @@ fn qwen_2() {
 #[test]
 fn qwen_3() {
     compare("qwen3", json!({"model_type": "qwen3", "head_dim": 96}), Style::Gpt2, Dtype::BF16);
+}
+
+#[test]
+fn qwen_3_with_yarn() {
+    let yarn = json!({"rope_type": "yarn", "factor": 4.0, "original_max_position_embeddings": 256});
+    let keys = json!({"model_type": "qwen3", "head_dim": 64, "rope_scaling": yarn});
+    compare("qwen3_yarn", keys, Style::Qwen, Dtype::BF16);
+}
+
+#[test]
+fn llama_with_a_yarn_that_is_not_truncated() {
+    let yarn = json!({
+        "rope_type": "yarn", "factor": 32.0, "original_max_position_embeddings": 64, "truncate": false,
+        "beta_fast": 4.0, "beta_slow": 2.0, "mscale": 1.0, "mscale_all_dim": 0.5, "rope_theta": 1.5e5,
+    });
+    let keys = json!({"model_type": "llama", "rope_parameters": yarn});
+    compare("llama_yarn", keys, Style::Llama3, Dtype::BF16);
+}
+
+#[test]
+fn qwen_2_with_proportional_rope() {
+    let rope =
+        json!({"rope_type": "proportional", "partial_rotary_factor": 0.25, "rope_theta": 100.0});
+    let keys = json!({"model_type": "qwen2", "rope_parameters": rope});
+    compare("qwen2_proportional", keys, Style::Qwen, Dtype::BF16);
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn what_the_backend_would_compute_differently_is_refused() {
         ("transformers_weights", "other.safetensors".into(), "transformers_weights"),
         ("model_type", "phi3".into(), "the architecture phi3 is not supported"),
         ("architectures", json!(["LlamaForSequenceClassification"]), "ForSequenceClassification"),
-        ("rope_scaling", json!({"rope_type": "yarn", "factor": 4.0}), "yarn scaling"),
+        ("rope_scaling", json!({"rope_type": "dynamic", "factor": 4.0}), "dynamic scaling"),
         ("quantization_config", json!({"quant_method": "awq"}), "a quantized checkpoint"),
         ("hidden_act", "relu".into(), "activation"),
         ("attention_bias", true.into(), "attention_bias"),
