@@ -44,6 +44,8 @@ pub enum Origin {
         names: Vec<String>,
         /// The shape of each, in the checkpoint's order, with the number of columns last.
         shape: Vec<usize>,
+        /// Which half of each matrix's rows is taken, if two matrices are fused in it.
+        half: Option<usize>,
         /// What is done to their values.
         change: Change,
         /// How many rows `change` must be given at a time.
@@ -114,7 +116,7 @@ impl Conversion {
     }
 
     fn weight(&self, source: Source, layer: Option<usize>, shape: Vec<usize>) -> Weight {
-        let Source { part, from, change } = source;
+        let Source { part, from, change, half } = source;
         let (name, from) = match layer {
             Some(index) => (name_in_layer(index, part), format!("layers.{index}.{from}")),
             None => (part.into(), from.into()),
@@ -124,7 +126,10 @@ impl Conversion {
             true => (0..saved.remove(0)).map(|it| from.replace('*', &it.to_string())).collect(),
             false => vec![from],
         };
+        if half.is_some() {
+            *saved.iter_mut().nth_back(1).expect("only matrices are fused") *= 2;
+        }
         let rows = self.architecture.layers[layer.unwrap_or(0)].mixer.head_width();
-        Weight { name, shape, origin: Origin::Saved { names, shape: saved, change, rows } }
+        Weight { name, shape, origin: Origin::Saved { names, shape: saved, half, change, rows } }
     }
 }

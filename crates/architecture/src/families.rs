@@ -1,10 +1,13 @@
 //! The families of models that can be run, and what each must say of itself.
 
 mod gemma3;
+mod granite;
 mod llama;
+mod mistral3;
 mod qwen2;
 mod qwen3;
 mod qwen3_moe;
+mod smollm3;
 
 use gguf::Error;
 use serde_json::{Value, json};
@@ -18,6 +21,10 @@ use crate::tensors::{OUTPUT_NORM, Source};
 const FAMILIES: &[&dyn Family] = &[
     // One on each line, in the order in which messages list them.
     &llama::Llama,
+    &mistral3::Mistral3,
+    &smollm3::SmolLm3,
+    &granite::Granite::Dense,
+    &granite::Granite::Experts,
     &qwen2::Qwen2,
     &qwen3::Qwen3,
     &qwen3_moe::Qwen3Moe,

@@ -18,11 +18,18 @@ pub(crate) struct Source {
     /// If each expert has a tensor of its own, `*` stands for the expert's number.
     pub(crate) from: &'static str,
     pub(crate) change: Change,
+    /// Which half of each matrix's rows is taken, if the checkpoint fuses two matrices.
+    pub(crate) half: Option<usize>,
 }
 
 impl Source {
     pub(crate) const fn new(part: &'static str, from: &'static str) -> Self {
-        Self { part, from, change: |values, _| values }
+        Self { part, from, change: |values, _| values, half: None }
+    }
+
+    /// Takes the first half (0) or the second (1) of the rows of each matrix, or of each expert's.
+    pub(crate) const fn half(self, index: usize) -> Self {
+        Self { half: Some(index), ..self }
     }
 
     pub(crate) const fn with(self, change: Change) -> Self {

@@ -47,7 +47,10 @@ impl Weights {
         let layers = (0..architecture.layers.len())
             .map(|index| Layer::load(&mut LayerLoader { loader, architecture, arithmetic, index }))
             .collect::<Result<_, _>>()?;
-        let output_norm = Norm { weights: loader.vector(OUTPUT_NORM, &[width])?, epsilon };
+        let mut output_norm = Norm { weights: loader.vector(OUTPUT_NORM, &[width])?, epsilon };
+        // The logits are linear in these weights, so scaling them here costs a pass nothing.
+        let weights = output_norm.weights.iter_mut().flat_map(|group| &mut group.0);
+        weights.for_each(|weight| *weight *= architecture.logit_scale);
         let output = match loader.file.has_tensor(OUTPUT) {
             true => loader.matrix(OUTPUT, &[width, vocabulary_size])?,
             false => embedding.clone(),

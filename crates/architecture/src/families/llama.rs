@@ -9,7 +9,7 @@ use crate::keys::Keys;
 use crate::tensors::{Source, interleave_halves};
 use crate::{Activation, Architecture, Attention, Dense, Experts, FeedForward, Layer, Pairing};
 
-const ATTENTION: &[Source] = &[
+pub(super) const ATTENTION: &[Source] = &[
     Source::new("attn_norm.weight", "input_layernorm.weight"),
     Source::new("attn_q.weight", "self_attn.q_proj.weight").with(interleave_halves),
     Source::new("attn_k.weight", "self_attn.k_proj.weight").with(interleave_halves),
@@ -51,9 +51,7 @@ impl Family for Llama {
     fn convert(&self, config: &mut Config, keys: &mut Keys) -> Result<(), Error> {
         Attention::convert(config, keys)?;
         if config.model_type != "llama" {
-            // Mistral's window hides nothing from a text that fits in it.
-            let window = config.size_or("sliding_window", usize::MAX)?;
-            keys.set_size("context_length", keys.size("context_length")?.min(window));
+            fit_context_in_window(config, keys)?;
         }
         match &*config.model_type {
             "mixtral" => Experts::convert(config, keys, "intermediate_size"),
@@ -67,4 +65,11 @@ impl Family for Llama {
             FeedForward::Experts(_) => [ATTENTION, MIXTRAL_EXPERTS].concat(),
         }
     }
+}
+
+/// Mistral's window hides nothing from a text that fits in it.
+pub(super) fn fit_context_in_window(config: &Config, keys: &mut Keys) -> Result<(), Error> {
+    let window = config.size_or("sliding_window", usize::MAX)?;
+    keys.set_size("context_length", keys.size("context_length")?.min(window));
+    Ok(())
 }

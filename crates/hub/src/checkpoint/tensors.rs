@@ -1,6 +1,6 @@
 //! The tensors in a checkpoint's safetensors files, which are read a few rows at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -16,14 +16,20 @@ use crate::Error;
 const MOST_HEADER_BYTES: u64 = 100_000_000;
 
 /// The tensors of the language model, by their names less any prefix such as `model.`.
-pub(crate) struct Tensors(BTreeMap<String, Tensor>);
+pub(crate) struct Tensors {
+    all: BTreeMap<String, Tensor>,
+    untaken: BTreeSet<String>,
+}
 
+#[derive(Clone)]
 pub(crate) struct Tensor {
     pub(crate) name: String,
     shape: Vec<usize>,
     kind: Dtype,
     path: PathBuf,
     offset: u64,
+    /// Which half of each matrix's rows is wanted, if not both.
+    half: Option<usize>,
 }
 
 impl Tensors {
@@ -45,22 +51,29 @@ impl Tensors {
                     kind: info.dtype,
                     path: path.clone(),
                     offset,
+                    half: None,
                 };
                 if tensors.insert(name.to_owned(), tensor).is_some() {
                     return Err(Error::damaged(shard, format!("it repeats {name}")));
                 }
             }
         }
-        Ok(Self(tensors))
+        Ok(Self { untaken: tensors.keys().cloned().collect(), all: tensors })
     }
 
     pub(crate) fn has(&self, name: &str) -> bool {
-        self.0.contains_key(name)
+        self.all.contains_key(name)
     }
 
-    /// Removes a tensor, which must have this shape. The number of columns comes last.
-    pub(crate) fn take(&mut self, name: &str, shape: &[usize]) -> Result<Tensor, Error> {
-        let tensor = self.0.remove(name).ok_or_else(|| Error::NoFile(format!("tensor {name}")))?;
+    /// Gives a tensor, which must have this shape, or one `half` of it. The number of columns comes last.
+    pub(crate) fn take(
+        &mut self,
+        name: &str,
+        shape: &[usize],
+        half: Option<usize>,
+    ) -> Result<Tensor, Error> {
+        self.untaken.remove(name);
+        let tensor = self.all.get(name).ok_or_else(|| Error::NoFile(format!("tensor {name}")))?;
         if ![Dtype::F32, Dtype::F16, Dtype::BF16].contains(&tensor.kind) {
             return Err(Error::Unsupported(format!("the type {:?}, of {name},", tensor.kind)));
         }
@@ -68,21 +81,26 @@ impl Tensors {
             let fault = format!("its shape is {:?}, and config.json says {shape:?}", tensor.shape);
             return Err(Error::damaged(name, fault));
         }
-        Ok(tensor)
+        Ok(Tensor { half, ..tensor.clone() })
     }
 
     /// Refuses a tensor that was not taken, since it must belong to a feature that is not supported.
     pub(crate) fn finish(self) -> Result<(), Error> {
-        let left = self.0.into_keys().next();
+        let left = self.untaken.first();
         left.map_or(Ok(()), |name| Err(Error::Unsupported(format!("the tensor {name}"))))
     }
 }
 
 impl Tensor {
-    /// Its rows, in runs of `each`. A vector is one row.
+    /// Its wanted rows, in runs of at most `each`. A vector is one row.
     pub(crate) fn runs(&self, each: usize) -> impl Iterator<Item = Range<usize>> + use<> {
         let rows: usize = self.shape.iter().rev().skip(1).product();
-        (0..rows).step_by(each).map(move |first| first..rows.min(first + each))
+        let length = if self.half.is_some() { self.shape[self.shape.len() - 2] / 2 } else { rows };
+        let starts = (self.half.unwrap_or(0) * length..rows).step_by(2 * length);
+        starts.flat_map(move |start| {
+            let end = start + length;
+            (start..end).step_by(each).map(move |first| first..end.min(first + each))
+        })
     }
 
     pub(crate) fn read(&self, rows: Range<usize>) -> Result<Vec<f32>, Error> {

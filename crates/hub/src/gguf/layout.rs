@@ -27,9 +27,10 @@ pub(super) fn weights(
 }
 
 fn take(tensors: &mut Tensors, weight: Weight) -> Result<(Weight, Vec<Tensor>), Error> {
-    let Origin::Saved { names, shape, .. } = &weight.origin else {
+    let Origin::Saved { names, shape, half, .. } = &weight.origin else {
         return Ok((weight, Vec::new()));
     };
-    let saved = names.iter().map(|name| tensors.take(name, shape)).collect::<Result<_, _>>()?;
+    let saved =
+        names.iter().map(|name| tensors.take(name, shape, *half)).collect::<Result<_, _>>()?;
     Ok((weight, saved))
 }

@@ -12,6 +12,8 @@ use crate::tokenizers::{FIRST_ADDED, Style, TEMPLATE, tokenizer};
 const WIDTH: usize = 256;
 const HIDDEN: usize = 320;
 const VOCABULARY: usize = 352;
+/// The types of the models that see images, each with that of its language model.
+const SEEING: [(&str, &str); 2] = [("gemma3", "gemma3_text"), ("mistral3", "ministral3")];
 
 pub(crate) type Files = BTreeMap<String, Vec<u8>>;
 type Shapes = BTreeMap<String, Vec<usize>>;
@@ -43,9 +45,9 @@ pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
         });
         files.insert(file, safetensors::serialize(views, None).unwrap());
     }
-    if config["model_type"] == "gemma3" {
-        config["model_type"] = "gemma3_text".into();
-        config = json!({"model_type": "gemma3", "text_config": config});
+    if let Some((outer, inner)) = SEEING.into_iter().find(|it| config["model_type"] == it.0) {
+        config["model_type"] = inner.into();
+        config = json!({"model_type": outer, "text_config": config});
     }
     let settings =
         json!({"bos_token": "<bos>", "eos_token": "<stop>", "chat_template": "outdated"});
@@ -87,7 +89,8 @@ fn shapes(config: &Value) -> Shapes {
     let size = |key: &str| config[key].as_u64().map(|size| size as usize);
     let (head, is_gemma) = (size("head_dim").unwrap_or(64), family.starts_with("gemma"));
     let mut shapes = Shapes::new();
-    let prefix = if family == "gemma3" { "language_model." } else { "" };
+    let sees_images = SEEING.iter().any(|it| it.0 == family);
+    let prefix = if sees_images { "language_model." } else { "" };
     let mut add =
         |name: &str, shape: &[usize]| shapes.insert(format!("{prefix}{name}"), shape.into());
     add("model.embed_tokens.weight", &[VOCABULARY, WIDTH]);
@@ -111,6 +114,12 @@ fn shapes(config: &Value) -> Shapes {
                 add(&format!("self_attn.{part}_norm.weight"), &[head]);
             }
         }
+        if let ("granitemoe", Some(experts)) = (family, size("num_local_experts")) {
+            add("block_sparse_moe.router.layer.weight", &[experts, WIDTH]);
+            add("block_sparse_moe.input_linear.weight", &[experts, 2 * HIDDEN, WIDTH]);
+            add("block_sparse_moe.output_linear.weight", &[experts, WIDTH, HIDDEN]);
+            continue;
+        }
         let (block, [gate, up, down]) = match family {
             "mixtral" => ("block_sparse_moe", ["w1", "w3", "w2"]),
             _ => ("mlp", ["gate_proj", "up_proj", "down_proj"]),
@@ -127,7 +136,7 @@ fn shapes(config: &Value) -> Shapes {
             add(&format!("{network}.{down}.weight"), &[WIDTH, hidden]);
         }
     }
-    if family == "gemma3" {
+    if sees_images {
         shapes.insert("multi_modal_projector.mm_soft_emb_norm.weight".into(), vec![32]);
     }
     shapes

@@ -25,9 +25,12 @@ const MOST_CONVERTED_ERROR: f32 = 0.09;
 /// A ledger is tied to its model's id, which digests every byte of the converted file, and its logits.
 const IDS: &[(&str, &str)] = &[
     ("gemma3", "73f75e59dec3153fd15e4fa38b6318c2"),
+    ("granite", "1922cc3b774434964fa15b16fb5c9113"),
+    ("granitemoe", "4eb7b05a7110ed91465301abaf4483a9"),
     ("llama2", "21bbd02342dc5eac22df6aa0e002d0b5"),
     ("llama3", "87f1c7618c5a437ff3b67ca1bed4a081"),
     ("llama_yarn", "5aa96b8fb474507dabc8eac9145845d7"),
+    ("ministral3", "200a4034322378ab968a9acb3acdddbd"),
     ("mistral", "36c7daa1073c3259c5dc56088cbf95f4"),
     ("mixtral", "31b60af50bf7aeb6a348e66e588dc7fb"),
     ("qwen2", "adfc80af67a04ad313df873f4c64be33"),
@@ -36,6 +39,7 @@ const IDS: &[(&str, &str)] = &[
     ("qwen3_moe", "e2fb7808b5c1cb5d3abdd779776c8c40"),
     ("qwen3_yarn", "222a47a38c89ba9f0664eca930907049"),
     ("smollm", "626ee0c34f1b4da624addca6e4b26729"),
+    ("smollm3", "8824991b18b7f8ac031bc6de4b2ac544"),
 ];
 
 #[derive(Deserialize)]
@@ -70,7 +74,6 @@ fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
     assert_eq!(ids(&tokens), expected.chat);
 
     let id = model::model_id(&mut model).to_string();
-    assert!(IDS.contains(&(name, &id)), "{name} has the id {id}");
 
     let exact = scratch.path().join("exact.gguf");
     write_exact_copy(&converted, &files, &exact);
@@ -84,6 +87,7 @@ fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
     // The backend lists the tokens that end a reply as one.
     assert_eq!(tokenizer.end_of_reply(), Token(FIRST_ADDED + 1));
     assert!(logits.iter().all(|&(token, _)| token != Token(FIRST_ADDED + 3)));
+    assert!(IDS.contains(&(name, &id)), "{name} has the id {id}");
 }
 
 #[test]
@@ -123,6 +127,57 @@ fn mistral_with_narrow_heads() {
 fn mixtral() {
     let keys = json!({"model_type": "mixtral", "num_local_experts": 4, "num_experts_per_tok": 2});
     compare("mixtral", keys, Style::Mistral, Dtype::BF16);
+}
+
+fn ministral(model_type: &str) -> Value {
+    let rope = json!({
+        "rope_type": "yarn", "rope_theta": 1e6, "factor": 16.0, "original_max_position_embeddings": 32,
+        "mscale": 1.0, "mscale_all_dim": 1.0, "llama_4_scaling_beta": 0.3,
+    });
+    json!({"model_type": model_type, "head_dim": 32, "rope_parameters": rope})
+}
+
+#[test]
+fn ministral_3() {
+    compare("ministral3", ministral("ministral3"), Style::Tekken, Dtype::BF16);
+}
+
+#[test]
+fn a_ministral_3_that_sees_images_gives_the_file_of_its_language_model() {
+    let files = ["ministral3", "mistral3"].map(|model_type| {
+        crate::folders::convert(&checkpoint(ministral(model_type), Style::Tekken, Dtype::BF16))
+    });
+    let [alone, seeing] = files.map(Result::unwrap);
+    assert!(alone == seeing);
+}
+
+#[test]
+fn smollm_3_with_a_layer_that_has_no_rope() {
+    let keys = json!({
+        "model_type": "smollm3", "num_hidden_layers": 4, "no_rope_layers": [1, 1, 1, 0],
+        "head_dim": 32, "rope_theta": 100.0, "tie_word_embeddings": false, "pad_token_id": null,
+    });
+    compare("smollm3", keys, Style::Llama3, Dtype::BF16);
+}
+
+/// The epsilon is large enough to matter, since the residual multiplier is folded into it.
+fn granite(model_type: &str) -> Value {
+    json!({
+        "model_type": model_type, "attention_multiplier": 0.05, "embedding_multiplier": 3.0,
+        "residual_multiplier": 0.22, "logits_scaling": 0.5, "rms_norm_eps": 0.01,
+    })
+}
+
+#[test]
+fn granite_3() {
+    compare("granite", granite("granite"), Style::SmolLm, Dtype::BF16);
+}
+
+#[test]
+fn granite_3_with_fused_experts() {
+    let mut keys = granite("granitemoe");
+    (keys["num_local_experts"], keys["num_experts_per_tok"]) = (6.into(), 4.into());
+    compare("granitemoe", keys, Style::Gpt2, Dtype::BF16);
 }
 
 #[test]
