@@ -8,7 +8,7 @@ a cut, so the text is kept and is tokenized as ordinary text, whatever the templ
 **Options that lost.** Protecting every added token would change ordinary prompts, since Gemma's include runs of spaces and HTML's elements. Marking these tags in the template's source, as control tokens are, would break templates that
 look for `</think>` in the assistant's text.
 
-**Cost, and what is left.** Such a prompt differs from that of `transformers`. An added token that could be an HTML element is protected only if the template writes it. A plain tag is looked for before rendering, so a template
-that deletes part of a message could still put one together.
+**Cost, and what is left.** Such a prompt differs from that of `transformers`. An added token that could be an HTML element is protected only if the template writes it. A plain tag was looked for before rendering, which was
+[bug 1312](bug-1312-template-joins-a-plain-marker.md).
 
 **Tests.** `a_user_cannot_write_an_added_token_that_is_a_marker_and_loses_none_of_its_text` in `hub`, and two in `chat-template`'s `templates/messages.rs`.

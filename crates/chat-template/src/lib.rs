@@ -144,7 +144,7 @@ impl ChatTemplate {
         if options.version < PromptVersion::V2 {
             return self.render_as_given(messages, options);
         }
-        let (mut guarded, gap) = self.markers.guard(messages, options)?;
+        let (mut guarded, guard) = self.markers.guard(messages, options)?;
         if options.continues {
             continuation::mark(&mut guarded);
         }
@@ -154,7 +154,7 @@ impl ChatTemplate {
             format.reasoning =
                 if self.thinks { continuation::reasoning(messages) } else { Reasoning::None };
         }
-        Ok((markers::cut(prompt, gap), format))
+        Ok((guard.cut(prompt), format))
     }
 
     /// Whether an added token is one that users and tools may not spell. See [`Piece::Text`].

@@ -3,11 +3,13 @@
 //!
 //! If a marker is an added token, it is tokenized like any other text wherever a user or a tool wrote its
 //! opening bracket. If it is plain text to the model, only other text can differ from it, so it gets a space.
+//! Both kinds are looked for in the rendered prompt, since a template may delete or join parts of messages.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::LazyLock;
 
-use model::{Message, REPLY_MARKERS, TAG_OPENERS, with_spaced_tags};
+use model::{Message, PromptOptions, REPLY_MARKERS, TAG_OPENERS, fallback_tags};
 use regex::Regex;
 
 use crate::control_tokens::{ControlTokens, SPARE};
@@ -43,20 +45,21 @@ impl Markers {
         self.tokens.contains(spelling)
     }
 
-    /// The chat as the template is to get it. Each bracket of a user's or a tool's that could begin a token
-    /// is followed by the character that is also returned, for [`cut`] to find.
+    /// The chat as the template is to get it, and the guard that must then finish its prompt.
     pub(crate) fn guard(
         &self,
         messages: &[Message],
-        options: &model::PromptOptions,
-    ) -> Result<(Vec<Message>, char), Error> {
+        options: &PromptOptions,
+    ) -> Result<(Vec<Message>, Guard<'_>), Error> {
         let gap = unused_character(messages, options)?;
-        let begins_token = |opener: &char| self.tokens.iter().any(|it| it.starts_with(*opener));
-        let openers = Vec::from_iter(TAG_OPENERS.into_iter().filter(begins_token));
+        let fallback = fallback_tags(messages, options).iter().filter(|it| !self.is_token(it));
+        let plain = BTreeSet::from_iter(self.plain.iter().map(|it| &**it).chain(fallback.copied()));
+        let markers = self.tokens.iter().map(|it| &**it).chain(plain.iter().copied());
+        let begins_marker = |opener: &char| markers.clone().any(|it| it.starts_with(*opener));
+        let openers = Vec::from_iter(TAG_OPENERS.into_iter().filter(begins_marker));
         let guarded = |text: &str| {
-            let spaced = with_spaced_tags(text, |tag| self.plain.contains(tag));
             let with_gap = |it| [Some(it), openers.contains(&it).then_some(gap)];
-            spaced.chars().flat_map(with_gap).flatten().collect::<String>()
+            text.chars().flat_map(with_gap).flatten().collect::<String>()
         };
         let mut messages = messages.to_vec();
         for message in &mut messages {
@@ -65,17 +68,45 @@ impl Markers {
                 message.content = guarded(&message.content);
             }
         }
-        Ok((messages, gap))
+        Ok((messages, Guard { gap, plain }))
     }
 }
 
-/// Cuts a prompt's text at each `gap`. See [`Piece::Text`].
-pub(crate) fn cut(prompt: Vec<Piece>, gap: char) -> Vec<Piece> {
-    let parts = |piece| match piece {
-        Piece::Text(text) => text.split(gap).map(|part| Piece::Text(part.into())).collect(),
-        control => vec![control],
-    };
-    prompt.into_iter().flat_map(parts).collect()
+/// Finds the brackets that users and tools wrote in one chat's rendered prompt.
+pub(crate) struct Guard<'a> {
+    /// Follows each of their brackets that could begin a marker. The chat does not otherwise hold it.
+    gap: char,
+    /// The markers that are plain text in this chat's prompt.
+    plain: BTreeSet<&'a str>,
+}
+
+impl Guard<'_> {
+    /// Cuts a prompt's text after each of those brackets (see [`Piece::Text`]), and puts a space after any
+    /// that begins a plain marker.
+    pub(crate) fn cut(&self, prompt: Vec<Piece>) -> Vec<Piece> {
+        let parts = |piece| match piece {
+            Piece::Text(text) => self.cut_text(&text),
+            control => vec![control],
+        };
+        prompt.into_iter().flat_map(parts).collect()
+    }
+
+    fn cut_text(&self, text: &str) -> Vec<Piece> {
+        let (whole, mut done) = (text.replace(self.gap, ""), 0);
+        let piece = |part: &str| {
+            let is_in_marker = whole[..done].ends_with(TAG_OPENERS)
+                && self.begins_plain_marker(&whole[done - 1..]);
+            done += part.len();
+            Piece::Text(if is_in_marker { format!(" {part}") } else { part.into() })
+        };
+        text.split(self.gap).map(piece).collect()
+    }
+
+    fn begins_plain_marker(&self, text: &str) -> bool {
+        // No tag is the beginning of another, so only the last one that sorts before the text can begin it.
+        let candidate = self.plain.range::<str, _>((Unbounded, Included(text))).next_back();
+        candidate.is_some_and(|tag| text.starts_with(tag))
+    }
 }
 
 fn may_be_html(token: &str) -> bool {
@@ -83,7 +114,7 @@ fn may_be_html(token: &str) -> bool {
     name.is_some_and(|it| it.trim_start_matches('/').bytes().all(|it| it.is_ascii_alphanumeric()))
 }
 
-fn unused_character(messages: &[Message], options: &model::PromptOptions) -> Result<char, Error> {
+fn unused_character(messages: &[Message], options: &PromptOptions) -> Result<char, Error> {
     let tools = options.tools.iter().flat_map(|it| [&it.description, &it.parameters]);
     let characters =
         messages.iter().flat_map(Message::texts).chain(tools).flat_map(|it| it.chars());

@@ -62,7 +62,7 @@ pub use sampler::{Sampling, best_first, keep_best};
 pub use settings::{DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues};
 pub use special_tokens::SpeltTokens;
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
-pub use tools::{Tool, ToolChoice, Tools, tools_as_text, with_strict_tools};
+pub use tools::{Tool, ToolChoice, Tools, fallback_tags, tools_as_text, with_strict_tools};
 
 /// The name by which clients ask for the model in this file, or for the stand-in if there is no
 /// file. For example, a model whose first file is `big-00001-of-00003.gguf` is called `big`.

@@ -112,13 +112,19 @@ impl Tool {
     }
 }
 
+/// The tags that would give this chat its structure in the [fallback](CallFormat::fallback) format.
+pub fn fallback_tags(messages: &[Message], options: &PromptOptions) -> &'static [&'static str] {
+    let has_tags = !options.tools.is_empty() || messages.iter().any(|it| it.role == Role::Tool);
+    if has_tags { &TAGS } else { &[] }
+}
+
 /// The conversation with its tools, calls and results written into ordinary turns, in the
 /// [fallback](CallFormat::fallback) format. One that has none of them is unchanged.
 pub fn tools_as_text(messages: &[Message], options: &PromptOptions) -> Vec<Message> {
     let (tools, is_corrected) = (options.tools, options.version >= PromptVersion::V2);
-    let has_tags = !tools.is_empty() || messages.iter().any(|it| it.role == Role::Tool);
-    let text = |it: &Message| match is_corrected && has_tags && it.role.is_untrusted() {
-        true => with_spaced_tags(&it.content, |tag| TAGS.contains(&tag)),
+    let tags = fallback_tags(messages, options);
+    let text = |it: &Message| match is_corrected && it.role.is_untrusted() {
+        true => with_spaced_tags(&it.content, |tag| tags.contains(&tag)),
         false => it.content.clone(),
     };
     let CallFormat { open, middle, close, .. } = CallFormat::fallback();
