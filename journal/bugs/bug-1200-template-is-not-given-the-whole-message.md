@@ -11,8 +11,8 @@ sentinel, as `transformers` does. Two speakers who differ only by name are refus
 
 **Options that lost.** Adding the fields to the digest would make a repeat through a gateway of 0.3.0 another request. Refusing every last turn of the assistant's would break agents that hand a chat on.
 
-**Cost, and what is left.** A stored response keeps its input without reasoning, so a chain of `previous_response_id` shows the
-model only the last response's. A client that wants a new turn after the assistant's must now say so.
+**Cost, and what is left.** A stored response kept its input without reasoning, which was [bug 1311](bug-1311-chain-loses-its-reasoning.md).
+A client that wants a new turn after the assistant's must now say so.
 
 **Tests.** `templates/messages.rs` in `chat-template`, `api/chat_details.rs` in `gateway`, and `an_open_last_turn_is_continued_from_version_2_of_prompts` in `stand-in`.
 

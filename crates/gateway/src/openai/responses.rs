@@ -118,7 +118,7 @@ async fn start(
     let (names, whole_copies) = (request.names, whole_copies(request.streamed));
     let (mut opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
     let request = &mut opening.request;
-    (request.seal, request.label) = (seal, protocol::encode(label).into());
+    (request.seal, request.label) = (seal, label.encode().into());
     let context_tokens = gateway.service.context_tokens(request.model.as_deref());
     pay_for(&caller.permit, request, context_tokens, whole_copies)?;
     let reading = Reading { repeatable, background: label.background, ..Reading::default() };

@@ -54,7 +54,8 @@ async fn a_conversation_reaches_the_anchor_exactly_as_it_does_from_chat_completi
         "messages": [
             {"role": "system", "content": "Be kind.\nBe brief."},
             {"role": "user", "content": "Hello.\nFind it."},
-            {"role": "assistant", "content": "Yes.", "tool_calls": [call("1"), call("2")]},
+            {"role": "assistant", "content": "Yes.", "reasoning_content": "Hm.",
+                "tool_calls": [call("1"), call("2")]},
             {"role": "tool", "tool_call_id": "1", "content": "Shelf 3"},
             {"role": "tool", "tool_call_id": "2", "content": "Error: lost"},
             {"role": "user", "content": "Thanks."},

@@ -82,6 +82,56 @@ async fn a_request_that_quotes_a_response_inherits_the_privacy_that_the_ledger_a
     }
 }
 
+/// Adds a turn to a chain, and returns the reasoning that the anchor is given.
+async fn think_on(
+    ledger: &mut Ledger,
+    rig: &mut Rig,
+    previous: &mut Value,
+    input: Value,
+) -> Vec<String> {
+    ledger.format.reasoning = model::Reasoning::Begun;
+    let fields = json!({"previous_response_id": previous, "input": input});
+    let response = create(ledger, rig, fields).await.json().await;
+    assert_eq!(response["status"], "completed", "{}", response["error"]);
+    *previous = response["id"].clone();
+    let messages = ledger.latest.take().unwrap().chat.messages;
+    messages.into_iter().filter_map(|message| message.reasoning).collect()
+}
+
+fn turn_with_reasoning(text: &str) -> Value {
+    json!([
+        {"type": "reasoning", "content": [{"type": "reasoning_text", "text": text}]},
+        {"role": "assistant", "content": "Yes"},
+        {"role": "user", "content": "Go on"},
+    ])
+}
+
+/// Bug 1311.
+#[tokio::test(start_paused = true)]
+async fn a_chain_of_responses_keeps_the_reasoning_of_every_turn() {
+    let (mut ledger, mut id) = (Ledger::new(&["Hm", "</think>", "a"], FINISHED), Value::Null);
+    let mut rig = Rig::start().await;
+    assert_eq!(
+        think_on(&mut ledger, &mut rig, &mut id, turn_with_reasoning("Sent")).await,
+        ["Sent"]
+    );
+    assert_eq!(think_on(&mut ledger, &mut rig, &mut id, "Why?".into()).await, ["Sent", "Hm"]);
+    assert_eq!(think_on(&mut ledger, &mut rig, &mut id, "How?".into()).await, ["Sent", "Hm", "Hm"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_that_only_its_reasoning_makes_too_long_loses_the_oldest_reasoning() {
+    let (mut ledger, mut id) = (Ledger::new(&["</think>", "a"], FINISHED), Value::Null);
+    let mut rig = Rig::start().await;
+    let mut kept = Vec::new();
+    for letter in ["a", "b", "c"] {
+        kept =
+            think_on(&mut ledger, &mut rig, &mut id, turn_with_reasoning(&letter.repeat(400_000)))
+                .await;
+    }
+    assert_eq!(Vec::from_iter(kept.iter().map(|it| &it[..1])), ["b", "c"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_response_that_reaches_its_limit_is_incomplete() {
     let length = Some(End::Finished(Finish::Length, DraftCounts::default()));

@@ -341,6 +341,7 @@ async fn play_anchor(
             sender.send(&ToGateway::History(history)).await.ok();
         }
         sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
+        let mut details = None;
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
@@ -351,8 +352,15 @@ async fn play_anchor(
                     Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
                         backed_up.send((anchor, message)).ok();
                     }
-                    Ok(FromGateway::Acknowledge { .. } | FromGateway::Details(_)) => {}
-                    Ok(message) => _ = received.send((anchor, message.without_twin().0)),
+                    Ok(FromGateway::Acknowledge { .. }) => {}
+                    Ok(FromGateway::Details(next)) => details = Some(next),
+                    Ok(message) => {
+                        let (mut message, _) = message.without_twin();
+                        if let Some((details, (_, chat))) = details.take().zip(message.chat_mut()) {
+                            chat.add_details(details);
+                        }
+                        received.send((anchor, message)).ok();
+                    }
                     Err(_) => break,
                 },
             }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
+use model::Message;
 use protocol::Privacy;
 use protocol::serving::{StreamAction, first_turn};
 
@@ -60,7 +61,7 @@ pub(super) async fn resolve(
         .map(|(id, field)| read(StoredResponse::new(gateway, id, caller), field));
     let quoted: BTreeMap<_, _> = reads.buffered(READS_AT_ONCE).try_collect().await?;
 
-    let (mut turns, mut bytes) = (Turns::default(), 0);
+    let (mut turns, mut bytes, mut stored_reasoning) = (Turns::default(), 0, 0);
     for input in inputs {
         let source = quotes(&input)?.map(|(id, _)| &quoted[&id]);
         let output = source.into_iter().flat_map(|source| &source.output);
@@ -86,19 +87,31 @@ pub(super) async fn resolve(
             return Err(ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
                 .about("input"));
         }
-        caller.permit.reserve_memory(source.map_or(0, |_| 2 * added))?;
+        let reasoning: usize = stored.iter().map(Message::detail_bytes).sum();
+        caller.permit.reserve_memory(source.map_or(0, |_| 2 * (added + reasoning)))?;
+        stored_reasoning += reasoning;
         // A previous response is always the first input.
         if !stored.is_empty() {
             turns = Turns::after(stored);
         }
         items.into_iter().for_each(|item| turns.add(item));
     }
-    let messages = turns.finish();
+    let mut messages = turns.finish();
     let (earlier, others): (Vec<_>, Vec<_>) =
         quoted.values().partition(|it| first_turn(&it.settings.input) == first_turn(&messages));
     let [earlier_privacy, quoted_privacy] = [earlier, others]
         .map(|quoted| quoted.iter().map(|it| it.privacy).max().unwrap_or_default());
+    drop_oldest_reasoning(&mut messages, (bytes + stored_reasoning).saturating_sub(MAX_BYTES));
     Ok(Conversation { messages, earlier_privacy, quoted_privacy })
+}
+
+/// Frees at least `bytes`. Most templates show only the latest reasoning, so the rest must not end a chain
+/// whose prompt still fits the model's context.
+fn drop_oldest_reasoning(messages: &mut [Message], mut bytes: usize) {
+    for message in messages {
+        let dropped = message.reasoning.take_if(|_| bytes > 0);
+        bytes = bytes.saturating_sub(dropped.map_or(0, |text| text.len()));
+    }
 }
 
 /// The response that an input quotes, and the field that names it.

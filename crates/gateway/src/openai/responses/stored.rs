@@ -29,6 +29,28 @@ pub(crate) struct StoredSettings {
 }
 
 impl StoredSettings {
+    /// The label of its stream. A message's encoding leaves out its reasoning, so if the input has any, a
+    /// list of it follows the rest. Release 0.3 stops reading before that list.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let reasoning = Vec::from_iter(self.input.iter().map(|message| &message.reasoning));
+        if reasoning.iter().any(|it| it.is_some()) {
+            protocol::encode(&(self, reasoning))
+        } else {
+            protocol::encode(self)
+        }
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub(super) fn decode(label: &[u8]) -> Option<Self> {
+        let mut settings: Self = protocol::decode(label).ok()?;
+        let rest = label.get(protocol::encoded_len(&settings)..)?;
+        if !rest.is_empty() {
+            let reasoning: Vec<Option<String>> = protocol::decode(rest).ok()?;
+            settings.input.iter_mut().zip(reasoning).for_each(|(it, text)| it.reasoning = text);
+        }
+        Some(settings)
+    }
+
     /// The digests that a response to this request may have. A new one gets the first.
     pub(super) fn digests(&self) -> impl Iterator<Item = [u8; 32]> {
         [self.digest].into_iter().chain(self.unsorted_digest)
