@@ -694,6 +694,8 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1219 to 1223](bug-1219-hub-client-differs-from-the-library.md): the hub client differed from `huggingface_hub`.
 - [1224 to 1226](bug-1224-peer-works-while-it-is-needed.md): when a terminal counts as free.
 - [1310](bug-1310-users-can-spell-markers.md): a user's text could forge a tool's result.
+- [1311](bug-1311-chain-loses-its-reasoning.md): a chain of responses lost its earlier reasoning.
+- [1312](bug-1312-template-joins-a-plain-marker.md): a template could join a user's text into a plain marker.
 - [1330](bug-1330-wiped-terminal-forgets-a-revocation.md): a nightly wipe made a terminal forget that certificates were revoked.
 - [1340](bug-1340-private-chat-opens-a-day-after-a-loss.md): a private chat whose record was lost opened to peers after a day.
 - [1341](bug-1341-order-to-forget-is-no-write.md): a rollback that undid only `cells forget` went unnoticed.
@@ -702,3 +704,4 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1352](bug-1352-recovery-of-two-old-images.md): a recovery of two old images revived erased replies without asking.
 - [1360](bug-1360-a-misnamed-request-for-privacy-ran-as-open.md): a misnamed request for privacy ran as open.
 - [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text.
+- [1380](bug-1380-gateways-differ-during-an-upgrade.md): a response read differently through two gateways during an upgrade.

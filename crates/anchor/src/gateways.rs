@@ -369,7 +369,10 @@ impl Connection {
         }
         self.window.add(committed.iter().map(Committed::weight).sum());
         let summaries = Vec::from_iter(committed.iter().filter_map(Committed::summary));
-        if !summaries.is_empty() && self.link_version >= protocol::serving::Summary::LINK_VERSION {
+        if !summaries.is_empty()
+            && self.link_version >= protocol::serving::Summary::LINK_VERSION
+            && self.service.ledger.has_summaries()
+        {
             self.send(ToGateway::Summaries(summaries)).await?;
         }
         let deliveries = committed.iter().map(Committed::to_delivery);

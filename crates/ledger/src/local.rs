@@ -119,6 +119,9 @@ impl Local {
     pub(crate) fn command_for(&self, heartbeat: Heartbeat) -> Command {
         let (settings, started) = &self.clock;
         let time = settings.date(started.elapsed()).duration_since(UNIX_EPOCH).unwrap_or_default();
+        if !self.has_summaries() {
+            return Command::Heartbeat(heartbeat);
+        }
         Command::heartbeat(heartbeat, time.as_secs(), self.state().version())
     }
 

@@ -23,6 +23,12 @@ impl Local {
         target.model.filter(|_| is_recorded).unwrap_or(self.model.fingerprint)
     }
 
+    /// Whether replies have summaries. A gateway of release 0.3 cannot show one, and the settings in force are
+    /// that release's, which is an empty record, until no anchor has such a gateway.
+    pub(crate) fn has_summaries(&self) -> bool {
+        !self.state().settings().target().request_settings.in_force().is_empty()
+    }
+
     /// Whether this anchor's model has the id of the cluster's, and yet is not what the record describes.
     pub(crate) fn contradicts(&self, target: &Target) -> bool {
         let records = target.record.as_ref().zip(self.model_record.as_ref());

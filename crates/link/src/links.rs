@@ -1,6 +1,7 @@
 //! Dialling and listening.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,12 +33,19 @@ pub struct Links {
     network: Arc<dyn Network>,
     identity: Identity,
     delays: Delays,
+    /// The versions that it offers when it dials.
+    versions: RangeInclusive<u8>,
 }
 
 impl Links {
     /// Links over `network`, to the rest of `identity`'s cluster.
     pub fn new(network: Arc<dyn Network>, identity: Identity) -> Self {
-        Self { network, identity, delays: Delays::default() }
+        Self { network, identity, delays: Delays::default(), versions: VERSIONS }
+    }
+
+    /// Links that dial as the last release does, for tests of an upgrade.
+    pub fn of_last_release(self) -> Self {
+        Self { versions: *VERSIONS.start()..=*VERSIONS.start(), ..self }
     }
 
     /// The delays that this node has seen, on these links and in itself.
@@ -56,7 +64,8 @@ impl Links {
         self.network.resolve(address).await?;
         let dialling = async {
             let io = self.connect(address).await?;
-            handshake::as_dialler(io, &self.identity, purpose, VERSIONS, self.delays.clone()).await
+            let (versions, delays) = (self.versions.clone(), self.delays.clone());
+            handshake::as_dialler(io, &self.identity, purpose, versions, delays).await
         };
         self.delays.timeout(HANDSHAKE_TIMEOUT, dialling).await.ok_or(Error::Silent)?
     }

@@ -299,7 +299,10 @@ pub(crate) struct Reply {
 
 impl Gateway {
     pub(crate) async fn linked_to(anchor: u32) -> Self {
-        let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+        Self::linked_by(Links::new(Arc::new(Simulated), Identity::unchecked()), anchor).await
+    }
+
+    pub(crate) async fn linked_by(links: Links, anchor: u32) -> Self {
         let (sender, receiver) = loop {
             match links.dial(&address(anchor), Purpose::Gateway).await {
                 Ok(link) => break link.split(),

@@ -4,6 +4,7 @@ mod cached_tokens;
 mod caches;
 mod cluster;
 mod copies;
+mod earlier_gateway;
 mod earlier_release;
 mod evictions;
 mod founders;

@@ -109,6 +109,11 @@ impl Ledger {
         self.local.model_id(self.local.state().settings().target())
     }
 
+    /// Whether every gateway can show a reply's summary. Until then, none may be given one.
+    pub fn has_summaries(&self) -> bool {
+        self.local.has_summaries()
+    }
+
     /// While the result is kept, this anchor prefers the settings of release 0.3 for new requests.
     pub fn note_earlier_gateway(&self) -> std::sync::Arc<()> {
         self.local.earlier_gateways.clone()

@@ -217,9 +217,7 @@ impl Running {
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
         let repeated = append.tokens.len() - fresh.len();
-        if let Some(time) = time {
-            self.summarize(append, time);
-        }
+        *self.summary = time.map(|time| self.summary_after(append, time));
         let drafted_by = append.drafted_by.iter().skip(repeated);
         self.extend(Excerpt {
             tokens: fresh.to_vec(),
@@ -237,14 +235,14 @@ impl Running {
 
     /// Call it before `append` is added. A later owner finds the whole prompt in the blocks that were copied
     /// to it, so only the count that comes with the first token says what the cache saved.
-    fn summarize(&mut self, append: &Append, time: u64) {
+    fn summary_after(&self, append: &Append, time: u64) -> Summary {
         let cached_tokens = match *self.summary {
             _ if self.reply.is_empty() => append.cached_tokens,
             earlier => earlier.map_or(0, |it| it.cached_tokens),
         };
         let (max_tokens, completed) =
             (self.request.generation.max_tokens, time.max(self.request.created));
-        *self.summary = Some(Summary { cached_tokens, max_tokens, completed });
+        Summary { cached_tokens, max_tokens, completed }
     }
 
     pub(in crate::state) fn summary(&self) -> Option<Summary> {
