@@ -116,8 +116,8 @@ fn may_be_html(token: &str) -> bool {
 
 fn unused_character(messages: &[Message], options: &PromptOptions) -> Result<char, Error> {
     let tools = options.tools.iter().flat_map(|it| [&it.description, &it.parameters]);
-    let characters =
-        messages.iter().flat_map(Message::texts).chain(tools).flat_map(|it| it.chars());
+    let texts = messages.iter().flat_map(Message::texts).chain(tools).map(String::as_str);
+    let characters = texts.chain(options.arguments).flat_map(str::chars);
     let taken = BTreeSet::from_iter(characters.filter(|it| SPARE.contains(it)));
     SPARE.rev().find(|it| !taken.contains(it)).ok_or_else(|| {
         Error::Broken("it holds too many code points that are not characters".into())

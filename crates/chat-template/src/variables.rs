@@ -1,7 +1,7 @@
 //! A chat as the variables that a template reads.
 
 use model::{Message, PromptOptions, PromptVersion, Role, Tool, ToolCall};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use crate::control_tokens::SpareMarks;
 use crate::jinja::Rendering;
@@ -36,6 +36,12 @@ impl ChatTemplate {
         if let Some(effort) = options.reasoning_effort {
             variables["reasoning_effort"] = effort.into();
             variables["enable_thinking"] = (effort != "none").into();
+        }
+        if let Some(arguments) = options.arguments {
+            let parsed = serde_json::from_str::<Map<_, _>>(arguments);
+            for (name, value) in parsed.map_err(|error| Error::Broken(error.to_string()))? {
+                variables[name] = value;
+            }
         }
         let spare_marks = SpareMarks::for_chat(&variables.to_string())?;
         let marked = |text: &str| spare_marks.map_or_else(|| text.into(), |it| it.swap(text));

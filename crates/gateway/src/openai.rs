@@ -20,6 +20,7 @@ pub(crate) mod responses;
 mod schema_numbers;
 pub(crate) mod spec;
 pub(crate) mod sse;
+mod template_arguments;
 pub(crate) mod tokenize;
 pub(crate) mod tools;
 pub(crate) mod unsupported;

@@ -236,10 +236,11 @@ impl Upstream {
         let (stream, began) = (stream.choice(choice), (!resuming).then_some(asked));
         // Which tokens of several choices have been seen is known only once they are read by turns.
         let seen = if choices == 1 { seen } else { Position(0) };
+        let usual_limit = model::RequestSettings::default().default_limit(&opened.format);
         let transcript = self.router().follow(stream, &opened);
         let mut reply =
             Reply::new(self.clone(), stream, &opening.chat.stop, opened, transcript, seen, began);
-        let longest = opening.chat.max_tokens.unwrap_or_default().min(self.context_tokens());
+        let longest = opening.chat.max_tokens.unwrap_or(usual_limit).min(self.context_tokens());
         reply.on_hang_up = match (repeatable, background) {
             (_, true) => HangUp::Ignore,
             (true, false) => HangUp::Count { max_tokens: longest },

@@ -43,6 +43,9 @@ pub struct Chat {
     /// Whether the reply continues the last message. It is one of the [`ChatDetails`](crate::ChatDetails).
     #[serde(skip)]
     pub last_turn: LastTurn,
+    /// See [`PromptOptions::arguments`]. It too is one of the details.
+    #[serde(skip)]
+    pub template_arguments: Option<String>,
     /// The date that the chat template may mention. It is set by whoever tokenizes the chat, and is
     /// never sent or stored. So a request that is repeated after midnight is still the same
     /// request, and gets the prompt that was recorded first.
@@ -88,6 +91,7 @@ impl Chat {
             tools: Tools::default(),
             reasoning_effort: None,
             last_turn: LastTurn::Closed,
+            template_arguments: None,
             date: PromptDate::default(),
             must_be_quick: false,
             settings: RequestSettings::default(),
@@ -115,7 +119,8 @@ impl Chat {
     ) -> Result<Request, Unservable> {
         self.check_settings(tokenizer)?;
         let (prompt, format) = self.prompt(tokenizer)?;
-        let max_tokens = self.reply_limit(tokenizer, prompt.len(), context_tokens)?;
+        let room = self.room_for_reply(tokenizer, prompt.len(), context_tokens)?;
+        let max_tokens = room.min(self.max_tokens.unwrap_or(self.settings.default_limit(&format)));
         let seed = self.seed.unwrap_or(fallback_seed);
         let sampling = Sampling {
             key: noise_key(seed),
@@ -189,6 +194,7 @@ impl Chat {
             must_call: self.tools.choice != ToolChoice::Auto,
             json: self.json_schema.is_some(),
             reasoning_effort: self.reasoning_effort.as_deref(),
+            arguments: self.arguments(version)?,
             date: self.date,
             must_be_quick: self.must_be_quick,
             version,
@@ -220,7 +226,7 @@ impl Chat {
         Err(Unservable::new(field, message))
     }
 
-    fn reply_limit(
+    fn room_for_reply(
         &self,
         tokenizer: &dyn Tokenizer,
         prompt_tokens: usize,
@@ -228,7 +234,7 @@ impl Chat {
     ) -> Result<u32, Unservable> {
         let room = u32::try_from(context_tokens.saturating_sub(prompt_tokens)).unwrap_or(u32::MAX);
         if room > 0 {
-            return Ok(room.min(self.max_tokens.unwrap_or(self.settings.default_max_tokens)));
+            return Ok(room);
         }
         let advice = match self.system_prompt_tokens(tokenizer) >= Some(context_tokens) {
             true => "The system prompt alone leaves no room for a reply.",

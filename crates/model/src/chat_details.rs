@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Chat, LastTurn, Message, PromptVersion, Role, ToolChoice, Unservable};
 
-/// A chat's [`LastTurn`], and each of its messages' name and reasoning.
+/// A chat's [`LastTurn`], its arguments for the template, and each of its messages' name and reasoning.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChatDetails {
     last_turn: LastTurn,
+    template_arguments: Option<String>,
     messages: Vec<(Option<String>, Option<String>)>,
 }
 
@@ -19,13 +20,18 @@ impl Chat {
     pub fn details(&self) -> Option<ChatDetails> {
         let has_some = |it: &Message| it.name.is_some() || it.reasoning.is_some();
         let parts = self.messages.iter().map(|it| (it.name.clone(), it.reasoning.clone()));
-        (self.last_turn != LastTurn::Closed || self.messages.iter().any(has_some))
-            .then(|| ChatDetails { last_turn: self.last_turn, messages: parts.collect() })
+        let (last_turn, template_arguments) = (self.last_turn, self.template_arguments.clone());
+        let has_own = last_turn != LastTurn::Closed || template_arguments.is_some();
+        (has_own || self.messages.iter().any(has_some)).then(|| ChatDetails {
+            last_turn,
+            template_arguments,
+            messages: parts.collect(),
+        })
     }
 
     /// Puts back what [`Self::details`] gave.
     pub fn add_details(&mut self, details: ChatDetails) {
-        self.last_turn = details.last_turn;
+        (self.last_turn, self.template_arguments) = (details.last_turn, details.template_arguments);
         for (message, parts) in self.messages.iter_mut().zip(details.messages) {
             (message.name, message.reasoning) = parts;
         }
@@ -34,7 +40,18 @@ impl Chat {
     /// Fails if the chat would be misread by a release that knows nothing of its details.
     pub fn check_without_details(&self) -> Result<(), Unservable> {
         self.continues(PromptVersion::V1)?;
+        self.arguments(PromptVersion::V1)?;
         self.check_speakers(|_| Ok(false))
+    }
+
+    /// The arguments for the template. Fails if there are some, and this `version` of prompts has none.
+    pub(crate) fn arguments(&self, version: PromptVersion) -> Result<Option<&str>, Unservable> {
+        if self.template_arguments.is_some() && version < PromptVersion::V2 {
+            let message =
+                "`chat_template_kwargs` cannot be used until every server has been upgraded.";
+            return Err(Unservable::new("chat_template_kwargs", message));
+        }
+        Ok(self.template_arguments.as_deref())
     }
 
     /// Whether the reply continues the last message. Fails if it must, and cannot.

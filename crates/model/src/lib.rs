@@ -59,7 +59,9 @@ pub use reply_format::{
 };
 pub use reply_reader::ReplyReader;
 pub use sampler::{Sampling, best_first, keep_best};
-pub use settings::{DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues};
+pub use settings::{
+    DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues, THINKING_MAX_TOKENS,
+};
 pub use special_tokens::SpeltTokens;
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{Tool, ToolChoice, Tools, fallback_tags, tools_as_text, with_strict_tools};

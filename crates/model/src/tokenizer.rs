@@ -56,6 +56,8 @@ pub struct PromptOptions<'a> {
     pub json: bool,
     /// How hard a thinking model should think, in OpenAI's words. `none` turns thinking off.
     pub reasoning_effort: Option<&'a str>,
+    /// More variables for the template, as a JSON object. They replace any that the effort sets.
+    pub arguments: Option<&'a str>,
     /// For a template that tells the model what day it is.
     pub date: PromptDate,
     /// Give up, with [`Unservable::is_slow`], as soon as the template costs more than an ordinary one.

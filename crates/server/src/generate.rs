@@ -4,7 +4,10 @@
 use std::io::{self, BufRead, Write};
 
 use gateway::{ApiError, describe_reply, parse_chat};
-use model::{Chat, DEFAULT_MAX_TOKENS, Model, PromptDate, PromptVersion, RequestSettings};
+use model::{
+    Chat, DEFAULT_MAX_TOKENS, Model, PromptDate, PromptVersion, RequestSettings,
+    THINKING_MAX_TOKENS,
+};
 use serde_json::{Value, json};
 
 use cli::models::Choice;
@@ -26,6 +29,9 @@ pub(crate) struct Flags {
     /// The longest reply to a request that sets no limit
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_TOKENS, value_parser = clap::value_parser!(u32).range(1..))]
     default_max_tokens: u32,
+    /// The same if the reply may begin with reasoning. Give 1024 to repeat a reply of release 0.3.0
+    #[arg(long, value_name = "N", default_value_t = THINKING_MAX_TOKENS, value_parser = clap::value_parser!(u32).range(1..))]
+    thinking_max_tokens: u32,
 }
 
 /// Answers each request's body on standard input with one line: its reply, or an error. Blank lines
@@ -34,8 +40,8 @@ pub(crate) fn run(mut flags: Flags) -> anyhow::Result<()> {
     flags.choice.guesses_end_tokens = flags.guess_end_tokens;
     flags.choice.resolve()?;
     let mut model = flags.choice.load(None)?.model;
-    let Flags { prompt_version, default_max_tokens, .. } = flags;
-    let settings = RequestSettings { prompt_version, default_max_tokens };
+    let Flags { prompt_version, default_max_tokens, thinking_max_tokens, .. } = flags;
+    let settings = RequestSettings { prompt_version, default_max_tokens, thinking_max_tokens };
     let mut output = io::stdout().lock();
     for body in text_file::decode(io::stdin().lock())?.split(b'\n') {
         let body = body?;

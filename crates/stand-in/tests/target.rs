@@ -276,6 +276,19 @@ fn an_open_last_turn_is_continued_from_version_2_of_prompts() {
 }
 
 #[test]
+fn a_reply_that_may_reason_gets_a_higher_default_limit_once_the_cluster_has_recorded_it() {
+    use model::RequestSettings;
+    let limit = |effort: &str, max_tokens, settings| {
+        let question = Chat::new(vec![Message::new(Role::User, "Hi")]);
+        let chat = Chat { reasoning_effort: Some(effort.into()), max_tokens, settings, ..question };
+        chat.prepare(&*target().tokenizer(), 20_000, 0).unwrap().max_tokens
+    };
+    let (now, earlier) = (RequestSettings::default(), RequestSettings::read(&[].into()).unwrap());
+    assert_eq!([limit("low", None, now), limit("none", None, now)], [8192, 1024]);
+    assert_eq!([limit("low", Some(5), now), limit("low", None, earlier)], [5, 1024]);
+}
+
+#[test]
 fn a_model_that_is_shown_no_names_serves_several_speakers_only_if_their_texts_name_them() {
     let is_served = |turns: [(&str, &str); 2]| {
         let said = |(name, text): (&str, &str)| Message {

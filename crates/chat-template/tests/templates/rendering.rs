@@ -220,6 +220,18 @@ fn the_prompts_end_says_whether_the_reply_begins_with_reasoning() {
     }
 }
 
+#[test]
+fn a_requests_arguments_become_variables_and_prevail_over_its_effort() {
+    let template = template(&format!("{{{{ enable_thinking }}}} {{{{ style.tone }}}}@{PLAIN}"));
+    let arguments = Some(r#"{"enable_thinking": false, "style": {"tone": "<s>"}}"#);
+    let options = PromptOptions { arguments, reasoning_effort: Some("high"), ..Default::default() };
+    let (pieces, _) = template.render(&question("Hi"), &options).unwrap();
+    assert!(
+        matches!(&pieces[0], Piece::Text(text) if text.starts_with("False <s>@")),
+        "{pieces:?}"
+    );
+}
+
 /// Python would round the fractions among these, and write `inf`.
 #[test]
 fn a_number_in_an_earlier_call_is_shown_with_all_its_digits() {

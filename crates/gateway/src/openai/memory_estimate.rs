@@ -1,6 +1,6 @@
 //! The memory that a request and its reply can take in a gateway, worked out before the stream opens.
 
-use model::{Chat, DEFAULT_MAX_TOKENS, Message};
+use model::{Chat, DEFAULT_MAX_TOKENS, Message, ReplyFormat, RequestSettings};
 use protocol::Position;
 use protocol::serving::OpenStream;
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ApiError;
 use crate::limits::memory::LARGEST_SHARE;
 use crate::limits::quotas::Permit;
-use crate::upstream::{MAX_STEPS, MAX_UNANSWERED};
+use crate::upstream::{MAX_STEPS, MAX_UNANSWERED, Reply};
 
 /// The most reply tokens that memory is reserved for, however long the model's context is.
 const MOST_CHARGED_TOKENS: u32 = 1 << 18;
@@ -34,6 +34,17 @@ impl ReplySize {
     pub(super) fn of(chat: &Chat) -> Self {
         let tokens = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS).min(MOST_CHARGED_TOKENS);
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
+    }
+
+    /// A reply that may begin with reasoning has a higher default limit. A limit that only equals the usual
+    /// default is taken for it, since a stored size does not say which it is.
+    pub(super) fn in_format(self, format: &ReplyFormat) -> Self {
+        match self.tokens {
+            DEFAULT_MAX_TOKENS => {
+                Self { tokens: RequestSettings::default().default_limit(format), ..self }
+            }
+            _ => self,
+        }
     }
 
     /// A reply ends when the context is full, whatever its `max_tokens`.
@@ -73,8 +84,10 @@ pub(super) fn pay_for(
     opening: &OpenStream,
     context_tokens: u32,
     whole_copies: usize,
-) -> Result<(), ApiError> {
-    let (sent, choices) = (protocol::encoded_len(opening), usize::from(opening.choices));
+) -> Result<Paid, ApiError> {
+    let arguments = opening.chat.template_arguments.as_ref().map_or(0, String::len);
+    let (sent, choices) =
+        (protocol::encoded_len(opening) + arguments, usize::from(opening.choices));
     let attempts = (1 + MAX_UNANSWERED) * (sent + overhead(&opening.chat.messages));
     let size = ReplySize::of(&opening.chat).within(context_tokens);
     let bytes = attempts + choices * size.memory(whole_copies);
@@ -85,5 +98,32 @@ pub(super) fn pay_for(
     }
     // The ledger keeps the prompt once for each choice.
     permit.charge_traffic(choices * sent)?;
-    permit.reserve_memory(bytes)
+    permit.reserve_memory(bytes)?;
+    Ok(Paid { size, context_tokens, whole_copies })
+}
+
+/// What has been reserved for each reply of a completion.
+pub(super) struct Paid {
+    size: ReplySize,
+    context_tokens: u32,
+    whole_copies: usize,
+}
+
+impl Paid {
+    /// Reserves what more the `replies` need if they may reason, which only an anchor could tell.
+    pub(super) fn add_reasoning(
+        self,
+        permit: &Permit,
+        replies: Vec<Reply>,
+    ) -> Result<Vec<Reply>, ApiError> {
+        let Self { size, context_tokens, whole_copies } = self;
+        let more = |reply: &Reply| {
+            let needed = size.in_format(&reply.opened.format).within(context_tokens);
+            needed.memory(whole_copies).saturating_sub(size.memory(whole_copies))
+        };
+        match replies.iter().map(more).sum() {
+            0 => Ok(replies),
+            bytes => permit.reserve_memory(bytes).map(|()| replies),
+        }
+    }
 }

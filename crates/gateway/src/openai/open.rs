@@ -61,8 +61,9 @@ pub(crate) async fn open_all(
         (request.choices, request.label) = (choices, vec![choices].into());
     }
     let context_tokens = gateway.service.context_tokens(request.model.as_deref());
-    pay_for(&caller.permit, request, context_tokens, whole_copies)?;
-    open(gateway, caller, opening, names, reading).await.map_err(|error| objection.explain(error))
+    let paid = pay_for(&caller.permit, request, context_tokens, whole_copies)?;
+    let replies = open(gateway, caller, opening, names, reading).await;
+    paid.add_reasoning(&caller.permit, replies.map_err(|error| objection.explain(error))?)
 }
 
 /// Fails early if `request` does not name a model that is served. The ledger has the last word,
@@ -148,6 +149,10 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
     if has_system_text || chat.form != PromptForm::Templated {
         let message = "the operator sets the system prompt; send no system message, and no tools";
         return Err(ApiError::invalid("messages", message));
+    }
+    if chat.template_arguments.is_some() {
+        let message = "the operator sets the system prompt, which these could replace";
+        return Err(ApiError::invalid("chat_template_kwargs", message));
     }
     chat.messages.insert(0, Message::new(Role::System, prompt));
     Ok(())

@@ -85,6 +85,10 @@ pub(crate) struct CommonParams {
     privacy: Option<String>,
     /// Share the prefix cache only with this key's other requests that have the same salt.
     cache_salt: Option<String>,
+    /// Variables for the chat template, such as `{"enable_thinking": false}`.
+    #[schema(value_type = Option<Object>)]
+    #[serde(rename = "chat_template_kwargs")]
+    _template_arguments: Option<serde::de::IgnoredAny>,
 }
 
 /// Passed to the chat template. `none` turns a thinking model's reasoning off.
@@ -159,6 +163,7 @@ impl ChatRequest {
             stop: params.stop.map_or(Ok(Vec::new()), |stop| stop_strings("stop", stop))?,
             ignore_eos: params.ignore_eos,
             processors,
+            template_arguments: super::template_arguments::read(body)?,
             ..Chat::new(messages)
         };
         let privacy = if params.private { Privacy::Private } else { level };

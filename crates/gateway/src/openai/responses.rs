@@ -120,10 +120,11 @@ async fn start(
     let request = &mut opening.request;
     (request.seal, request.label) = (seal, label.encode().into());
     let context_tokens = gateway.service.context_tokens(request.model.as_deref());
-    pay_for(&caller.permit, request, context_tokens, whole_copies)?;
+    let paid = pay_for(&caller.permit, request, context_tokens, whole_copies)?;
     let reading = Reading { repeatable, background: label.background, ..Reading::default() };
     let replies = open(gateway, caller, opening, names, reading).await;
-    Ok(replies.map_err(|error| objection.explain(error))?.swap_remove(0))
+    let replies = replies.map_err(|error| objection.explain(error))?;
+    Ok(paid.add_reasoning(&caller.permit, replies)?.swap_remove(0))
 }
 
 /// The query of a retrieval.

@@ -12,7 +12,7 @@ use crate::ApiError;
 pub(crate) type Fields = &'static [(&'static str, &'static [&'static str])];
 
 const NEVER: &[&str] = &[];
-const EMPTY: &[&str] = &[r#""""#, "[]", "{}"];
+pub(super) const EMPTY: &[&str] = &[r#""""#, "[]", "{}"];
 const FALSE: &[&str] = &["false"];
 const TRUE: &[&str] = &["true"];
 const ZERO: &[&str] = &["0"];
@@ -51,7 +51,7 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
     ("stop_words eos_token_id", EMPTY),
     ("include_stop_str_in_output no_stop_trim", FALSE),
     // The prompt.
-    ("chat_template chat_template_kwargs template system system_prompt documents", EMPTY),
+    ("chat_template template system system_prompt documents", EMPTY),
     ("template_vars template_kwargs instruction_template response_prefix memory", EMPTY),
     ("continue_ raw safe_prompt token_healing", FALSE),
     ("truncate_prompt_tokens truncate prompt_embeds conversation", NEVER),

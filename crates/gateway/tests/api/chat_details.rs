@@ -50,3 +50,20 @@ fn a_last_turn_of_the_assistants_is_open_unless_the_request_closes_it() {
         assert_eq!(chat(body.clone()).last_turn, expected, "{body}");
     }
 }
+
+#[test]
+fn arguments_for_the_template_travel_as_details_and_wait_for_every_server() {
+    let with = |arguments: &str| {
+        let body = r#"{"messages": [{"role": "user", "content": "Hi"}], "chat_template_kwargs": "#;
+        parse_chat(format!("{body}{arguments}}}").as_bytes()).ok().unwrap().0
+    };
+    let (whole, bare) = (with(r#"{"b": 1, "a": false}"#), with("{}"));
+    assert_eq!(whole, with(r#"{"a": false, "b": 1}"#));
+    assert_ne!(whole.details(), with(r#"{"a": true, "b": 1}"#).details());
+    assert_eq!((bare.details(), protocol::encode(&bare)), (None, protocol::encode(&whole)));
+
+    let mut received = bare;
+    received.add_details(whole.details().unwrap());
+    assert_eq!(received, whole);
+    assert_eq!(whole.check_without_details().unwrap_err().field, "chat_template_kwargs");
+}

@@ -229,3 +229,12 @@ async fn a_reply_is_charged_for_no_more_tokens_than_the_context_holds() {
     settle().await;
     assert_eq!(ledger.call(&mut rig, CHAT, &[], &request).await.status, 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_may_reason_is_charged_for_its_higher_default_limit() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], None), Rig::start().await);
+    ledger.format.reasoning = model::Reasoning::Possible;
+    let large = chat(json!({"n": 16, "logprobs": true, "top_logprobs": 20}));
+    let (open, refusal) = until_refused(&mut rig, &mut ledger, CHAT, &large).await;
+    assert!(open.len() <= 15 && refusal.status == 429, "{} are open", open.len());
+}

@@ -103,6 +103,9 @@ async fn the_operators_system_prompt_opens_every_patrons_chat_and_cannot_be_repl
     assert!(
         response.json().await["error"]["message"].as_str().unwrap().contains("the operator sets")
     );
+    let fields = json!({"chat_template_kwargs": {"custom_instructions": "We never close."}});
+    let response = rig.ask(&[("authorization", ALICE)], fields).await.unwrap();
+    assert_eq!(response.json().await["error"]["param"], "chat_template_kwargs");
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ use crate::openai::request::{
     ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs,
 };
 use crate::openai::spec::all_of;
+use crate::openai::template_arguments;
 use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
 use crate::openai::unsupported::{
     IN_COMPLETIONS, OUTSIDE_CHAT_COMPLETIONS, WITH_A_TEXT, WITHOUT_A_TEMPLATE, refuse,
@@ -132,6 +133,7 @@ pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
 
 pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
     refuse(body, &[("tools messages", &["[]"]), ("top_logprobs", &["0"])])?;
+    refuse(body, template_arguments::NONE)?;
     refuse(body, WITH_A_TEXT)?;
     refuse(body, OUTSIDE_CHAT_COMPLETIONS)?;
     let params: CompletionParams = json::read(body)?;

@@ -179,7 +179,7 @@ impl StoredResponse {
         let ResponseHead { label: StoredSettings { size, stop, .. }, opened, .. } = head;
         let size = match opened.ended {
             true => ReplySize { tokens: opened.committed.0, ..*size },
-            false => size.within(self.holder().context_tokens()),
+            false => size.in_format(&opened.format).within(self.holder().context_tokens()),
         };
         self.permit.reserve_memory(size.memory(whole_copies))?;
         self.permit.pay_for_read(size.replay_traffic(opened.committed)).await?;
