@@ -113,12 +113,17 @@ impl Architecture {
         })
     }
 
+    /// What a token takes in the KV cache, if that is in half precision. A cluster's context may be derived
+    /// from this, so it must never change for an existing model.
+    pub fn most_bytes_per_token(&self) -> usize {
+        self.layers.iter().map(|layer| layer.mixer.bytes_per_token()).fold(0, usize::saturating_add)
+    }
+
     /// Refuses a file whose metadata asks for memory out of proportion to the file's own size.
     /// Nothing may be allocated by a size from the metadata before this check, or before a tensor's
     /// shape confirms that size.
     fn check_memory(&self, tensor_bytes: usize) -> Result<(), Error> {
-        let of_layers = self.layers.iter().map(|layer| layer.mixer.bytes_per_token());
-        let kv_bytes = of_layers.fold(0, usize::saturating_add);
+        let kv_bytes = self.most_bytes_per_token();
         if kv_bytes > tensor_bytes / WEIGHTS_PER_KV_ENTRY {
             return Err(Error::Damaged(format!(
                 "block_count, head_count_kv and key_length ask for {kv_bytes} bytes of KV cache \

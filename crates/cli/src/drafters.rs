@@ -146,13 +146,17 @@ impl Memory {
 
     /// Asks the system.
     pub fn measure() -> Self {
-        let Ok(mut system) = sysinfo::System::new() else { return Self::MODEST };
+        Self::known().unwrap_or(Self::MODEST)
+    }
+
+    pub(crate) fn known() -> Option<Self> {
+        let mut system = sysinfo::System::new().ok()?;
         system.refresh_memory();
         if system.total_memory() == 0 {
-            return Self::MODEST;
+            return None;
         }
         let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
-        Self { total: system.total_memory().min(limit), available: system.available_memory() }
+        Some(Self { total: system.total_memory().min(limit), available: system.available_memory() })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Settings, logging, signals and the choice of model, for all three programs.
 
 mod config;
+pub mod defaults;
 pub mod drafters;
 pub mod log;
 pub mod models;

@@ -10,6 +10,8 @@ use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model, Settin
 use runtime::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
+use crate::drafters::Memory;
+
 /// A draft model is small, and more threads would mostly wait for each other.
 const MOST_DRAFT_THREADS: NonZero<u16> = NonZero::new(8).unwrap();
 
@@ -23,9 +25,12 @@ pub struct Choice {
     /// Run this real model instead of the stand-in: a Hugging Face name, a folder of safetensors or a GGUF file. An anchor also takes the folder that `draftmesh init` fills. See docs/real-models.md
     #[arg(long, value_name = "MODEL", conflicts_with = "corpus")]
     pub model: Option<PathBuf>,
-    /// The most tokens in one chat with --model, reply included [default: 8192]
+    /// The most tokens in one chat with --model, reply included [default: by --context-mib, or else 8192]
     #[arg(long, value_name = "N")]
     pub context_tokens: Option<usize>,
+    /// Give a chat as many tokens as fit in this much KV cache, from 8192 to the model's limit. `init` and `up` set this for a new cluster
+    #[arg(long, value_name = "MiB")]
+    pub context_mib: Option<u32>,
     /// The format to which --model's safetensors are converted. A GGUF file keeps its own
     #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
     pub weights_format: WeightsFormat,
@@ -116,6 +121,16 @@ impl Choice {
         resolve("--model", &mut self.model)
     }
 
+    /// The context that the flags give to --model, if they give any.
+    pub fn context(&self) -> Result<Option<usize>> {
+        match (self.context_tokens, self.context_mib, &self.model) {
+            (None, Some(mib), Some(path)) => {
+                crate::defaults::context_tokens(path, mib).map(Some).with_context(|| unusable(path))
+            }
+            (given, ..) => Ok(given),
+        }
+    }
+
     /// The cost profile to use if none is given. A real model is charged nothing extra.
     pub fn usual_cost(&self) -> &'static str {
         if self.model.is_some() { "free" } else { "reference" }
@@ -203,7 +218,7 @@ impl Choice {
 
     fn settings(&self) -> Result<runtime::Settings> {
         let chat_template = self.read_template()?;
-        let Self { context_tokens, guesses_end_tokens, .. } = *self;
+        let (context_tokens, guesses_end_tokens) = (self.context()?, self.guesses_end_tokens);
         Ok(runtime::Settings { context_tokens, chat_template, guesses_end_tokens })
     }
 }
@@ -211,11 +226,26 @@ impl Choice {
 /// Replaces a Hugging Face name or a folder of safetensors with a GGUF file, which is downloaded or
 /// converted the first time. Any other path is left as it is. An error calls the model `flag`.
 pub fn resolve<'a>(flag: &str, models: impl IntoIterator<Item = &'a mut PathBuf>) -> Result<()> {
+    resolve_copies(flag, models, 1)
+}
+
+/// The same, if this machine is to hold so many `copies` of each model.
+pub fn resolve_copies<'a>(
+    flag: &str,
+    models: impl IntoIterator<Item = &'a mut PathBuf>,
+    copies: usize,
+) -> Result<()> {
     for model in models {
-        *model = hub::resolve(model, &hub::Settings::from_env())
+        *model = hub::resolve(model, &hub_settings(copies))
             .with_context(|| format!("cannot use {flag} {}", model.display()))?;
     }
     Ok(())
+}
+
+/// The environment's settings, which also refuse to download a model unless so many `copies` fit in memory.
+pub fn hub_settings(copies: usize) -> hub::Settings {
+    let memory = Memory::known().map(|it| it.total / copies.max(1) as u64);
+    hub::Settings { memory, ..hub::Settings::from_env() }
 }
 
 fn cpu_target(

@@ -83,6 +83,18 @@ pub enum Error {
     /// The backend would not compute what `transformers` does.
     #[error("{0} is not supported; docs/real-models.md lists what is")]
     Unsupported(String),
+    /// It would not fit in memory.
+    #[error(
+        "it needs at least {:.1} GiB of memory, and this machine has {:.1} GiB for it, so it was not \
+         downloaded; choose a smaller model, or a GGUF file with fewer bits. To prepare it for a larger \
+         machine, download it yourself and give its path", gib(*.needed), gib(*.present)
+    )]
+    TooLarge {
+        /// The bytes of memory that it needs.
+        needed: u64,
+        /// Those that it could have.
+        present: u64,
+    },
     /// A GGUF file cannot be read.
     #[error(transparent)]
     Gguf(gguf::Error),
@@ -114,6 +126,10 @@ impl Error {
     pub(crate) fn damaged(file: &str, fault: impl ToString) -> Self {
         Self::Damaged(file.into(), fault.to_string())
     }
+}
+
+fn gib(bytes: u64) -> f64 {
+    bytes as f64 / f64::from(1 << 30)
 }
 
 /// Refuses the first of these features that a model needs.

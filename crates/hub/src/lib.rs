@@ -117,6 +117,7 @@ fn fetch(name: &Name, earlier: Earlier, settings: &Settings) -> Result<PathBuf, 
             let snapshot = repository.description()?;
             // This refuses a model that cannot be run, before any weights are downloaded.
             let checkpoint = Checkpoint::read(&snapshot, repository.has(checkpoint::WEIGHTS)?)?;
+            settings.check_memory(checkpoint.conversion.least_bytes())?;
             repository.weights(&checkpoint.shards)?;
             gguf::write(&checkpoint, part)
         })

@@ -169,7 +169,9 @@ impl<'a> Repository<'a> {
     pub(crate) fn gguf(&self, file: &str) -> Result<PathBuf, Error> {
         let parts = gguf_parts(file);
         if !parts.iter().all(|part| self.snapshot.join(part).exists()) {
-            parts.iter().try_for_each(|part| self.entry(part).map(drop))?;
+            let add =
+                |sum: u64, part: &String| self.entry(part).map(|it| sum.saturating_add(it.size));
+            self.settings.check_memory(parts.iter().try_fold(0, add)?)?;
             let (client, _) = self.listing()?;
             let beginning = client.beginning(self.commit, &parts[0], GGUF_BEGINNING)?;
             gguf::check_beginning(&parts[0], &beginning)?;

@@ -11,6 +11,9 @@ const USUAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Twice the window in which huggingface.co counts requests.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
+/// About the least that an anchor needs besides its weights, for its buffers and a few short chats.
+const WORKING_BYTES: u64 = 256 << 20;
+
 /// Where the hub and its cache are.
 #[derive(Clone)]
 pub struct Settings {
@@ -32,6 +35,8 @@ pub struct Settings {
     pub metadata_timeout: Duration,
     /// The longest wait that is accepted from a hub which limits the rate of requests.
     pub longest_wait: Duration,
+    /// The bytes of memory that a model may take. One that needs more is not downloaded.
+    pub memory: Option<u64>,
 }
 
 impl Settings {
@@ -72,6 +77,16 @@ impl Settings {
             timeout,
             metadata_timeout: seconds("HF_HUB_ETAG_TIMEOUT").unwrap_or(timeout),
             longest_wait: LONGEST_WAIT,
+            memory: None,
+        }
+    }
+
+    /// Refuses a model whose weights have so many `bytes`, if it could not be run.
+    pub(crate) fn check_memory(&self, bytes: u64) -> Result<(), Error> {
+        let needed = bytes.saturating_add(WORKING_BYTES);
+        match self.memory {
+            Some(present) if needed > present => Err(Error::TooLarge { needed, present }),
+            _ => Ok(()),
         }
     }
 

@@ -203,7 +203,7 @@ pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
 /// can be replaced.
 fn convert_afresh<'a>(models: impl Iterator<Item = &'a mut PathBuf>) -> Result<()> {
     for model in models {
-        *model = hub::resolve_afresh(model, &hub::Settings::from_env())
+        *model = hub::resolve_afresh(model, &cli::models::hub_settings(1))
             .with_context(|| format!("cannot use the model {}", model.display()))?;
     }
     Ok(())

@@ -56,6 +56,9 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Init {
     #[command(flatten)]
     cluster: FirstServer,
+    /// Do not choose a draft model. One is otherwise fetched if --model is a Hugging Face name of a known family
+    #[arg(long, conflicts_with = "draft_model")]
+    no_draft_model: bool,
     /// The names at which patrons will reach the chat page [default: the servers' own]
     #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
     host: Vec<String>,
@@ -104,7 +107,13 @@ pub(crate) struct Join {
 /// Sets up this server, waits for the others to join, and founds the cluster. If it is interrupted
 /// before that, it can be run again.
 pub(crate) async fn init(mut flags: Init) -> Result<()> {
+    let given = flags.cluster.model.clone().filter(|_| !flags.no_draft_model);
     flags.cluster.resolve_models()?;
+    if let Some((given, target)) = given.zip(flags.cluster.model.as_deref())
+        && flags.cluster.draft_model.is_empty()
+    {
+        flags.cluster.draft_model.extend(cli::defaults::draft_model(&given, target));
+    }
     let (cluster, here) = (&flags.cluster, &flags.cluster.inviting.installation);
     let (anchors, secrets) = (addresses(&cluster.servers, LINK_PORT), here.secrets());
     // A pilot records its cluster before its settings, and may have been interrupted in between.
@@ -137,6 +146,10 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
         && let Some(gateway) = settings["gateway"].as_table_mut()
     {
         gateway.insert("embedding-model".into(), model.into());
+    }
+    if let Some((target, anchor)) = cluster.model.as_deref().zip(settings["anchor"].as_table_mut())
+    {
+        anchor.insert("context-mib".into(), cli::defaults::context_mib(target, 1)?.into());
     }
     cluster.start(&settings).await?;
     let links = waiting::links(&secrets)?;

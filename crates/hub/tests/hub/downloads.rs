@@ -229,6 +229,19 @@ fn a_gguf_file_is_used_as_it_is_and_comes_with_its_other_parts() {
 }
 
 #[test]
+fn a_model_that_cannot_fit_in_memory_is_refused_before_its_weights_are_downloaded() {
+    let large = with(llama(), "config.json", "intermediate_size", (4 << 20).into());
+    let mut hub = Mock::start(large);
+    hub.settings.memory = Some(4 << 30);
+    assert_fails(&hub, NAME, "needs at least 6.3 GiB of memory, and this machine has 4.0 GiB");
+
+    hub.state().files.insert("large.gguf".into(), b"GGUF".into());
+    hub.state().listed_size = Some(5 << 30);
+    assert_fails(&hub, &format!("{NAME}/large.gguf"), "needs at least 5.2 GiB");
+    assert_eq!(hub.state().sent, 0);
+}
+
+#[test]
 fn only_weights_that_the_hub_serves_without_a_token_are_public() {
     for is_gated in [false, true] {
         let mut hub = Mock::start(llama());

@@ -31,6 +31,7 @@ fn offline(folder: &Path) -> Settings {
         timeout: Duration::from_secs(120),
         metadata_timeout: Duration::from_secs(120),
         longest_wait: Duration::from_secs(120),
+        memory: None,
     }
 }
 

@@ -10,6 +10,7 @@ use crate::cluster::{Cluster, Manifest, Pacing, Role, SMALL_FLEET, Settings, Top
 use crate::demo::Demo;
 use anyhow::{Context, Result, bail, ensure};
 
+use cli::defaults;
 use cli::drafters::{Memory, Share, count_within, memory_needed, model_bytes, smaller_copy};
 use cli::models::{CacheSize, Choice, threads_each};
 
@@ -41,6 +42,9 @@ pub(crate) struct Flags {
     /// draft with them.
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
+    /// Do not choose a draft model. One is otherwise fetched if --model is a Hugging Face name of a known family.
+    #[arg(long, conflicts_with = "draft_model")]
+    no_draft_model: bool,
     /// What peers may also draft with, of --model itself, if there is memory for it [default: all].
     #[arg(long, value_name = "WHAT", requires = "model")]
     share_model: Option<Share>,
@@ -80,10 +84,36 @@ pub(crate) struct Flags {
 }
 
 impl Flags {
+    /// Fetches the models, and chooses what the flags leave open.
+    fn resolve_models(&mut self) -> Result<()> {
+        // The demo has an anchor of its own.
+        let copies = self.anchors.saturating_mul(self.topology.cell_count()).saturating_add(1);
+        let given = self.choice.model.clone();
+        cli::models::resolve_copies("--model", &mut self.choice.model, copies)?;
+        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
+        let Some((given, target)) = given.zip(self.choice.model.as_deref()) else { return Ok(()) };
+        if self.draft_model.is_empty() && !self.no_draft_model {
+            self.draft_model.extend(defaults::draft_model(&given, target));
+        }
+        if self.choice.context_tokens.is_none() && self.choice.context_mib.is_none() {
+            self.choice.context_mib =
+                kept_context_mib(&self.data, || defaults::context_mib(target, copies))?;
+        }
+        Ok(())
+    }
+
     fn settings(self) -> Result<Settings> {
         let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
-        let Choice { corpus, model, context_tokens, chat_template, threads, instructions, .. } =
-            self.choice;
+        let Choice {
+            corpus,
+            model,
+            context_tokens,
+            context_mib,
+            chat_template,
+            threads,
+            instructions,
+            ..
+        } = self.choice;
         let if_real = |value: String| model.is_some().then_some(value);
         let fleet = match self.fleet.as_deref() {
             None => model.is_none().then(|| SMALL_FLEET.into()),
@@ -122,6 +152,7 @@ impl Flags {
             ("--slots", self.cache.slots.map(|slots| slots.to_string())),
             ("--cache-mib", if_real(self.cache.cache_mib.to_string())),
             ("--context-tokens", context_tokens.map(|tokens| tokens.to_string())),
+            ("--context-mib", context_mib.map(|mib| mib.to_string())),
             ("--chat-template", chat_template.map(|file| file.display().to_string())),
             ("--instructions", instructions.map(|set| set.name().into())),
             ("--threads", if_real(threads.to_string())),
@@ -151,6 +182,21 @@ impl Flags {
     }
 }
 
+/// The `--context-mib` that was chosen when the cluster in `data` was new, if any was. A ledger is tied to
+/// its context, so a change in the machine's memory must not change it.
+fn kept_context_mib(data: &Path, choose: impl FnOnce() -> Result<u32>) -> Result<Option<u32>> {
+    let file = data.join("context-mib");
+    let unusable = || format!("--data: cannot use {}", file.display());
+    if data.join("anchor-0").exists() {
+        let read = || anyhow::Ok(text_file::read(&file)?.trim().parse()?);
+        return file.exists().then(read).transpose().with_context(unusable);
+    }
+    let mib = choose()?;
+    std::fs::create_dir_all(data).with_context(unusable)?;
+    secrets::write_public(&file, &mib.to_string()).with_context(unusable)?;
+    Ok(Some(mib))
+}
+
 /// As many of the smallest of `models` as each of `peers` can hold, if together they take a third of
 /// this machine's memory. Each gets at least one.
 fn fitting_models(mut models: Vec<PathBuf>, peers: usize) -> Result<Vec<PathBuf>> {
@@ -174,8 +220,7 @@ fn usual_threads(model: Option<&Path>, sharers: usize) -> NonZero<u16> {
 }
 
 pub(crate) async fn run(mut flags: Flags) -> Result<()> {
-    flags.choice.resolve()?;
-    cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
+    flags.resolve_models()?;
     for (_, model) in flags.topology.cell_model.iter_mut().filter(|_| flags.choice.model.is_some())
     {
         let mut file = Some(model.clone());
@@ -227,4 +272,19 @@ async fn greet(cluster: &Cluster, demo: &str) {
         urls.join(" and "),
         cluster.manifest_path().display(),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_cluster_has_its_context_chosen() {
+        let [new, earlier] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        assert_eq!(kept_context_mib(new.path(), || Ok(700)).unwrap(), Some(700));
+        for (data, expected) in [(new, Some(700)), (earlier, None)] {
+            std::fs::create_dir(data.path().join("anchor-0")).unwrap();
+            assert_eq!(kept_context_mib(data.path(), || Ok(900)).unwrap(), expected);
+        }
+    }
 }

@@ -34,6 +34,7 @@ impl Flags {
     /// edited later. Any [old settings](ModelFolder::old_settings) replace those that were given.
     pub(super) fn resolve_model_settings(&mut self) -> Result<()> {
         let choice = &mut self.choice;
+        (choice.context_tokens, choice.context_mib) = (choice.context()?, None);
         if let Some(old) = self.model_folder.as_ref().and_then(ModelFolder::old_settings) {
             let template = choice.read_template().unwrap_or_default();
             if (choice.context_tokens, &template) != (old.context_tokens, &old.chat_template) {

@@ -339,7 +339,7 @@ pub(super) fn has_model(settings: &Table) -> bool {
 /// Leaves out the settings that suit only the model for which they were written.
 pub(super) fn forget_model_settings(settings: &mut Table) {
     let Some(Value::Table(anchor)) = settings.get_mut("anchor") else { return };
-    for name in ["chat-template", "context-tokens"] {
+    for name in ["chat-template", "context-tokens", "context-mib"] {
         if anchor.remove(name).is_some() {
             println!(
                 "Warning: the new servers do not get `{name}`, which is for this server's model.\n"

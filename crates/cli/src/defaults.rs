@@ -1,0 +1,182 @@
+//! What is chosen for a new cluster whose operator names only a model: its draft model, and its context.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use architecture::Architecture;
+use gguf::Gguf;
+use tokenizer::Vocabulary;
+
+use crate::drafters::{Memory, model_bytes};
+
+/// A draft model helps only if it is several times quicker than its target.
+const LEAST_SIZE_RATIO: u64 = 3;
+/// The context of a cluster that has no setting for it, and the least that is chosen for one.
+const USUAL_CONTEXT_TOKENS: usize = 8192;
+/// A context is a multiple of this, unless it is the model's own limit.
+const CONTEXT_STEP_TOKENS: usize = 4096;
+/// One chat may take this share of the memory that the weights leave. An anchor holds at least two
+/// chats, and copies of other anchors' as well.
+const CHATS_IN_FREE_MEMORY: u64 = 16;
+
+/// A small model that drafts for one family.
+struct Sibling {
+    /// GGUF's names for the targets' architectures.
+    families: &'static [&'static str],
+    /// How many tokens the targets have, if GGUF's name stands for models with different vocabularies.
+    tokens: Option<usize>,
+    name: &'static str,
+    /// About the size of its conversion.
+    megabytes: u64,
+}
+
+const SIBLINGS: &[Sibling] = &[
+    sibling(&["llama"], Some(49_152), "HuggingFaceTB/SmolLM2-135M-Instruct", 140),
+    sibling(&["llama"], Some(128_256), "meta-llama/Llama-3.2-1B-Instruct", 1250),
+    sibling(&["granite", "granitemoe"], None, "ibm-granite/granite-3.1-1b-a400m-instruct", 1350),
+    sibling(&["qwen2"], None, "Qwen/Qwen2.5-0.5B-Instruct", 500),
+    sibling(&["qwen3", "qwen3moe"], None, "Qwen/Qwen3-0.6B", 610),
+    sibling(&["qwen35", "qwen35moe"], None, "Qwen/Qwen3.5-0.8B", 770),
+    sibling(&["gemma3"], None, "google/gemma-3-270m-it", 280),
+    sibling(&["mistral3"], None, "mistralai/Ministral-3-3B-Instruct-2512-BF16", 3470),
+];
+
+const fn sibling(
+    families: &'static [&'static str],
+    tokens: Option<usize>,
+    name: &'static str,
+    megabytes: u64,
+) -> Sibling {
+    Sibling { families, tokens, name, megabytes }
+}
+
+/// Fetches a draft model for the `target` file that was `given` by a name on the hub, and says what it chose.
+/// Drafts are never needed, so a failure is only reported. A model that was given by its path gets none,
+/// since its operator may want no download.
+pub fn draft_model(given: &Path, target: &Path) -> Option<PathBuf> {
+    hub::repository(given)?;
+    let fetch = |name: &str| Ok(hub::resolve(name.as_ref(), &crate::models::hub_settings(1))?);
+    let (chosen, report) = choose_draft_model(target, model_bytes(target), fetch);
+    eprintln!("{report}");
+    chosen
+}
+
+fn choose_draft_model(
+    target: &Path,
+    target_bytes: u64,
+    fetch: impl FnOnce(&str) -> Result<PathBuf>,
+) -> (Option<PathBuf>, String) {
+    let read = |path: &Path| {
+        let file = Gguf::open(path)?;
+        let family = file.require(gguf::ARCHITECTURE, |it| it.as_str())?.to_owned();
+        anyhow::Ok((family, Vocabulary::read(&file)?))
+    };
+    let found = read(target).ok().and_then(|(family, vocabulary)| {
+        Some((sibling_of(&family, vocabulary.size(), target_bytes)?, vocabulary))
+    });
+    let Some((name, vocabulary)) = found else {
+        let report = "No much smaller model of this family is known, so no draft model was chosen.";
+        return (None, report.into());
+    };
+    let fetched = fetch(name).and_then(|file| {
+        ensure!(read(&file)?.1.fingerprint() == vocabulary.fingerprint(), "its vocabulary differs");
+        Ok(file)
+    });
+    let report = match &fetched {
+        Ok(_) => format!("Chose {name} as the draft model. --draft-model gives another."),
+        Err(error) => {
+            format!("Going on with no draft model, since {name} cannot be used: {error:#}")
+        }
+    };
+    (fetched.ok(), report)
+}
+
+fn sibling_of(family: &str, tokens: usize, target_bytes: u64) -> Option<&'static str> {
+    let fits = |it: &&Sibling| {
+        it.families.contains(&family)
+            && it.tokens.is_none_or(|own| own == tokens)
+            && it.megabytes * 1_000_000 * LEAST_SIZE_RATIO <= target_bytes
+    };
+    SIBLINGS.iter().find(fits).map(|it| it.name)
+}
+
+/// The value of `--context-mib` for a new cluster, if this machine is to hold so many `copies` of `target`.
+/// It says what context that gives.
+pub fn context_mib(target: &Path, copies: usize) -> Result<u32> {
+    let free = (Memory::measure().total / copies.max(1) as u64).saturating_sub(model_bytes(target));
+    let mib = u32::try_from((free / CHATS_IN_FREE_MEMORY) >> 20).unwrap_or(u32::MAX);
+    eprintln!("A chat may have {} tokens, reply included.", context_tokens(target, mib)?);
+    Ok(mib)
+}
+
+/// The longest context of `target` whose KV cache takes at most `mib`.
+///
+/// Servers of different releases must agree on this, so the rule never changes.
+pub(crate) fn context_tokens(target: &Path, mib: u32) -> Result<usize> {
+    let architecture = Architecture::read(&mut Gguf::open(target)?)?;
+    Ok(fitting_context(mib, architecture.most_bytes_per_token(), architecture.context_tokens))
+}
+
+fn fitting_context(mib: u32, bytes_per_token: usize, trained_tokens: usize) -> usize {
+    let tokens = ((mib as usize) << 20) / bytes_per_token.max(1);
+    (tokens - tokens % CONTEXT_STEP_TOKENS).max(USUAL_CONTEXT_TOKENS).min(trained_tokens)
+}
+
+#[cfg(test)]
+mod tests {
+    use gguf_rs_lib::builder::GGUFBuilder;
+    use gguf_rs_lib::format::{MetadataArray, MetadataValue};
+
+    use super::*;
+
+    const GB: u64 = 1_000_000_000;
+
+    /// A Qwen 3 with no weights, and one ordinary token.
+    fn model(folder: &Path, word: &str) -> PathBuf {
+        let text = |it: &str| MetadataValue::String(it.into());
+        let array = |values: [MetadataValue; 2]| {
+            let array = MetadataArray::new(values[0].value_type(), values.into());
+            MetadataValue::Array(array.unwrap().into())
+        };
+        let path = folder.join(word);
+        GGUFBuilder::new()
+            .add_metadata(gguf::ARCHITECTURE, text("qwen3"))
+            .add_metadata("tokenizer.ggml.model", text("gpt2"))
+            .add_metadata("tokenizer.ggml.tokens", array(["<end>", word].map(text)))
+            .add_metadata("tokenizer.ggml.token_type", array([3, 1].map(MetadataValue::I32)))
+            .add_metadata("tokenizer.ggml.eos_token_id", MetadataValue::U32(0))
+            .build_to_file(&path)
+            .unwrap();
+        path
+    }
+
+    #[test]
+    fn a_sibling_is_chosen_only_if_it_can_be_fetched_and_has_the_targets_vocabulary() {
+        let folder = tempfile::tempdir().unwrap();
+        let [target, stranger] = ["yes", "no"].map(|word| model(folder.path(), word));
+        let choose = |fetched| choose_draft_model(&target, 8 * GB, |_| fetched);
+        let (chosen, report) = choose(Ok(target.clone()));
+        assert!(chosen.as_ref() == Some(&target) && report.contains("Qwen/Qwen3-0.6B"), "{report}");
+        for (fetched, cause) in [(Ok(stranger), "vocabulary"), (Err(anyhow::anyhow!("403")), "403")]
+        {
+            let (chosen, report) = choose(fetched);
+            assert!(chosen.is_none() && report.contains(cause), "{report}");
+        }
+        assert!(choose_draft_model(&target, GB, |_| panic!("it is fetched")).0.is_none());
+    }
+
+    #[test]
+    fn the_vocabulary_tells_apart_the_families_that_gguf_calls_llama() {
+        let sibling = |tokens| sibling_of("llama", tokens, 8 * GB);
+        assert!(sibling(49_152).unwrap().contains("SmolLM2"));
+        assert!(sibling(128_256).unwrap().contains("Llama-3.2"));
+        assert_eq!(sibling(32_768), None);
+    }
+
+    #[test]
+    fn the_context_grows_with_the_memory_from_the_usual_one_to_the_models_limit() {
+        let of_smollm_3 = |mib| fitting_context(mib, 73_728, 65_536);
+        assert_eq!([0, 800, 2048, 8000].map(of_smollm_3), [8192, 8192, 28_672, 65_536]);
+        assert_eq!(fitting_context(0, 1000, 2048), 2048);
+    }
+}
