@@ -11,7 +11,7 @@ use gguf::Error;
 
 pub use self::attention::Attention;
 pub use self::dense::Dense;
-pub use self::experts::Experts;
+pub use self::experts::{Experts, SharedExpert};
 use crate::check_width;
 use crate::keys::Keys;
 
@@ -47,6 +47,8 @@ pub enum Activation {
     Silu,
     /// In its usual approximation by `tanh`.
     Gelu,
+    /// A steeper SiLU, which also limits both the gate and what it multiplies.
+    ClampedSwiglu,
 }
 
 impl Layer {

@@ -18,7 +18,7 @@ use gguf_rs_lib::format::MetadataValue;
 pub use conversion::{Conversion, Origin, Weight};
 pub use families::names;
 use keys::Keys;
-pub use layers::{Activation, Attention, Dense, Experts, FeedForward, Layer, Mixer};
+pub use layers::{Activation, Attention, Dense, Experts, FeedForward, Layer, Mixer, SharedExpert};
 pub use rope::{Pairing, Rope};
 pub use tensors::{Change, EMBEDDING, OUTPUT, OUTPUT_NORM, is_quantized, name_in_layer};
 

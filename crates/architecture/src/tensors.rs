@@ -35,10 +35,10 @@ pub fn name_in_layer(layer: usize, part: &str) -> String {
     format!("blk.{layer}.{part}")
 }
 
-/// Whether a conversion rounds this tensor. Vectors stay in floats, and so do routers, since rounding
+/// Whether a conversion rounds this tensor. Vectors and biases stay in floats, and so do routers, since rounding
 /// would change which experts are chosen.
 pub fn is_quantized(name: &str, shape: &[usize]) -> bool {
-    shape.len() > 1 && !name.ends_with("ffn_gate_inp.weight")
+    shape.len() > 1 && !name.ends_with(".bias") && !name.contains(".ffn_gate_inp")
 }
 
 /// For a norm whose weights are saved less one.

@@ -42,6 +42,11 @@ impl Loader {
         Ok(self.matrix(name, shape)?.split(shape[2]).collect())
     }
 
+    /// The same, for a tensor in which the rows of each expert's gate are followed by those of its `up`.
+    pub fn expert_pairs(&mut self, name: &str, shape: &[usize]) -> Result<Vec<Matrix>, Error> {
+        Ok(self.matrix(name, shape)?.split(2 * shape[2]).collect())
+    }
+
     /// The slices of a [`Projection`](crate::Projection).
     pub fn slices(&mut self, name: &str, shape: &[usize]) -> Result<Vec<Matrix>, Error> {
         let rows = Rows::read(&mut self.file, name, shape)?;

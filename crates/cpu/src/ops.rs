@@ -7,8 +7,6 @@ pub(crate) mod grid;
 pub(crate) mod inputs;
 mod sample;
 
-use bumpalo::collections::Vec as BumpVec;
-
 use self::grid::{Grid, MANY_CELLS};
 use self::inputs::Inputs;
 use crate::kernels::rotated_product::{multiply_five_bits, multiply_rotated};
@@ -30,8 +28,18 @@ pub struct Norm {
 pub struct Projection {
     /// Each takes some of the columns, and their outputs are added up.
     pub slices: Vec<Matrix>,
+    /// Added to the product.
+    pub bias: Option<Vec<Floats>>,
     /// Some families normalize the product first.
     pub norm: Option<Norm>,
+}
+
+impl Projection {
+    /// Changes if its bias or its norm goes bad in memory.
+    pub fn checksum(&self, backend: &Backend) -> u64 {
+        let bias = self.bias.as_ref().map(|bias| backend.checksum(bias));
+        protocol::integrity::checksum(&(bias, self.norm.as_ref().map(|it| it.checksum(backend))))
+    }
 }
 
 impl Norm {
@@ -76,7 +84,7 @@ impl Backend {
 
     /// Replaces one token's values by their RMSNorm.
     fn normalize(&self, row: &mut [Floats], norm: &Norm) {
-        let squares = elementwise::sum_of_squares(self.instructions, row);
+        let squares = elementwise::dot_product(self.instructions, row, row);
         let factor = rms_factor(squares, row.len() * GROUP, norm.epsilon);
         elementwise::scale(self.instructions, row, factor, &norm.weights);
     }
@@ -114,13 +122,14 @@ impl Backend {
     ) {
         let cells = hidden.reshape(matrices[0].strips, inputs.tokens());
         self.threads.for_each_chunk(cells, inputs.tokens(), |strip, cells| {
-            self.gate_strip(matrices, activation, strip, inputs, cells);
+            self.gate_strip(matrices, None, activation, strip, inputs, cells);
         });
     }
 
     fn gate_strip(
         &self,
         [gate, up]: [&Matrix; 2],
+        biases: Option<[&Floats; 2]>,
         activation: Activation,
         index: usize,
         inputs: &Inputs,
@@ -130,6 +139,10 @@ impl Backend {
             let [gates, ups] = [(); 2].map(|()| memory.alloc_slice_fill_default(cells.len()));
             self.multiply_strip(gate, index, inputs, gates);
             self.multiply_strip(up, index, inputs, ups);
+            if let Some([gate, up]) = biases {
+                elementwise::add(self.instructions, std::iter::repeat(gate), gates);
+                elementwise::add(self.instructions, std::iter::repeat(up), ups);
+            }
             elementwise::gate(self.instructions, activation, gates, ups, cells);
         });
     }
@@ -144,17 +157,45 @@ impl Backend {
     ) {
         let (set, groups) = (self.instructions, row.len());
         let slice = |index: usize| products.token(token).skip(index * groups).take(groups);
-        let slices = (0..projection.slices.len()).map(slice);
-        let Some(norm) = &projection.norm else {
-            return slices.for_each(|terms| elementwise::add(set, terms, row));
-        };
-        job_memory::lend(|memory| {
-            let mut sums = BumpVec::with_capacity_in(groups, memory);
-            sums.extend(slice(0));
-            slices.skip(1).for_each(|terms| elementwise::add(set, terms, &mut sums));
-            self.normalize(&mut sums, norm);
-            elementwise::add(set, &sums, row);
+        self.add_normalized(projection.norm.as_ref(), row, |sums| {
+            (0..projection.slices.len()).for_each(|it| elementwise::add(set, slice(it), sums));
+            elementwise::add(set, projection.bias.iter().flatten(), sums);
         });
+    }
+
+    /// Adds to `row` all that `add` adds to the slice that it is given, but first normalizes that sum
+    /// if there is a `norm`.
+    pub fn add_normalized(
+        &self,
+        norm: Option<&Norm>,
+        row: &mut [Floats],
+        add: impl FnOnce(&mut [Floats]),
+    ) {
+        let Some(norm) = norm else { return add(row) };
+        job_memory::lend(|memory| {
+            let sums = memory.alloc_slice_fill_default(row.len());
+            add(sums);
+            self.normalize(sums, norm);
+            elementwise::add(self.instructions, &*sums, row);
+        });
+    }
+
+    /// The same, but the sum is multiplied by `weight`.
+    pub fn add_weighted(&self, weight: f32, row: &mut [Floats], add: impl FnOnce(&mut [Floats])) {
+        job_memory::lend(|memory| {
+            let sums = memory.alloc_slice_fill_default(row.len());
+            add(sums);
+            elementwise::add_weighted(self.instructions, sums.iter(), weight, row);
+        });
+    }
+
+    /// The logistic function of the dot product of `weights` and the `norm` of `row`.
+    pub fn sigmoid_gate(&self, weights: &[Floats], norm: &Norm, row: &[Floats]) -> f32 {
+        job_memory::lend(|memory| {
+            let input = memory.alloc_slice_copy(row);
+            self.normalize(input, norm);
+            1.0 / (1.0 + libm::expf(-elementwise::dot_product(self.instructions, input, weights)))
+        })
     }
 
     fn multiply_strip(&self, matrix: &Matrix, index: usize, inputs: &Inputs, cells: &mut [Floats]) {

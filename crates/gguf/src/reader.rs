@@ -126,8 +126,11 @@ impl Gguf {
         self.tensors.values().map(|tensor| tensor.bytes).sum()
     }
 
-    /// A tensor that is kept in floats.
+    /// A tensor that is kept in floats. Some writers leave out a last dimension of one.
     pub fn floats(&mut self, name: &str, shape: &[usize]) -> Result<Vec<f32>, Error> {
+        let is_stored =
+            |shape: &&[usize]| self.tensors.get(name).is_some_and(|it| it.shape == *shape);
+        let shape = shape.strip_suffix(&[1]).filter(is_stored).unwrap_or(shape);
         let (kind, bytes) = self.read(name, shape)?;
         floats(kind, bytes).ok_or_else(|| Error::unsupported_type(name, kind))
     }

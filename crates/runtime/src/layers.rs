@@ -6,12 +6,13 @@ mod dense;
 mod experts;
 mod loader;
 
-use cpu::{Activation, Backend, Matrix, Mixture, Norm, Projection};
+use cpu::{Activation, Backend, Matrix, Norm, Projection};
 use gguf::Error;
 use protocol::integrity;
 
 pub(crate) use self::attention::{Attention, AttentionPlans};
 use self::dense::Dense;
+use self::experts::Experts;
 pub(crate) use self::loader::LayerLoader;
 use crate::transformer::Activations;
 
@@ -28,9 +29,10 @@ pub(crate) enum Mixer {
     Attention(Attention),
 }
 
+#[expect(clippy::large_enum_variant, reason = "a model has one for each layer")]
 enum FeedForward {
     Dense(Dense),
-    Experts(Mixture),
+    Experts(Experts),
 }
 
 impl Layer {
@@ -52,7 +54,7 @@ impl Layer {
                     FeedForward::Dense(Dense::load(loader, it)?)
                 }
                 architecture::FeedForward::Experts(it) => {
-                    FeedForward::Experts(experts::load(loader, it)?)
+                    FeedForward::Experts(Experts::load(loader, it)?)
                 }
             },
         })
@@ -64,8 +66,8 @@ impl Layer {
         activations.project(backend, &self.mixer_output, &self.feed_forward_norm);
         match &self.feed_forward {
             FeedForward::Dense(dense) => dense.run(backend, activations, next),
-            FeedForward::Experts(mixture) => {
-                experts::run(mixture, backend, activations, &self.feed_forward_norm, next);
+            FeedForward::Experts(experts) => {
+                experts.run(backend, activations, &self.feed_forward_norm, next);
             }
         }
     }
@@ -83,7 +85,7 @@ impl Layer {
     pub(crate) fn activation(&self) -> Activation {
         match &self.feed_forward {
             FeedForward::Dense(dense) => dense.activation,
-            FeedForward::Experts(mixture) => mixture.activation,
+            FeedForward::Experts(experts) => experts.mixture.activation,
         }
     }
 
@@ -94,7 +96,7 @@ impl Layer {
         matrices.extend(&self.mixer_output.slices);
         match &self.feed_forward {
             FeedForward::Dense(dense) => matrices.extend(dense.matrices()),
-            FeedForward::Experts(mixture) => matrices.extend(experts::matrices(mixture)),
+            FeedForward::Experts(experts) => matrices.extend(experts.matrices()),
         }
         matrices
     }
@@ -112,7 +114,7 @@ impl Layer {
         };
         let feed_forward = match &self.feed_forward {
             FeedForward::Dense(dense) => dense.checksum(backend),
-            FeedForward::Experts(mixture) => experts::checksum(mixture, backend),
+            FeedForward::Experts(experts) => experts.checksum(backend),
         };
         let shapes = Vec::from_iter(self.matrices().into_iter().map(Matrix::shape));
         integrity::checksum(&(norms, mixer, feed_forward, shapes))
@@ -121,9 +123,10 @@ impl Layer {
     /// Changes the activation function, as faulty memory would.
     #[cfg(test)]
     pub(crate) fn damage_activation(&mut self) {
-        let (FeedForward::Dense(Dense { activation, .. })
-        | FeedForward::Experts(Mixture { activation, .. })) = &mut self.feed_forward;
-        *activation = Activation::Gelu;
+        match &mut self.feed_forward {
+            FeedForward::Dense(dense) => dense.activation = Activation::Gelu,
+            FeedForward::Experts(experts) => experts.mixture.activation = Activation::Gelu,
+        }
     }
 }
 
@@ -131,5 +134,6 @@ fn activation(activation: architecture::Activation) -> Activation {
     match activation {
         architecture::Activation::Silu => Activation::Silu,
         architecture::Activation::Gelu => Activation::Gelu,
+        architecture::Activation::ClampedSwiglu => Activation::ClampedSwiglu,
     }
 }

@@ -22,6 +22,8 @@ pub struct Attention {
     pub rope: usize,
     /// Multiplies each query.
     pub query_scale: f32,
+    /// Whether `attn_q` makes a gate after each query. Its logistic function multiplies that head's result.
+    pub is_gated: bool,
 }
 
 impl Attention {
@@ -38,6 +40,7 @@ impl Attention {
             window: None,
             rope: 0,
             query_scale: 1.0 / (head_width as f32).sqrt(),
+            is_gated: false,
         })
     }
 
@@ -60,12 +63,14 @@ impl Attention {
     pub(super) fn shape(&self, part: &str, width: usize) -> Option<Vec<usize>> {
         let (queries, keys) = (self.heads * self.head_width, self.kv_heads * self.head_width);
         Some(match part {
+            "attn_q.weight" if self.is_gated => vec![width, queries.saturating_mul(2)],
             "attn_q.weight" => vec![width, queries],
             "attn_k.weight" | "attn_v.weight" => vec![width, keys],
             "attn_q.bias" => vec![queries],
             "attn_k.bias" | "attn_v.bias" => vec![keys],
             "attn_q_norm.weight" | "attn_k_norm.weight" => vec![self.head_width],
             "attn_output.weight" => vec![queries, width],
+            "attn_output.bias" => vec![width],
             _ => return None,
         })
     }

@@ -18,14 +18,17 @@ pub enum Activation {
     Silu,
     /// In its usual approximation by `tanh`.
     Gelu,
+    /// The input times the logistic function of 1.702 times itself. The gate is first limited to 7, and
+    /// what it multiplies is limited to 7 either way and then has one added.
+    ClampedSwiglu,
 }
 
-pub(crate) fn sum_of_squares(set: InstructionSet, groups: &[Floats]) -> f32 {
+pub(crate) fn dot_product(set: InstructionSet, left: &[Floats], right: &[Floats]) -> f32 {
     dispatch!(set, simd => vectorize!(simd, {
         let mut sums = [f32x16::splat(simd, 0.0); 2];
-        for group in groups {
-            let [low, high] = group.load(simd);
-            sums = [low.mul_add_precise(low, sums[0]), high.mul_add_precise(high, sums[1])];
+        for (left, right) in left.iter().zip(right) {
+            let ([low, high], by) = (left.load(simd), right.load(simd));
+            sums = [low.mul_add_precise(by[0], sums[0]), high.mul_add_precise(by[1], sums[1])];
         }
         (sums[0] + sums[1]).reduce_sum()
     }))
@@ -111,20 +114,45 @@ pub(crate) fn gate(
     dispatch!(set, simd => vectorize!(simd, {
         for ((gate, up), result) in gates.iter().zip(ups).zip(results) {
             let (gate, up) = (gate.load(simd), up.load(simd));
-            result.store([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
+            result.store([activation.apply(gate[0], up[0]), activation.apply(gate[1], up[1])]);
+        }
+    }));
+}
+
+/// Multiplies each of `values` by the logistic function of one of `gates`.
+pub(crate) fn sigmoid_gate<'a>(
+    set: InstructionSet,
+    gates: impl IntoIterator<Item = &'a Floats>,
+    values: &mut [Floats],
+) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for (gate, value) in gates.into_iter().zip(values) {
+            let (gate, mut halves) = (gate.load(simd), value.load(simd));
+            for (half, gate) in halves.iter_mut().zip(gate) {
+                // `exp` would turn a NaN into a number. Adding zero times the gate keeps the NaN.
+                *half /= gate.mul_add_precise(0.0, exp(-gate) + 1.0);
+            }
+            value.store(halves);
         }
     }));
 }
 
 impl Activation {
-    /// SiLU and GELU are both `x` times a logistic function.
+    /// Every activation is `x` times a logistic function. The result multiplies `up`.
     #[inline(always)]
-    fn apply<S: Simd>(self, x: f32x16<S>) -> f32x16<S> {
+    fn apply<S: Simd>(self, mut x: f32x16<S>, mut up: f32x16<S>) -> f32x16<S> {
         let logit = match self {
             Self::Silu => x,
             Self::Gelu => x * (x * x * 0.044_715 + 1.0) * (FRAC_2_SQRT_PI * SQRT_2),
+            Self::ClampedSwiglu => {
+                // These comparisons keep a NaN, which `min` and `max` might not.
+                let limit = f32x16::splat(x.simd, 7.0);
+                x = x.simd_gt(limit).select(limit, x);
+                up = up.abs().simd_gt(limit).select(limit.copysign(up), up) + 1.0;
+                x * 1.702
+            }
         };
-        x / (exp(-logit) + 1.0)
+        x / (exp(-logit) + 1.0) * up
     }
 }
 

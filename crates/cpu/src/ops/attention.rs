@@ -18,7 +18,7 @@ use self::visibility::Visibility;
 use super::grid::Grid;
 use super::rms_factor;
 use crate::kernels::attention::{Job, MaskedBlock};
-use crate::kernels::{Floats, GROUP, prefetch};
+use crate::kernels::{Floats, GROUP, elementwise, prefetch};
 use crate::kv_cache::{Block, KvCache, PageMut, Pages, PagesMut};
 use crate::{Backend, Input, Precision, Rotations, job_memory};
 
@@ -54,6 +54,9 @@ pub struct Heads {
     pub norm_epsilon: f32,
     /// Multiplies each query.
     pub query_scale: f32,
+    /// Whether each query is followed by a gate of the same width, whose logistic function multiplies
+    /// that head's result.
+    pub is_gated: bool,
 }
 
 /// One layer's attention, for one micro-batch.
@@ -148,6 +151,8 @@ enum Part {
     Query,
     Key,
     Value,
+    /// Each head's comes just after its query.
+    Gate,
 }
 
 /// What one thread needs for its share of one layer.
@@ -195,8 +200,13 @@ impl<'a> Task<'a> {
                 None => shared[plan.index(block)].get(kv_heads.clone()),
             }
         });
-        let heads = self.read_queries(run, kv_heads.clone());
+        let queries = self.queries(run, kv_heads.clone());
+        let heads = self.read_queries(queries);
         self.attend(visibility, memory.alloc_slice_fill_iter(pages), kv_heads.len(), heads);
+        if self.step.heads.is_gated {
+            let gates = queries.iter().flat_map(|&head| self.cells(Part::Gate, head));
+            elementwise::sigmoid_gate(plan.backend.instructions, gates, heads);
+        }
 
         let each = outputs.len() / kv_heads.len();
         let mut results = heads.chunks(each);
@@ -231,10 +241,9 @@ impl<'a> Task<'a> {
         }
     }
 
-    /// The queries of a job: by KV head, then by token, and then by head.
-    fn read_queries(&self, run: &Run, kv_heads: Range<usize>) -> &'a mut [Floats] {
-        let AttentionPlan { backend, shape, .. } = self.plan;
-        let (sharing, groups) = (shape.heads_per_kv_head(), shape.head_width / GROUP);
+    /// The token and the head of each of a job's queries: by KV head, then by token, and then by head.
+    fn queries(&self, run: &Run, kv_heads: Range<usize>) -> &'a [[usize; 2]] {
+        let sharing = self.plan.shape.heads_per_kv_head();
         let mut heads =
             BumpVec::with_capacity_in(kv_heads.len() * run.tokens.len() * sharing, self.memory);
         for kv_head in kv_heads {
@@ -242,10 +251,15 @@ impl<'a> Task<'a> {
                 heads.extend((0..sharing).map(|head| [token, kv_head * sharing + head]));
             }
         }
+        heads.into_bump_slice()
+    }
+
+    fn read_queries(&self, heads: &[[usize; 2]]) -> &'a mut [Floats] {
+        let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
         let cells = heads.iter().flat_map(|&head| self.cells(Part::Query, head));
         cells.for_each(|cell| prefetch(backend.instructions, cell));
         let queries = self.memory.alloc_slice_fill_default(heads.len() * groups);
-        for (head, query) in heads.into_iter().zip(queries.chunks_mut(groups)) {
+        for (&head, query) in heads.iter().zip(queries.chunks_mut(groups)) {
             self.read_head(Part::Query, head, query);
         }
         queries
@@ -280,8 +294,13 @@ impl<'a> Task<'a> {
     /// The cells of `qkv` that hold one head of one token.
     fn cells(&self, part: Part, [token, head]: [usize; 2]) -> impl Iterator<Item = &Floats> {
         let shape = &self.plan.shape;
-        let earlier_heads = [0, shape.heads, shape.heads + shape.kv_heads];
-        let (head, groups) = (earlier_heads[part as usize] + head, shape.head_width / GROUP);
+        let (each, groups) = (1 + usize::from(self.step.heads.is_gated), shape.head_width / GROUP);
+        let head = match part {
+            Part::Query => each * head,
+            Part::Gate => each * head + 1,
+            Part::Key => each * shape.heads + head,
+            Part::Value => each * shape.heads + shape.kv_heads + head,
+        };
         (head * groups..(head + 1) * groups).map(move |group| &self.step.qkv.group(group)[token])
     }
 

@@ -14,6 +14,10 @@ use crate::{Activation, Backend, Matrix, job_memory};
 pub struct Mixture {
     /// For each 32 experts, their weights for each column.
     pub router: Vec<Vec<Floats>>,
+    /// Added to the router's score of each expert.
+    pub router_biases: Option<Vec<f32>>,
+    /// Multiplies the weight of each expert's output, after the softmax.
+    pub scales: Option<Vec<f32>>,
     /// The networks, in the order of their numbers.
     pub experts: Vec<Expert>,
     /// How many of them serve each token.
@@ -30,10 +34,12 @@ pub struct Expert {
     pub up: Matrix,
     /// Makes the output.
     pub down: Matrix,
+    /// Added to the products of those three.
+    pub biases: Option<[Vec<Floats>; 3]>,
 }
 
 impl Mixture {
-    /// Runs each token's experts. Its `inputs` are its row of `residual`, normalized by `norm` and rounded.
+    /// Runs each token's experts on its `inputs`. The router reads its row of `residual`, normalized by `norm`.
     pub fn run(
         &self,
         backend: &Backend,
@@ -82,9 +88,15 @@ fn route(backend: &Backend, mixture: &Mixture, norm: &Norm, residual: &[Floats])
     });
     let mut choices = vec![Vec::new(); tokens];
     backend.threads.for_each_chunk(&mut choices, 1, |token, choice| {
-        let scores =
-            scores[token * strips..].iter().flat_map(|it| it.0).take(mixture.experts.len());
-        choice[0] = choose(scores, mixture.active);
+        let scores: &[f32] = bytemuck::cast_slice(&scores[token * strips..]);
+        let score = |expert: usize| match &mixture.router_biases {
+            Some(biases) => scores[expert] + biases[expert],
+            None => scores[expert],
+        };
+        choice[0] = choose((0..mixture.experts.len()).map(score), mixture.active);
+        if let Some(scales) = &mixture.scales {
+            choice[0].iter_mut().for_each(|(expert, weight)| *weight *= scales[*expert]);
+        }
         choice[0].sort_unstable_by_key(|&(expert, _)| expert);
     });
     choices
@@ -130,7 +142,9 @@ fn run(
         job[0].products.reshape(gate.strips, job[0].tokens.len());
     });
     for_each_strip(backend, mixture, &mut shares, |expert, strip, inputs, cells| {
-        backend.gate_strip([&expert.gate, &expert.up], mixture.activation, strip, inputs, cells);
+        let matrices = [&expert.gate, &expert.up];
+        let biases = expert.biases.as_ref().map(|[gate, up, _]| [&gate[strip], &up[strip]]);
+        backend.gate_strip(matrices, biases, mixture.activation, strip, inputs, cells);
     });
     backend.threads.for_each_chunk(&mut shares, 1, |_, job| {
         job[0].inputs.round(backend, &job[0].products);
@@ -138,6 +152,9 @@ fn run(
     });
     for_each_strip(backend, mixture, &mut shares, |expert, strip, inputs, cells| {
         backend.multiply_strip(&expert.down, strip, inputs, cells);
+        if let Some([.., down]) = &expert.biases {
+            elementwise::add(backend.instructions, std::iter::repeat(&down[strip]), cells);
+        }
     });
     ExpertOutputs { choices, shares }
 }

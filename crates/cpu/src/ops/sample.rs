@@ -24,7 +24,7 @@ impl Backend {
             let norm = Norm { weights: weights.to_vec(), epsilon: 1e-6 };
             self.update_and_normalize(rows, &norm, &mut inputs, &|_, _| {});
             let mut cells = vec![Floats::default(); tokens];
-            self.gate_strip([matrix; 2], activation, 0, &inputs, &mut cells);
+            self.gate_strip([matrix; 2], None, activation, 0, &inputs, &mut cells);
             products.extend(cells);
         }
         products

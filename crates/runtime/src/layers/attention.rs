@@ -39,6 +39,7 @@ impl Attention {
             window,
             rope,
             query_scale,
+            is_gated,
         } = described;
         let qkv = [
             loader.read("attn_q.weight", Loader::matrix)?,
@@ -47,7 +48,7 @@ impl Attention {
         ];
         let heads = Heads {
             biases: [
-                loader.optional("attn_q.bias")?,
+                if is_gated { None } else { loader.optional("attn_q.bias")? },
                 loader.optional("attn_k.bias")?,
                 loader.optional("attn_v.bias")?,
             ],
@@ -58,6 +59,7 @@ impl Attention {
             ],
             norm_epsilon: loader.architecture.norm_epsilon,
             query_scale,
+            is_gated,
         };
         let is_int8 =
             loader.arithmetic == Arithmetic::Int8 && !has_outlier_keys(&heads, head_width);

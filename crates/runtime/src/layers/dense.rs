@@ -1,6 +1,6 @@
 //! A layer's gated feed-forward network.
 
-use cpu::{Activation, Backend, Loader, Matrix, Norm, Projection};
+use cpu::{Activation, Backend, Floats, Grid, Inputs, Loader, Matrix, Norm, Projection};
 use gguf::Error;
 use protocol::integrity;
 
@@ -10,7 +10,7 @@ use crate::transformer::Activations;
 pub(super) struct Dense {
     gate: Matrix,
     up: Matrix,
-    down: Projection,
+    pub(super) down: Projection,
     pub(super) activation: Activation,
 }
 
@@ -19,19 +19,39 @@ impl Dense {
         loader: &mut LayerLoader,
         described: architecture::Dense,
     ) -> Result<Self, Error> {
+        let norm = loader.optional_norm("post_ffw_norm.weight")?;
+        Self::load_named(loader, described, "", norm)
+    }
+
+    /// `suffix` ends the names of its matrices, and `norm` is that of its output.
+    pub(super) fn load_named(
+        loader: &mut LayerLoader,
+        described: architecture::Dense,
+        suffix: &str,
+        norm: Option<Norm>,
+    ) -> Result<Self, Error> {
         Ok(Self {
-            gate: loader.read("ffn_gate.weight", Loader::matrix)?,
-            up: loader.read("ffn_up.weight", Loader::matrix)?,
-            down: loader.projection("ffn_down.weight", "post_ffw_norm.weight")?,
+            gate: loader.read(&format!("ffn_gate{suffix}.weight"), Loader::matrix)?,
+            up: loader.read(&format!("ffn_up{suffix}.weight"), Loader::matrix)?,
+            down: Projection {
+                slices: loader.read(&format!("ffn_down{suffix}.weight"), Loader::slices)?,
+                bias: None,
+                norm,
+            },
             activation: activation(described.activation),
         })
     }
 
     pub(super) fn run(&self, backend: &Backend, activations: &mut Activations, next: &Norm) {
         let Activations { inputs, hidden, .. } = activations;
-        backend.gate([&self.gate, &self.up], self.activation, inputs, hidden);
+        self.gate(backend, inputs, hidden);
         inputs.round(backend, hidden);
         activations.project(backend, &self.down, next);
+    }
+
+    /// Computes what `down` multiplies.
+    pub(super) fn gate(&self, backend: &Backend, inputs: &Inputs, hidden: &mut Grid<Floats>) {
+        backend.gate([&self.gate, &self.up], self.activation, inputs, hidden);
     }
 
     pub(super) fn matrices(&self) -> impl Iterator<Item = &Matrix> {
@@ -39,7 +59,6 @@ impl Dense {
     }
 
     pub(super) fn checksum(&self, backend: &Backend) -> u64 {
-        let norm = self.down.norm.as_ref().map(|norm| norm.checksum(backend));
-        integrity::checksum(&(norm, self.activation))
+        integrity::checksum(&(self.down.checksum(backend), self.activation))
     }
 }

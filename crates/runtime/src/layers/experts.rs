@@ -1,47 +1,151 @@
-//! A layer's mixture of experts.
+//! A layer's mixture of experts, and the dense network that some families run beside it.
 
-use architecture::Experts;
-use cpu::{Backend, Expert, Loader, Matrix, Mixture, Norm};
+use architecture::SharedExpert;
+use cpu::{Backend, Expert, Floats, Loader, Matrix, Mixture, Norm};
 use gguf::Error;
 use protocol::integrity;
 
-use super::{LayerLoader, activation};
+use super::{Dense, LayerLoader, activation};
 use crate::transformer::Activations;
 
-pub(super) fn load(loader: &mut LayerLoader, described: Experts) -> Result<Mixture, Error> {
-    let router = loader.read("ffn_gate_inp.weight", Loader::router)?;
-    let gates = loader.read("ffn_gate_exps.weight", Loader::experts)?;
-    let ups = loader.read("ffn_up_exps.weight", Loader::experts)?;
-    let downs = loader.read("ffn_down_exps.weight", Loader::experts)?;
-    let matrices = gates.into_iter().zip(ups).zip(downs);
-    Ok(Mixture {
-        router,
-        experts: matrices.map(|((gate, up), down)| Expert { gate, up, down }).collect(),
-        active: described.active,
-        activation: activation(described.network.activation),
-    })
+pub(super) struct Experts {
+    pub(super) mixture: Mixture,
+    shared: Option<Dense>,
+    /// The weights of a sigmoid gate on the shared network's output.
+    shared_gate: Option<Vec<Floats>>,
+    norms: Norms,
 }
 
-/// The router reads the residual stream through the layer's `own` norm, without rounding it.
-pub(super) fn run(
-    mixture: &Mixture,
-    backend: &Backend,
-    activations: &mut Activations,
-    own: &Norm,
-    next: &Norm,
-) {
-    let Activations { residual, inputs, .. } = activations;
-    let outputs = mixture.run(backend, own, residual, inputs);
-    backend.update_and_normalize(residual, next, inputs, &|token, row| {
-        outputs.add(backend, token, row)
-    });
+/// Those that [`SharedExpert::Normalized`] has.
+#[derive(Default)]
+struct Norms {
+    /// The router and the experts read these in place of the layer's own norm.
+    router: Option<Norm>,
+    input: Option<Norm>,
+    /// That of the chosen experts' weighted sum.
+    output: Option<Norm>,
+    /// That of the whole step's result.
+    total: Option<Norm>,
 }
 
-pub(super) fn matrices(mixture: &Mixture) -> impl Iterator<Item = &Matrix> {
-    mixture.experts.iter().flat_map(|it| [&it.gate, &it.up, &it.down])
+impl Experts {
+    pub(super) fn load(
+        loader: &mut LayerLoader,
+        described: architecture::Experts,
+    ) -> Result<Self, Error> {
+        let mixture = Mixture {
+            router: loader.read("ffn_gate_inp.weight", Loader::router)?,
+            router_biases: loader.optional("ffn_gate_inp.bias")?,
+            scales: loader.optional("ffn_down_exps.scale")?,
+            experts: load_networks(loader)?,
+            active: described.active,
+            activation: activation(described.network.activation),
+        };
+        let mut this = Self { mixture, shared: None, shared_gate: None, norms: Norms::default() };
+        match described.shared {
+            None => {}
+            Some(SharedExpert::Gated(network)) => {
+                this.shared = Some(Dense::load_named(loader, network, "_shexp", None)?);
+                this.shared_gate = Some(loader.read("ffn_gate_inp_shexp.weight", Loader::vector)?);
+            }
+            Some(SharedExpert::Normalized(network)) => {
+                let norm = Some(loader.norm("post_ffw_norm_1.weight")?);
+                this.shared = Some(Dense::load_named(loader, network, "", norm)?);
+                this.norms = Norms::load(loader)?;
+            }
+        }
+        Ok(this)
+    }
+
+    /// The router and the shared network's gate read the residual stream without rounding it. `own` is the
+    /// layer's norm, which has made the `inputs` of `activations`.
+    pub(super) fn run(
+        &self,
+        backend: &Backend,
+        activations: &mut Activations,
+        own: &Norm,
+        next: &Norm,
+    ) {
+        let Self { mixture, shared, shared_gate, norms } = self;
+        let Activations { residual, inputs, hidden, .. } = activations;
+        if let Some(shared) = shared {
+            shared.gate(backend, inputs, hidden);
+        }
+        if let Some(norm) = &norms.input {
+            backend.update_and_normalize(residual, norm, inputs, &|_, _| {});
+        }
+        let outputs = mixture.run(backend, norms.router.as_ref().unwrap_or(own), residual, inputs);
+        if let Some(shared) = shared {
+            inputs.round(backend, hidden);
+            backend.multiply(&shared.down.slices, inputs, hidden);
+        }
+        backend.update_and_normalize(residual, next, inputs, &|token, row| {
+            let weight = shared_gate.as_ref().map_or(1.0, |it| backend.sigmoid_gate(it, own, row));
+            backend.add_normalized(norms.total.as_ref(), row, |sums| {
+                if let Some(Dense { down, .. }) = shared {
+                    let add = |sums: &mut _| backend.add_projection(down, hidden, token, sums);
+                    backend.add_weighted(weight, sums, add);
+                }
+                let add_chosen = |sums: &mut _| outputs.add(backend, token, sums);
+                backend.add_normalized(norms.output.as_ref(), sums, add_chosen);
+            });
+        });
+    }
+
+    pub(super) fn matrices(&self) -> impl Iterator<Item = &Matrix> {
+        let routed = self.mixture.experts.iter().flat_map(|it| [&it.gate, &it.up, &it.down]);
+        routed.chain(self.shared.iter().flat_map(Dense::matrices))
+    }
+
+    pub(super) fn checksum(&self, backend: &Backend) -> u64 {
+        let Mixture { router, router_biases, scales, experts, active, activation } = &self.mixture;
+        let biases = experts.iter().flat_map(|it| &it.biases).flatten();
+        let vectors = router.iter().chain(biases).chain(&self.shared_gate);
+        let vectors = Vec::from_iter(vectors.map(|it| backend.checksum(it)));
+        let Norms { router, input, output, total } = &self.norms;
+        let norms = [router, input, output, total].map(|it| Some(it.as_ref()?.checksum(backend)));
+        let shared = self.shared.as_ref().map(|it| it.checksum(backend));
+        integrity::checksum(&(vectors, norms, shared, router_biases, scales, active, activation))
+    }
 }
 
-pub(super) fn checksum(mixture: &Mixture, backend: &Backend) -> u64 {
-    let router = Vec::from_iter(mixture.router.iter().map(|strip| backend.checksum(strip)));
-    integrity::checksum(&(router, mixture.active, mixture.activation))
+impl Norms {
+    fn load(loader: &mut LayerLoader) -> Result<Self, Error> {
+        // The router's input is also divided by the square root of its width.
+        let mut router = loader.norm("ffn_gate_inp.scale")?;
+        let factor = (loader.architecture.width as f32).sqrt().recip();
+        router.weights.iter_mut().flat_map(|it| &mut it.0).for_each(|weight| *weight *= factor);
+        Ok(Self {
+            router: Some(router),
+            input: Some(loader.norm("pre_ffw_norm_2.weight")?),
+            output: Some(loader.norm("post_ffw_norm_2.weight")?),
+            total: Some(loader.norm("post_ffw_norm.weight")?),
+        })
+    }
+}
+
+fn load_networks(loader: &mut LayerLoader) -> Result<Vec<Expert>, Error> {
+    let pairs = if loader.has("ffn_gate_up_exps.weight") {
+        let mut matrices =
+            loader.read("ffn_gate_up_exps.weight", Loader::expert_pairs)?.into_iter();
+        Vec::from_iter(std::iter::from_fn(|| matrices.next().zip(matrices.next())))
+    } else {
+        let gates = loader.read("ffn_gate_exps.weight", Loader::experts)?;
+        gates.into_iter().zip(loader.read("ffn_up_exps.weight", Loader::experts)?).collect()
+    };
+    let matrices = pairs.into_iter().zip(loader.read("ffn_down_exps.weight", Loader::experts)?);
+    let mut experts =
+        Vec::from_iter(matrices.map(|((gate, up), down)| Expert { gate, up, down, biases: None }));
+    if loader.has("ffn_down_exps.bias") {
+        let mut read = |part| loader.read(part, Loader::vector);
+        let biases =
+            [read("ffn_gate_exps.bias")?, read("ffn_up_exps.bias")?, read("ffn_down_exps.bias")?];
+        let count = experts.len();
+        for (index, expert) in experts.iter_mut().enumerate() {
+            let own =
+                |all: &Vec<Floats>| all[index * all.len() / count..][..all.len() / count].to_vec();
+            expert.biases = Some(biases.each_ref().map(own));
+        }
+    }
+    Ok(experts)
 }

@@ -32,10 +32,14 @@ impl LayerLoader<'_> {
         Ok(Norm { weights, epsilon: self.architecture.norm_epsilon })
     }
 
+    pub(super) fn optional_norm(&mut self, part: &str) -> Result<Option<Norm>, Error> {
+        self.has(part).then(|| self.norm(part)).transpose()
+    }
+
     /// It has a `norm` only if the file has that part.
     pub(super) fn projection(&mut self, part: &str, norm: &str) -> Result<Projection, Error> {
-        let norm = self.has(norm).then(|| self.norm(norm)).transpose()?;
-        Ok(Projection { slices: self.read(part, Loader::slices)?, norm })
+        let norm = self.optional_norm(norm)?;
+        Ok(Projection { slices: self.read(part, Loader::slices)?, bias: None, norm })
     }
 
     /// A part that is kept in floats, if the file has it.
@@ -45,7 +49,7 @@ impl LayerLoader<'_> {
             .transpose()
     }
 
-    fn has(&self, part: &str) -> bool {
+    pub(super) fn has(&self, part: &str) -> bool {
         self.loader.file.has_tensor(&name_in_layer(self.index, part))
     }
 }
