@@ -2,7 +2,7 @@
 
 pub(crate) mod five_bits;
 pub(crate) mod format;
-mod pack;
+pub(crate) mod pack;
 pub(crate) mod rotated;
 
 use std::ops::Range;
@@ -62,7 +62,7 @@ impl Encoding {
     /// A row can be cut only at multiples of this many groups.
     pub(crate) fn block_groups(self) -> usize {
         match self {
-            Self::Gguf(format) => format.superblock_groups(),
+            Self::Gguf(format) => format.header_groups(),
             Self::Rotated | Self::FiveBits => BLOCK_GROUPS,
         }
     }

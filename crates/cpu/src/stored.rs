@@ -8,18 +8,21 @@ use gguf_rs_lib::format::GGUFTensorType;
 
 use crate::kernels::{Floats, GROUP, InstructionSet, Line};
 use crate::matrix::Encoding;
+use crate::matrix::pack::round_to_q8_0;
 use crate::{round_to_five_bits, round_to_rotated};
 use gguf::{Entry, Error, Gguf, Tensor, floats};
 
-/// How a conversion stores a tensor. All but floats are rotated.
+/// How a conversion stores a tensor. A file cannot mix rotated formats with GGUF's own.
 #[derive(Clone, Copy)]
 pub enum WeightFormat {
     /// In single precision.
     Floats,
-    /// As a target model's matrices are.
+    /// Rotated, as a target model's matrices are.
     EightBits,
-    /// As most matrices of a model's smaller copy are.
+    /// Rotated, as most matrices of a model's smaller copy are.
     FiveBits,
+    /// In GGUF's own format of 8 bits.
+    Q8_0,
 }
 
 impl WeightFormat {
@@ -29,21 +32,23 @@ impl WeightFormat {
             Self::Floats => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
             Self::EightBits => round_to_rotated(values, shape[0]),
             Self::FiveBits => round_to_five_bits(values, shape[0]),
+            Self::Q8_0 => round_to_q8_0(values),
         }
     }
 
     /// What a file's header says of such a tensor.
     pub fn entry<'a>(self, name: &'a str, shape: &[usize]) -> Entry<'a> {
-        let (kind, size) = match self {
-            Self::Floats => (GGUFTensorType::F32, size_of::<f32>()),
-            Self::EightBits => (GGUFTensorType::I8, size_of::<i8>()),
-            Self::FiveBits => (GGUFTensorType::I16, size_of::<i16>()),
+        let kind = match self {
+            Self::Floats => GGUFTensorType::F32,
+            Self::EightBits => GGUFTensorType::I8,
+            Self::FiveBits => GGUFTensorType::I16,
+            Self::Q8_0 => GGUFTensorType::Q8_0,
         };
         let mut shape = shape.to_vec();
         if let (Some(encoding), Some(columns)) = (Encoding::of(kind), shape.first_mut()) {
             *columns = encoding.row_length(*columns);
         }
-        Entry { name, bytes: shape.iter().product::<usize>() * size, shape, kind }
+        Entry::new(name, shape, kind)
     }
 }
 

@@ -20,6 +20,15 @@ pub struct Entry<'a> {
     pub bytes: usize,
 }
 
+impl<'a> Entry<'a> {
+    /// For a tensor whose rows are whole blocks of its `kind`.
+    pub fn new(name: &'a str, shape: Vec<usize>, kind: GGUFTensorType) -> Self {
+        let block_bytes = kind.block_size_bytes().expect("the type is one of GGUF's");
+        let bytes = shape.iter().product::<usize>() / kind.block_size() * block_bytes;
+        Self { name, shape, kind, bytes }
+    }
+}
+
 /// The header of a file whose tensors follow in the order of their `entries`.
 pub fn header(metadata: &Metadata, entries: &[Entry]) -> gguf_rs_lib::Result<Vec<u8>> {
     let long = |number: usize| (number as u64).to_le_bytes();

@@ -10,7 +10,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u8x64};
 
 use super::{Floats, InstructionSet, Instructions, Line, Quants, even_ranges};
-use crate::matrix::format::{Format, IQ4_LEVELS, Scaling, Strip};
+use crate::matrix::format::{Format, Scaling, Strip};
 
 /// How far ahead of the arithmetic weights are fetched.
 const PREFETCH_BYTES: usize = 4096;
@@ -34,7 +34,7 @@ pub(crate) fn multiply(
         };
     }
     for tile in even_ranges(outputs.len(), TILE_TOKENS) {
-        dispatch!(set, simd => by_format!(simd, tile: 0 1 2 3 4 5 6 7 8 9 10));
+        dispatch!(set, simd => by_format!(simd, tile: 0 1 2 3 4 5 6 7 8 9 10 11));
     }
 }
 
@@ -164,6 +164,8 @@ impl<S: Instructions> Unpacked<S> {
 struct Weights<'a> {
     format: Format,
     header: &'a [Line],
+    /// Its place among the groups that share the header.
+    place: usize,
     scales: &'a [Line],
     quants: &'a [Line],
 }
@@ -174,7 +176,8 @@ impl<'a> Weights<'a> {
         let (header, start) = format.locate(group);
         let (scales, quants) =
             strip[start..][..format.group_lines()].split_at(format.scale_lines());
-        Self { format, header: &strip[header..][..format.header_lines()], scales, quants }
+        let header = &strip[header..][..format.header_lines()];
+        Self { format, header, place: group % format.header_groups(), scales, quants }
     }
 
     /// Prefetches one half of a later group, and its share of a header.
@@ -210,8 +213,8 @@ impl<'a> Weights<'a> {
             let high_bits = bits - low_bits;
             quants |= bit_field(simd, &lines[low_bits..], quad * high_bits, high_bits, low_bits);
         }
-        if self.format.has_levels() {
-            let levels = u8x64::load_array_ref(simd, &UNSIGNED_LEVELS);
+        if let Some(levels) = self.format.levels() {
+            let levels = u8x64::load_array_ref(simd, levels);
             quants = levels.swizzle_dyn_within_blocks(quants.bitcast::<u8x64<S>>()).bitcast();
         }
         quants
@@ -226,13 +229,19 @@ impl<'a> Weights<'a> {
             Scaling::KHalves => {
                 self.header[0].widen(simd, half) * self.factors(simd, 2 * part + half)
             }
+            // The least exponent gives zero, since its weights would be subnormal. The greatest, which
+            // stands for NaN, gives infinity, and so reaches the logits too.
+            Scaling::PowerOfTwo => {
+                let words = self.header[0].words(simd) >> (16 * self.place + 8 * half) as u32;
+                ((words & 0xff) << 23).bitcast::<f32x16<S>>() * 0.5
+            }
         }
     }
 
     #[inline(always)]
     fn minimums<S: Instructions>(self, simd: S, half: usize) -> Option<f32x16<S>> {
         match self.format.scaling() {
-            Scaling::Symmetric | Scaling::KHalves => None,
+            Scaling::Symmetric | Scaling::KHalves | Scaling::PowerOfTwo => None,
             Scaling::Affine => Some(self.scales[1].widen(simd, half)),
             Scaling::KAffine => {
                 Some(self.header[1].widen(simd, half) * self.factors(simd, 2 + half))
@@ -255,13 +264,3 @@ fn bit_field<S: Simd>(simd: S, lines: &[Line], from: usize, width: usize, to: us
     let moved = if from < to { words << (to - from) } else { words >> (from - to) };
     moved & i32::from_ne_bytes([u8::MAX >> (8 - width) << to; 4])
 }
-
-/// [`IQ4_LEVELS`] plus 128, repeated for each 16 bytes of a vector.
-const UNSIGNED_LEVELS: [u8; 64] = {
-    let (mut levels, mut index) = ([0; 64], 0);
-    while index < 64 {
-        levels[index] = IQ4_LEVELS[index % 16].cast_unsigned() ^ 0x80;
-        index += 1;
-    }
-    levels
-};

@@ -13,14 +13,15 @@ pub(super) fn pack_row(format: Format, bytes: &[u8], row: usize, strip: &mut [Li
     for (index, block) in bytes.chunks_exact(format.file_bytes(each)).enumerate() {
         for group in 0..each {
             let (header, start) = format.locate(index * each + group);
-            pack_scales(format, block, group, row, &mut strip[header..], start - header);
+            let place = (index * each + group) % format.header_groups();
+            pack_scales(format, block, place, row, &mut strip[header..], start - header);
             let lines = &mut strip[start + format.scale_lines() + row / 16 * format.bits()..];
             pack_quants(format, quants(format, block, group), row % 16, lines);
         }
     }
 }
 
-/// `lines` begins at the header, and the group's own scales are at `start`.
+/// `group` counts from the header, at which `lines` begins, and the group's own scales are at `start`.
 fn pack_scales(
     format: Format,
     block: &[u8],
@@ -48,6 +49,7 @@ fn pack_scales(
             set_half(0, [block[scale], block[scale + 1]]);
             factors
         }
+        Scaling::PowerOfTwo => return lines[0].0[row % 16 * 4 + 2 * group + row / 16] = block[0],
     };
     let byte = row % 16 * 4 + row / 16;
     [lines[start].0[byte], lines[start].0[byte + 2]] = factors;
@@ -106,6 +108,7 @@ fn quants(format: Format, block: &[u8], group: usize) -> [u8; GROUP] {
         |low: [u8; GROUP], high: [u8; GROUP]| from_fn(|i| low[i] | high[i] << format.low_bits());
     match format {
         Format::Q4_0 | Format::Iq4Nl => small(2, false),
+        Format::Mxfp4 => small(1, false),
         Format::Iq4Xs => small(8 + 16 * group, false),
         Format::Q4_1 => small(4, false),
         Format::Q5_0 => small(6, true),
@@ -139,7 +142,7 @@ fn pack_quants(format: Format, quants: [u8; GROUP], lane: usize, lines: &mut [Li
 
 /// Quantizes floats to Q8_0 blocks, as a file would store them. A block that contains a NaN gets
 /// NaN as its scale.
-pub(super) fn round_to_q8_0(values: &[f32]) -> Vec<u8> {
+pub(crate) fn round_to_q8_0(values: &[f32]) -> Vec<u8> {
     let block = |group: &[f32; GROUP]| {
         let largest = group.iter().map(|value| value.abs()).max_by(f32::total_cmp);
         let scale = largest.unwrap_or(0.0) / 127.0;
