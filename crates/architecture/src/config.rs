@@ -68,6 +68,11 @@ impl Config {
         !self[key].is_null() && self[key] != usual.into()
     }
 
+    /// Whether the checkpoint's experts are saved in MXFP4.
+    pub(crate) fn is_mxfp4(&self) -> bool {
+        self["quantization_config"]["quant_method"] == "mxfp4"
+    }
+
     /// Removes a key that the family handles itself, so that no shared rule refuses it.
     pub(crate) fn take(&mut self, key: &str) -> Value {
         self.keys[key].take()

@@ -21,6 +21,8 @@ pub struct Conversion {
     pub ties_embeddings: bool,
     /// One id or a list, which counts if `generation_config.json` gives none.
     pub end_tokens: Value,
+    /// Whether its experts are in MXFP4, which the file keeps.
+    pub is_mxfp4: bool,
     family: &'static dyn Family,
     architecture: Architecture,
     rope: Parameters,
@@ -49,6 +51,13 @@ pub enum Origin {
         /// How many rows `change` must be given at a time.
         rows: usize,
     },
+    /// From the checkpoint's tensors whose names are this one's with `_blocks` and with `_scales`.
+    Mxfp4 {
+        /// A [short name](Conversion::short_name).
+        name: String,
+        /// Whether the rows of each expert's two halves alternate there.
+        is_interleaved: bool,
+    },
     /// From `config.json`.
     Computed(Vec<f32>),
 }
@@ -64,6 +73,7 @@ impl Conversion {
         keys.set_size("context_length", config.size("max_position_embeddings")?);
         keys.set_size("embedding_length", config.size("hidden_size")?);
         keys.set_float("attention.layer_norm_rms_epsilon", config.number("rms_norm_eps")?);
+        let is_mxfp4 = config.is_mxfp4();
         family.convert(&mut config, &mut keys)?;
         let architecture = Architecture::describe(family, keys.clone())?;
         config.refuse_features(&architecture.layers)?;
@@ -72,6 +82,7 @@ impl Conversion {
             vocabulary_size: config.size("vocab_size")?,
             ties_embeddings: config["tie_word_embeddings"] == true,
             end_tokens: file.get("eos_token_id").unwrap_or(&config["eos_token_id"]).clone(),
+            is_mxfp4,
             family,
             architecture,
             rope: Parameters::of_model(&config)?,
@@ -114,17 +125,25 @@ impl Conversion {
     }
 
     fn weight(&self, source: Source, layer: Option<usize>, shape: Vec<usize>) -> Weight {
-        let Source { part, from, change } = source;
+        let Source { part, from, change, is_transposed } = source;
         let (name, from) = match layer {
             Some(index) => (name_in_layer(index, part), format!("layers.{index}.{from}")),
             None => (part.into(), from.into()),
         };
+        if is_transposed && self.is_mxfp4 {
+            let origin = Origin::Mxfp4 { name: from, is_interleaved: part.contains("gate_up") };
+            return Weight { name, shape, origin };
+        }
         let mut saved = Vec::from_iter(shape.iter().rev().copied());
         let names = match from.contains('*') {
             true => (0..saved.remove(0)).map(|it| from.replace('*', &it.to_string())).collect(),
             false => vec![from],
         };
-        let rows = self.architecture.layers[layer.unwrap_or(0)].mixer.head_width();
+        let mut rows = self.architecture.layers[layer.unwrap_or(0)].mixer.head_width();
+        if is_transposed {
+            saved.swap(1, 2);
+            rows = saved[1];
+        }
         Weight { name, shape, origin: Origin::Saved { names, shape: saved, change, rows } }
     }
 }

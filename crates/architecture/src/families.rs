@@ -1,6 +1,7 @@
 //! The families of models that can be run, and what each must say of itself.
 
 mod gemma3;
+mod gpt_oss;
 mod llama;
 mod qwen2;
 mod qwen3;
@@ -22,6 +23,7 @@ const FAMILIES: &[&dyn Family] = &[
     &qwen3::Qwen3,
     &qwen3_moe::Qwen3Moe,
     &gemma3::Gemma3,
+    &gpt_oss::GptOss,
 ];
 
 /// The models that share one value of GGUF's `general.architecture`.

@@ -45,6 +45,8 @@ pub struct Architecture {
     pub norm_epsilon: f32,
     /// Multiplies a token's embedding.
     pub embedding_scale: f32,
+    /// The norm before each feed-forward step. Families differ in what they call it.
+    pub feed_forward_norm: &'static str,
     /// Each distinct RoPE. That of the layers which see the whole text is first.
     pub ropes: Vec<Rope>,
     /// In the order in which they run.
@@ -105,6 +107,7 @@ impl Architecture {
             context_tokens: keys.size("context_length")?,
             norm_epsilon: keys.float("attention.layer_norm_rms_epsilon").unwrap_or(1e-5) as f32,
             embedding_scale: 1.0,
+            feed_forward_norm: "ffn_norm.weight",
             ropes: vec![Rope::read(keys, pairing, attention.head_width)?],
             layers: vec![Layer { mixer: Mixer::Attention(attention), feed_forward }; layers],
         })

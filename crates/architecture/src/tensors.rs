@@ -18,11 +18,18 @@ pub(crate) struct Source {
     /// If each expert has a tensor of its own, `*` stands for the expert's number.
     pub(crate) from: &'static str,
     pub(crate) change: Change,
+    /// Whether it holds all the experts, each with its columns as rows. `change` is then given one expert
+    /// at a time. Only such a tensor may be in MXFP4 instead.
+    pub(crate) is_transposed: bool,
 }
 
 impl Source {
     pub(crate) const fn new(part: &'static str, from: &'static str) -> Self {
-        Self { part, from, change: |values, _| values }
+        Self { part, from, change: |values, _| values, is_transposed: false }
+    }
+
+    pub(crate) const fn transposed(part: &'static str, from: &'static str) -> Self {
+        Self { is_transposed: true, ..Self::new(part, from) }
     }
 
     pub(crate) const fn with(self, change: Change) -> Self {
@@ -44,6 +51,24 @@ pub fn is_quantized(name: &str, shape: &[usize]) -> bool {
 /// For a norm whose weights are saved less one.
 pub(crate) fn add_one(values: Vec<f32>, _: usize) -> Vec<f32> {
     values.into_iter().map(|value| value + 1.0).collect()
+}
+
+/// For a matrix that is saved with its columns as rows.
+pub(crate) fn transpose(values: Vec<f32>, columns: usize) -> Vec<f32> {
+    let rows = values.len() / columns;
+    (0..rows).flat_map(|row| values[row..].iter().step_by(rows)).copied().collect()
+}
+
+/// Puts the even entries of each row before the odd ones.
+pub(crate) fn unzip(values: Vec<f32>, columns: usize) -> Vec<f32> {
+    let halves = values.chunks(columns).flat_map(|row| [row, &row[1..]]);
+    halves.flat_map(|half| half.iter().step_by(2)).copied().collect()
+}
+
+/// [Transposes](transpose) a matrix, and puts the even rows of the result before the odd ones.
+pub(crate) fn unzip_columns(values: Vec<f32>, columns: usize) -> Vec<f32> {
+    let rows = values.len() / columns;
+    transpose(unzip(values, rows), columns)
 }
 
 /// For the queries and keys of a family whose RoPE pairs neighbours in GGUF. In `transformers` it pairs

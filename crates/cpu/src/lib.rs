@@ -32,7 +32,7 @@ pub use loader::Loader;
 pub use matrix::Matrix;
 pub use matrix::five_bits::{five_bit_row_bytes, round_to_five_bits};
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
-pub use ops::attention::{AttentionPlan, AttentionShape, AttentionStep, Heads};
+pub use ops::attention::{AttentionPlan, AttentionShape, AttentionStep, Heads, Projected};
 pub use ops::experts::{Expert, ExpertOutputs, Mixture};
 pub use ops::grid::Grid;
 pub use ops::inputs::Inputs;
@@ -42,7 +42,6 @@ pub use stored::{StoredTensor, WeightFormat};
 pub use threads::{TEAMS, Threads};
 
 /// The types of a standard file's tensors that can be run, for a message.
-pub const TENSOR_TYPES: &str =
-    "Q3_K, Q4_K, Q5_K, Q6_K, Q4_0, Q4_1, Q5_0, Q5_1, Q8_0, IQ4_NL, IQ4_XS, F16, BF16 and F32";
+pub const TENSOR_TYPES: &str = "Q3_K, Q4_K, Q5_K, Q6_K, Q4_0, Q4_1, Q5_0, Q5_1, Q8_0, IQ4_NL, IQ4_XS, MXFP4, F16, BF16 and F32";
 
 const _: () = assert!(cfg!(target_endian = "little"), "weights and KV blocks are little-endian");

@@ -1,4 +1,5 @@
-//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 bits.
+//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 bits. Experts that are in
+//! MXFP4 stay so, and the other matrices of such a model are in Q8_0, which multiplies the same inputs.
 //!
 //! The bytes depend on the checkpoint's contents alone, since anchors serve together only if their
 //! files have one digest. So the file holds no name, path or date, its keys are sorted, and every
@@ -6,6 +7,7 @@
 
 mod layout;
 mod metadata;
+mod mxfp4;
 mod smaller;
 mod writer;
 
@@ -13,6 +15,8 @@ use std::path::{Path, PathBuf};
 
 use architecture::{Origin, Weight, is_quantized};
 use cpu::WeightFormat;
+use gguf::Entry;
+use gguf_rs_lib::format::GGUFTensorType;
 use rayon::prelude::*;
 
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
@@ -58,8 +62,15 @@ pub(crate) fn convert_once(
 pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let weights = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
     let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let entries =
-        Vec::from_iter(weights.iter().map(|(it, _)| format(it).entry(&it.name, &it.shape)));
+    let format = |weight: &Weight| match is_quantized(&weight.name, &weight.shape) {
+        true if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
+        true => WeightFormat::EightBits,
+        false => WeightFormat::Floats,
+    };
+    let entries = Vec::from_iter(weights.iter().map(|(it, _)| match it.origin {
+        Origin::Mxfp4 { .. } => Entry::new(&it.name, it.shape.clone(), GGUFTensorType::MXFP4),
+        _ => format(it).entry(&it.name, &it.shape),
+    }));
     let mut writer = Writer::create(path, "converting the model to 8 bits", &metadata, &entries)?;
 
     // Rayon's global pool would keep its threads for as long as the process runs.
@@ -69,6 +80,10 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
         match &weight.origin {
             Origin::Computed(values) => {
                 writer.put(&format(weight).encode(values, &weight.shape))?
+            }
+            &Origin::Mxfp4 { is_interleaved, .. } => {
+                let tensors = [&tensors[0], &tensors[1]];
+                mxfp4::write(&mut writer, tensors, &weight.shape, is_interleaved)?;
             }
             &Origin::Saved { change, rows: each, .. } => {
                 let runs = tensors.iter().flat_map(|it| it.runs(each).map(move |rows| (it, rows)));
@@ -89,14 +104,6 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
 
 fn too_large(error: impl std::fmt::Display) -> Error {
     Error::Unsupported(format!("so large a tokenizer ({error})"))
-}
-
-fn format(weight: &Weight) -> WeightFormat {
-    if is_quantized(&weight.name, &weight.shape) {
-        WeightFormat::EightBits
-    } else {
-        WeightFormat::Floats
-    }
 }
 
 /// Refuses a GGUF file whose first bytes show that it cannot be run.

@@ -47,8 +47,9 @@ impl Layer {
         Ok(Self {
             mixer_norm,
             mixer,
+            // This comes first, since it may have the name of the mixer's norm.
+            feed_forward_norm: loader.norm(loader.architecture.feed_forward_norm)?,
             mixer_output: loader.projection(output, "post_attention_norm.weight")?,
-            feed_forward_norm: loader.norm("ffn_norm.weight")?,
             feed_forward: match described.feed_forward {
                 architecture::FeedForward::Dense(it) => {
                     FeedForward::Dense(Dense::load(loader, it)?)
@@ -103,12 +104,8 @@ impl Layer {
 
     /// Covers all that a pass reads, but for the strips of its matrices, which have checksums of their own.
     pub(crate) fn checksum(&self, backend: &Backend) -> u64 {
-        let norms = [
-            Some(&self.mixer_norm),
-            self.mixer_output.norm.as_ref(),
-            Some(&self.feed_forward_norm),
-        ];
-        let norms = norms.map(|norm| norm.map(|it| it.checksum(backend)));
+        let norms = [&self.mixer_norm, &self.feed_forward_norm].map(|it| it.checksum(backend));
+        let output = self.mixer_output.checksum(backend);
         let mixer = match &self.mixer {
             Mixer::Attention(attention) => attention.checksum(),
         };
@@ -117,7 +114,7 @@ impl Layer {
             FeedForward::Experts(experts) => experts.checksum(backend),
         };
         let shapes = Vec::from_iter(self.matrices().into_iter().map(Matrix::shape));
-        integrity::checksum(&(norms, mixer, feed_forward, shapes))
+        integrity::checksum(&(norms, mixer, output, feed_forward, shapes))
     }
 
     /// Changes the activation function, as faulty memory would.

@@ -16,7 +16,7 @@ use gguf::{Error, Gguf, count};
 
 /// The pre-tokenizers of the families that take a word whole if it is a token, whatever the pairs say.
 /// A standard GGUF file has no key for that.
-const WHOLE_WORDS_FIRST: [&str; 4] = ["llama3", "llama-v3", "llama-bpe", "tekken"];
+const WHOLE_WORDS_FIRST: [&str; 5] = ["llama3", "llama-v3", "llama-bpe", "tekken", "gpt-4o"];
 
 pub(crate) enum Merges {
     /// For a file that lists no pairs. Any two neighbours that make a token are merged, beginning with
@@ -171,6 +171,9 @@ fn word_splits(pre: &str) -> Result<Vec<Split>, Error> {
         "qwen2" | "deepseek-r1-qwen" => vec![gpt4(1)],
         "tekken" => vec![format!(
             r"{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*|\p{{N}}|{SIGNS}[\r\n/]*|\s*[\r\n]+|{SPACES}"
+        )],
+        "gpt-4o" => vec![format!(
+            r"{LEAD}{UPPER}*{LOWER}+(?i:{SUFFIX})?|{LEAD}{UPPER}+{LOWER}*(?i:{SUFFIX})?|\p{{N}}{{1,3}}|{SIGNS}[\r\n/]*|\s*[\r\n]+|{SPACES}"
         )],
         other => return Err(Error::Unsupported(format!("the pre-tokenizer {other}"))),
     };

@@ -70,6 +70,7 @@ impl Attention {
             "attn_k.bias" | "attn_v.bias" => vec![keys],
             "attn_q_norm.weight" | "attn_k_norm.weight" => vec![self.head_width],
             "attn_output.weight" => vec![queries, width],
+            "attn_sinks.weight" => vec![self.heads],
             "attn_output.bias" => vec![width],
             _ => return None,
         })

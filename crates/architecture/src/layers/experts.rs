@@ -91,6 +91,7 @@ impl Experts {
             "ffn_gate_up_exps.weight" => Some(vec![width, 2 * hidden, count]),
             "ffn_gate_inp.bias" | "ffn_down_exps.scale" => Some(vec![count]),
             "ffn_gate_exps.bias" | "ffn_up_exps.bias" => Some(vec![hidden, count]),
+            "ffn_gate_up_exps.bias" => Some(vec![2 * hidden, count]),
             "ffn_down_exps.bias" => Some(vec![width, count]),
             _ => self.shared?.shape(part, width),
         }

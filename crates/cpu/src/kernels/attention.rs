@@ -35,6 +35,8 @@ pub(crate) struct Job<'a> {
     /// In the order of the text.
     pub(crate) blocks: &'a [MaskedBlock<'a>],
     pub(crate) kv_heads: usize,
+    /// For each query, the score of a key that has no value. Empty if the layer has no such sinks.
+    pub(crate) sinks: &'a [f32],
     /// For each block and head, the kernel puts here the checksums of the keys and of the values,
     /// taken just after their last use. It takes none if this is empty.
     pub(crate) checksums: &'a mut [[u64; 2]],

@@ -57,6 +57,21 @@ pub struct Heads {
     /// Whether each query is followed by a gate of the same width, whose logistic function multiplies
     /// that head's result.
     pub is_gated: bool,
+    /// For each head, a score that takes part in its softmax and has no value.
+    pub sinks: Option<Vec<f32>>,
+    /// What the projections make besides the queries.
+    pub projected: Projected,
+}
+
+/// Which projections follow that of the queries.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+pub enum Projected {
+    /// One for the keys, and one for the values.
+    KeysAndValues,
+    /// One that makes both, before their own norms.
+    Keys,
+    /// None, since an earlier layer has stored the keys and values.
+    Nothing,
 }
 
 /// One layer's attention, for one micro-batch.
@@ -64,7 +79,7 @@ pub struct Heads {
 pub struct AttentionStep<'a> {
     /// The layer's number in the KV cache.
     pub layer: usize,
-    /// The products of its query, key and value projections, in that order.
+    /// The products of its query, key and value projections, in that order, as far as it has them.
     pub qkv: &'a Grid<Floats>,
     /// What is done to those first.
     pub heads: &'a Heads,
@@ -202,7 +217,13 @@ impl<'a> Task<'a> {
         });
         let queries = self.queries(run, kv_heads.clone());
         let heads = self.read_queries(queries);
-        self.attend(visibility, memory.alloc_slice_fill_iter(pages), kv_heads.len(), heads);
+        self.attend(
+            visibility,
+            memory.alloc_slice_fill_iter(pages),
+            kv_heads.len(),
+            queries,
+            heads,
+        );
         if self.step.heads.is_gated {
             let gates = queries.iter().flat_map(|&head| self.cells(Part::Gate, head));
             elementwise::sigmoid_gate(plan.backend.instructions, gates, heads);
@@ -218,6 +239,9 @@ impl<'a> Task<'a> {
     }
 
     fn store(&self, edits: &mut [Edit]) {
+        if self.step.heads.projected == Projected::Nothing {
+            return;
+        }
         let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
         let (set, precision) = (backend.instructions, self.plan.shape.precision);
         let [key, value] = [(); 2].map(|()| self.memory.alloc_slice_fill_default(groups));
@@ -271,6 +295,7 @@ impl<'a> Task<'a> {
         visibility: &Visibility,
         pages: &[Pages],
         kv_heads: usize,
+        queries: &[[usize; 2]],
         heads: &mut [Floats],
     ) {
         let (Visibility { blocks, masks }, backend, memory) =
@@ -285,7 +310,10 @@ impl<'a> Task<'a> {
         let blocks = &*memory.alloc_slice_fill_iter(masked);
         let checksums = memory
             .alloc_slice_fill_default(usize::from(backend.verifies) * blocks.len() * kv_heads);
-        let job = Job { blocks, kv_heads, checksums, memory };
+        let sinks = self.step.heads.sinks.as_ref().map_or(&[][..], |sinks| {
+            memory.alloc_slice_fill_iter(queries.iter().map(|&[_, head]| sinks[head]))
+        });
+        let job = Job { blocks, kv_heads, sinks, checksums, memory };
         self.plan.shape.precision.attend(backend.instructions, heads, job);
         let mut found = checksums.iter().copied();
         pages.iter().for_each(|pages| pages.compare(found.by_ref().take(kv_heads)));
@@ -299,6 +327,9 @@ impl<'a> Task<'a> {
             Part::Query => each * head,
             Part::Gate => each * head + 1,
             Part::Key => each * shape.heads + head,
+            Part::Value if self.step.heads.projected == Projected::Keys => {
+                each * shape.heads + head
+            }
             Part::Value => each * shape.heads + shape.kv_heads + head,
         };
         (head * groups..(head + 1) * groups).map(move |group| &self.step.qkv.group(group)[token])

@@ -58,10 +58,19 @@ impl Tensors {
         self.0.contains_key(name)
     }
 
-    /// Removes a tensor, which must have this shape. The number of columns comes last.
+    /// Removes a tensor of floats, which must have this shape. The number of columns comes last.
     pub(crate) fn take(&mut self, name: &str, shape: &[usize]) -> Result<Tensor, Error> {
+        self.take_of(&[Dtype::F32, Dtype::F16, Dtype::BF16], name, shape)
+    }
+
+    /// The same for a tensor of bytes.
+    pub(crate) fn take_bytes(&mut self, name: &str, shape: &[usize]) -> Result<Tensor, Error> {
+        self.take_of(&[Dtype::U8], name, shape)
+    }
+
+    fn take_of(&mut self, kinds: &[Dtype], name: &str, shape: &[usize]) -> Result<Tensor, Error> {
         let tensor = self.0.remove(name).ok_or_else(|| Error::NoFile(format!("tensor {name}")))?;
-        if ![Dtype::F32, Dtype::F16, Dtype::BF16].contains(&tensor.kind) {
+        if !kinds.contains(&tensor.kind) {
             return Err(Error::Unsupported(format!("the type {:?}, of {name},", tensor.kind)));
         }
         if tensor.shape != shape {
@@ -85,14 +94,18 @@ impl Tensor {
         (0..rows).step_by(each).map(move |first| first..rows.min(first + each))
     }
 
-    pub(crate) fn read(&self, rows: Range<usize>) -> Result<Vec<f32>, Error> {
+    pub(crate) fn read_bytes(&self, rows: Range<usize>) -> Result<Vec<u8>, Error> {
         let row_bytes = self.shape[self.shape.len() - 1] * self.kind.bitsize() / 8;
         let mut bytes = vec![0; rows.len() * row_bytes];
         let read = File::open(&self.path).and_then(|mut file| {
             file.seek(SeekFrom::Start(self.offset + (rows.start * row_bytes) as u64))?;
             file.read_exact(&mut bytes)
         });
-        read.map_err(Error::at(&self.path))?;
+        read.map(|()| bytes).map_err(Error::at(&self.path))
+    }
+
+    pub(crate) fn read(&self, rows: Range<usize>) -> Result<Vec<f32>, Error> {
+        let bytes = self.read_bytes(rows)?;
         let halves = bytes.as_chunks().0.iter().copied();
         let values: Vec<f32> = match self.kind {
             Dtype::F16 => halves.map(|half| f16::from_le_bytes(half).to_f32()).collect(),

@@ -303,12 +303,14 @@ fn words(splits: &[&Value]) -> Option<&'static str> {
     };
     let any_case = format!(r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|{LEAD}\p{{L}}+");
     let by_case = format!("{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*");
+    let with_suffix = by_case.split('|').map(|it| format!("{it}(?i:'s|'t|'re|'ve|'m|'ll|'d)?"));
     let known = [
         ("gpt-2", vec![bytes(true)]),
         ("smollm", vec![json!({"type": "Digits", "individual_digits": true}), bytes(true)]),
         ("llama-bpe", regex(&any_case, "{1,3}", r"\r\n")),
         ("qwen2", regex(&any_case, "", r"\r\n")),
         ("tekken", regex(&by_case, "", r"\r\n/")),
+        ("gpt-4o", regex(&Vec::from_iter(with_suffix).join("|"), "{1,3}", r"\r\n/")),
     ];
     known.into_iter().find(|(_, expected)| are(splits, expected)).map(|(name, _)| name)
 }

@@ -27,9 +27,12 @@ pub(super) fn weights(
 }
 
 fn take(tensors: &mut Tensors, weight: Weight) -> Result<(Weight, Vec<Tensor>), Error> {
-    let Origin::Saved { names, shape, .. } = &weight.origin else {
-        return Ok((weight, Vec::new()));
+    let saved = match &weight.origin {
+        Origin::Saved { names, shape, .. } => {
+            names.iter().map(|name| tensors.take(name, shape)).collect::<Result<_, _>>()?
+        }
+        Origin::Mxfp4 { name, .. } => super::mxfp4::take(tensors, name, &weight.shape)?,
+        Origin::Computed(_) => Vec::new(),
     };
-    let saved = names.iter().map(|name| tensors.take(name, shape)).collect::<Result<_, _>>()?;
     Ok((weight, saved))
 }

@@ -3,7 +3,7 @@
 use architecture::Arithmetic;
 use cpu::{
     AttentionPlan, AttentionShape, AttentionStep, Backend, Floats, Grid, Heads, Input, KvCache,
-    Loader, Matrix, Precision, Rotations,
+    Loader, Matrix, Precision, Projected, Rotations,
 };
 use gguf::Error;
 use protocol::integrity;
@@ -60,6 +60,8 @@ impl Attention {
             norm_epsilon: loader.architecture.norm_epsilon,
             query_scale,
             is_gated,
+            sinks: loader.optional("attn_sinks.weight")?,
+            projected: Projected::KeysAndValues,
         };
         let is_int8 =
             loader.arithmetic == Arithmetic::Int8 && !has_outlier_keys(&heads, head_width);

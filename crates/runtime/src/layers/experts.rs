@@ -37,7 +37,7 @@ impl Experts {
             router: loader.read("ffn_gate_inp.weight", Loader::router)?,
             router_biases: loader.optional("ffn_gate_inp.bias")?,
             scales: loader.optional("ffn_down_exps.scale")?,
-            experts: load_networks(loader)?,
+            experts: load_networks(loader, described.count)?,
             active: described.active,
             activation: activation(described.network.activation),
         };
@@ -124,28 +124,37 @@ impl Norms {
     }
 }
 
-fn load_networks(loader: &mut LayerLoader) -> Result<Vec<Expert>, Error> {
-    let pairs = if loader.has("ffn_gate_up_exps.weight") {
-        let mut matrices =
-            loader.read("ffn_gate_up_exps.weight", Loader::expert_pairs)?.into_iter();
-        Vec::from_iter(std::iter::from_fn(|| matrices.next().zip(matrices.next())))
-    } else {
-        let gates = loader.read("ffn_gate_exps.weight", Loader::experts)?;
-        gates.into_iter().zip(loader.read("ffn_up_exps.weight", Loader::experts)?).collect()
-    };
-    let matrices = pairs.into_iter().zip(loader.read("ffn_down_exps.weight", Loader::experts)?);
-    let mut experts =
-        Vec::from_iter(matrices.map(|((gate, up), down)| Expert { gate, up, down, biases: None }));
+fn load_networks(loader: &mut LayerLoader, count: usize) -> Result<Vec<Expert>, Error> {
+    let matrices = read_parts(loader, "weight", |loader, part, halves| {
+        loader.read(part, if halves == 2 { Loader::expert_pairs } else { Loader::experts })
+    })?;
+    let mut biases = Vec::new().into_iter();
     if loader.has("ffn_down_exps.bias") {
-        let mut read = |part| loader.read(part, Loader::vector);
-        let biases =
-            [read("ffn_gate_exps.bias")?, read("ffn_up_exps.bias")?, read("ffn_down_exps.bias")?];
-        let count = experts.len();
-        for (index, expert) in experts.iter_mut().enumerate() {
-            let own =
-                |all: &Vec<Floats>| all[index * all.len() / count..][..all.len() / count].to_vec();
-            expert.biases = Some(biases.each_ref().map(own));
-        }
+        let read = |loader: &mut LayerLoader, part: &str, halves: usize| {
+            let all = loader.read(part, Loader::vector)?;
+            Ok(all.chunks(all.len() / count / halves).map(Vec::from).collect())
+        };
+        biases = read_parts(loader, "bias", read)?.into_iter();
     }
-    Ok(experts)
+    let expert = |[gate, up, down]: [Matrix; 3]| Expert { gate, up, down, biases: biases.next() };
+    Ok(matrices.into_iter().map(expert).collect())
+}
+
+/// The weights or the biases of each expert's gate, `up` and `down`. `read` cuts a tensor into one or two
+/// parts for each expert.
+fn read_parts<T>(
+    loader: &mut LayerLoader,
+    suffix: &str,
+    read: impl Fn(&mut LayerLoader, &str, usize) -> Result<Vec<T>, Error>,
+) -> Result<Vec<[T; 3]>, Error> {
+    let [both, gates, ups, downs] =
+        ["gate_up", "gate", "up", "down"].map(|it| format!("ffn_{it}_exps.{suffix}"));
+    let pairs = if loader.has(&both) {
+        let mut halves = read(loader, &both, 2)?.into_iter();
+        Vec::from_iter(std::iter::from_fn(|| halves.next().zip(halves.next())))
+    } else {
+        read(loader, &gates, 1)?.into_iter().zip(read(loader, &ups, 1)?).collect()
+    };
+    let triples = pairs.into_iter().zip(read(loader, &downs, 1)?);
+    Ok(triples.map(|((gate, up), down)| [gate, up, down]).collect())
 }

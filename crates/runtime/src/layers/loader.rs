@@ -36,10 +36,13 @@ impl LayerLoader<'_> {
         self.has(part).then(|| self.norm(part)).transpose()
     }
 
-    /// It has a `norm` only if the file has that part.
+    /// It has a `norm`, and a bias, only if the file has those parts.
     pub(super) fn projection(&mut self, part: &str, norm: &str) -> Result<Projection, Error> {
         let norm = self.optional_norm(norm)?;
-        Ok(Projection { slices: self.read(part, Loader::slices)?, bias: None, norm })
+        let bias =
+            Some("attn_output.bias").filter(|it| self.has(it) && part == "attn_output.weight");
+        let bias = bias.map(|bias| self.read(bias, Loader::vector)).transpose()?;
+        Ok(Projection { slices: self.read(part, Loader::slices)?, bias, norm })
     }
 
     /// A part that is kept in floats, if the file has it.

@@ -71,7 +71,7 @@ pub(super) fn attend<S: Instructions>(
     let (groups, sums) =
         (heads.len() / job.queries(), job.memory.alloc_slice_fill_default(heads.len()));
     let totals = job.memory.alloc_slice_fill_default(job.queries());
-    sweep(simd, &mut Half { queries: heads, groups, sums, totals }, job, scores);
+    sweep(simd, &mut Half { queries: heads, groups, sinks: job.sinks, sums, totals }, job, scores);
     for ((head, sums), &mut total) in heads.chunks_mut(groups).zip(sums.chunks(groups)).zip(totals)
     {
         for (group, sums) in head.iter_mut().zip(sums) {
@@ -85,6 +85,7 @@ pub(super) fn attend<S: Instructions>(
 struct Half<'a> {
     queries: &'a [Floats],
     groups: usize,
+    sinks: &'a [f32],
     /// The weighted sums of the values, and the sums of the weights.
     sums: &'a mut [Floats],
     totals: &'a mut [f32],
@@ -111,8 +112,12 @@ impl<S: Instructions> Kernel<S> for Half<'_> {
     }
 
     #[inline(always)]
-    fn weigh(&mut self, simd: S, _: usize, _: usize, scores: &mut [Floats]) {
-        let highest = highest(simd, scores);
+    fn weigh(&mut self, simd: S, query: usize, _: usize, scores: &mut [Floats]) {
+        let mut highest = highest(simd, scores);
+        if let Some(&sink) = self.sinks.get(query) {
+            highest = highest.max(sink);
+            self.totals[query] = libm::expf(sink - highest);
+        }
         for page in scores {
             let mut halves = page.load(simd);
             for half in &mut halves {

@@ -78,7 +78,7 @@ pub(super) fn attend<S: Instructions>(
     buffers.softmaxes.clear();
     buffers.span_sums.clear();
     buffers.span_sums.resize(heads.len(), Floats::default());
-    for head in heads.chunks_exact_mut(groups) {
+    for (query, head) in heads.chunks_exact_mut(groups).enumerate() {
         hadamard(simd, head);
         let rounding = Rounding::of(simd, head, QUERY_LIMIT);
         for group in head {
@@ -86,7 +86,11 @@ pub(super) fn attend<S: Instructions>(
         }
         // The scale must be above zero, so that a hidden key's score stays at minus infinity.
         let query_scale = rounding.scale * (LOG2_E / points) + f32::MIN_POSITIVE;
-        let softmax = Softmax { query_scale, ceiling: f32::MIN, total: 0.0, factors: [0.0; 2] };
+        let mut softmax = Softmax { query_scale, ceiling: f32::MIN, total: 0.0, factors: [0.0; 2] };
+        if let Some(sink) = job.sinks.get(query) {
+            softmax.ceiling = (sink * LOG2_E).ceil().max(f32::MIN);
+            softmax.total = libm::exp2f(sink * LOG2_E - softmax.ceiling);
+        }
         buffers.softmaxes.push(softmax);
     }
 

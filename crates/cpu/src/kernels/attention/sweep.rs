@@ -54,7 +54,7 @@ pub(super) struct Tile<'a> {
 pub(super) fn sweep<S: Instructions, K: Kernel<S>>(
     simd: S,
     kernel: &mut K,
-    Job { blocks, kv_heads, checksums, memory }: Job,
+    Job { blocks, kv_heads, checksums, memory, .. }: Job,
     scores: &mut Vec<Floats>,
 ) {
     let spans = blocks.chunk_by(|left, right| left.span == right.span);

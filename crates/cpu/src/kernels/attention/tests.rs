@@ -21,6 +21,16 @@ fn random_text(tokens: usize, groups: usize) -> Vec<[Head; 2]> {
 
 /// Stores all of `text`, and returns the attention of `query` to its first `seen` tokens.
 fn attend(precision: Precision, query: &Head, text: &[[Head; 2]], seen: usize) -> Vec<f32> {
+    attend_with_sinks(precision, query, text, seen, &[])
+}
+
+fn attend_with_sinks(
+    precision: Precision,
+    query: &Head,
+    text: &[[Head; 2]],
+    seen: usize,
+    sinks: &[f32],
+) -> Vec<f32> {
     let attend_with = |set| {
         let page = precision.page_lines(query.len() * GROUP).map(|it| vec![Line::zeroed(); it]);
         let mut pages = vec![(page, [0]); text.len().div_ceil(GROUP)];
@@ -37,7 +47,7 @@ fn attend(precision: Precision, query: &Head, text: &[[Head; 2]], seen: usize) -
         precision.attend(
             set,
             &mut head,
-            Job { blocks: &blocks, kv_heads: 1, checksums, memory: &Bump::new() },
+            Job { blocks: &blocks, kv_heads: 1, sinks, checksums, memory: &Bump::new() },
         );
         for (block, found) in blocks.iter().zip(checksums) {
             assert_eq!(*found, block.lines.map(|lines| crate::kernels::checksum(set, lines)));
@@ -83,6 +93,20 @@ fn a_long_texts_small_weights_are_not_lost_beside_one_large_weight() {
     let mut text = vec![[even(0.0), even(-1.0)]; 8192];
     text[0] = [even(12.0 / GROUP as f32), even(1.0)];
     assert!(error(Precision::Int8, &even(1.0), &text) < 0.005);
+}
+
+#[test]
+fn a_sink_weighs_as_much_as_a_key_of_that_score_whose_value_is_zero() {
+    let even = |number| vec![Floats([number; GROUP])];
+    let text = vec![[even(1.0 / GROUP as f32), even(1.0)]; 300];
+    for precision in PRECISIONS {
+        for sink in [-1e4, 0.0, 6.5, 9.0, 1e4] {
+            let found = attend_with_sinks(precision, &even(1.0), &text, 300, &[sink])[0];
+            let expected = 300.0 / (300.0 + (sink - 1.0).exp());
+            assert!((found - expected).abs() < 0.005, "{precision:?}, {sink}: {found}");
+        }
+        assert!(attend_with_sinks(precision, &even(1.0), &text, 300, &[f32::NAN])[0].is_nan());
+    }
 }
 
 #[test]
