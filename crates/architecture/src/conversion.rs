@@ -97,7 +97,14 @@ impl Conversion {
             name = rest;
         }
         let is_unused = self.family.unused_prefixes().iter().any(|it| name.starts_with(it));
+        let is_unused = is_unused || self.is_unused_in_layer(name) == Some(true);
         (!is_unused && !name.ends_with("rotary_emb.inv_freq")).then_some(name)
+    }
+
+    fn is_unused_in_layer(&self, name: &str) -> Option<bool> {
+        let (index, part) = name.strip_prefix("layers.")?.split_once('.')?;
+        let layer = self.architecture.layers.get(index.parse::<usize>().ok()?)?;
+        Some(self.family.unused_tensors(layer).contains(&part))
     }
 
     /// The embedding and the output matrix, with which the file begins.
@@ -119,7 +126,9 @@ impl Conversion {
             shape: vec![values.len()],
             origin: Origin::Computed(values),
         });
+        let others = self.family.other_tensors(&self.architecture, self.vocabulary_size);
         in_layers
+            .chain(others.into_iter().map(|(source, shape)| self.weight(source, None, shape)))
             .chain([self.weight(self.family.output_norm(), None, vec![*width])])
             .chain(divisors)
     }

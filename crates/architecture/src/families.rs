@@ -1,13 +1,14 @@
 //! The families of models that can be run, and what each must say of itself.
 
 mod gemma3;
+mod gemma4;
 mod gpt_oss;
 mod llama;
 mod qwen2;
 mod qwen3;
 mod qwen3_moe;
 
-use gguf::Error;
+use gguf::{Error, Gguf};
 use serde_json::{Value, json};
 
 use crate::Architecture;
@@ -23,6 +24,7 @@ const FAMILIES: &[&dyn Family] = &[
     &qwen3::Qwen3,
     &qwen3_moe::Qwen3Moe,
     &gemma3::Gemma3,
+    &gemma4::Gemma4,
     &gpt_oss::GptOss,
 ];
 
@@ -36,6 +38,9 @@ pub(crate) trait Family: Sync {
 
     /// The layers of the model that has these GGUF keys.
     fn describe(&self, keys: &mut Keys) -> Result<Architecture, Error>;
+
+    /// Adds the keys for what a standard file shows only by the tensors that it has.
+    fn infer_keys(&self, _file: &Gguf, _keys: &mut Keys) {}
 
     /// Its values of `model_type` in `config.json`.
     fn model_types(&self) -> &'static [&'static str];
@@ -54,6 +59,20 @@ pub(crate) trait Family: Sync {
     /// The norm that follows a checkpoint's last layer.
     fn output_norm(&self) -> Source {
         Source::new(OUTPUT_NORM, "norm.weight")
+    }
+
+    /// A checkpoint's other tensors that are in no layer, each with its shape.
+    fn other_tensors(
+        &self,
+        _: &Architecture,
+        _vocabulary_size: usize,
+    ) -> Vec<(Source, Vec<usize>)> {
+        Vec::new()
+    }
+
+    /// The tensors that a checkpoint may have in such a layer, and that `transformers` ignores.
+    fn unused_tensors(&self, _: &Layer) -> &'static [&'static str] {
+        &[]
     }
 
     /// How the names of the tensors that text does not need begin, such as those that see images.

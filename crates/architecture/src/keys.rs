@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gguf::{Error, count};
-use gguf_rs_lib::format::{Metadata, MetadataValue};
+use gguf_rs_lib::format::{Metadata, MetadataArray, MetadataValue};
 
 use crate::refuse;
 
@@ -62,6 +62,29 @@ impl Keys {
     /// Removes a key that the family handles itself, so that no shared rule refuses it.
     pub(crate) fn take(&mut self, key: &str) -> Option<MetadataValue> {
         self.values.remove(key)
+    }
+
+    /// Removes a key that has one value for all the `layers`, or a list with one for each.
+    pub(crate) fn take_for_layers<T>(
+        &mut self,
+        key: &str,
+        layers: usize,
+        read: impl Fn(&MetadataValue) -> Option<T>,
+    ) -> Result<Vec<T>, Error> {
+        let values = match self.take(key) {
+            Some(MetadataValue::Array(list)) if list.len() == layers => {
+                list.iter().map(read).collect()
+            }
+            single => (0..layers).map(|_| read(single.as_ref()?)).collect::<Option<_>>(),
+        };
+        values.ok_or_else(|| Error::malformed(&format!("{}.{key}", self.family)))
+    }
+
+    /// There must be at least one of the `values`, and all of one type.
+    pub(crate) fn set_list(&mut self, key: &str, values: impl Iterator<Item = MetadataValue>) {
+        let values = Vec::from_iter(values);
+        let list = MetadataArray::new(values[0].value_type(), values).expect("they have one type");
+        self.values.insert(key.into(), MetadataValue::Array(list.into()));
     }
 
     pub(crate) fn set_size(&mut self, key: &str, size: usize) {

@@ -5,12 +5,14 @@
 
 mod attention;
 mod dense;
+mod epilogue;
 mod experts;
 
 use gguf::Error;
 
-pub use self::attention::Attention;
+pub use self::attention::{Attention, KvSource};
 pub use self::dense::Dense;
+pub use self::epilogue::Epilogue;
 pub use self::experts::{Experts, SharedExpert};
 use crate::check_width;
 use crate::keys::Keys;
@@ -22,6 +24,8 @@ pub struct Layer {
     pub mixer: Mixer,
     /// The step that treats each token alone.
     pub feed_forward: FeedForward,
+    /// A third step, which few families have.
+    pub epilogue: Option<Epilogue>,
 }
 
 /// How a token learns of those before it.
@@ -73,6 +77,7 @@ impl Layer {
                 | "post_ffw_norm.weight"
         );
         let shape = of_mixer.or(of_feed_forward).or(is_norm.then(|| vec![width]));
+        let shape = shape.or_else(|| self.epilogue?.shape(part, width));
         shape.unwrap_or_else(|| panic!("this kind of layer has no {part}"))
     }
 
@@ -80,6 +85,7 @@ impl Layer {
         match self.mixer {
             Mixer::Attention(attention) => attention.check()?,
         }
+        self.epilogue.iter().try_for_each(Epilogue::check)?;
         match self.feed_forward {
             FeedForward::Dense(dense) => check_width(dense.width),
             FeedForward::Experts(experts) => experts.check(),

@@ -18,7 +18,10 @@ use gguf_rs_lib::format::MetadataValue;
 pub use conversion::{Conversion, Origin, Weight};
 pub use families::names;
 use keys::Keys;
-pub use layers::{Activation, Attention, Dense, Experts, FeedForward, Layer, Mixer, SharedExpert};
+pub use layers::{
+    Activation, Attention, Dense, Epilogue, Experts, FeedForward, KvSource, Layer, Mixer,
+    SharedExpert,
+};
 pub use rope::{Pairing, QueryGrowth, Rope};
 pub use tensors::{Change, EMBEDDING, OUTPUT, OUTPUT_NORM, is_quantized, name_in_layer};
 
@@ -47,6 +50,8 @@ pub struct Architecture {
     pub embedding_scale: f32,
     /// The norm before each feed-forward step. Families differ in what they call it.
     pub feed_forward_norm: &'static str,
+    /// If set, each logit becomes `cap * tanh(logit / cap)`.
+    pub logit_cap: Option<f32>,
     /// Each distinct RoPE. That of the layers which see the whole text is first.
     pub ropes: Vec<Rope>,
     /// In the order in which they run.
@@ -78,10 +83,27 @@ impl Architecture {
     /// Describes the model in a file, or refuses one that cannot be run exactly.
     pub fn read(file: &mut Gguf) -> Result<Self, Error> {
         let family = families::named(file.require(gguf::ARCHITECTURE, MetadataValue::as_str)?)?;
-        let mut this = Self::describe(family, Keys::of(family.name(), &file.metadata))?;
+        let mut keys = Keys::of(family.name(), &file.metadata);
+        family.infer_keys(file, &mut keys);
+        let mut this = Self::describe(family, keys)?;
         this.check_memory(file.tensor_bytes())?;
         this.ropes[0].read_divisors(file)?;
         Ok(this)
+    }
+
+    /// If each layer has an [embedding of its own](Epilogue), the names and shapes of what makes those: a
+    /// table, a projection of the token's usual embedding, and a norm of each layer's part of that.
+    pub fn layer_embeddings(
+        &self,
+        vocabulary_size: usize,
+    ) -> Option<[(&'static str, Vec<usize>); 3]> {
+        let each = self.layers[0].epilogue?.embedding_width?;
+        let all = each * self.layers.len();
+        Some([
+            ("per_layer_token_embd.weight", vec![all, vocabulary_size]),
+            ("per_layer_model_proj.weight", vec![self.width, all]),
+            ("per_layer_proj_norm.weight", vec![each]),
+        ])
     }
 
     fn describe(family: &dyn families::Family, mut keys: Keys) -> Result<Self, Error> {
@@ -107,9 +129,13 @@ impl Architecture {
             context_tokens: keys.size("context_length")?,
             norm_epsilon: keys.float("attention.layer_norm_rms_epsilon").unwrap_or(1e-5) as f32,
             embedding_scale: 1.0,
+            logit_cap: None,
             feed_forward_norm: "ffn_norm.weight",
             ropes: vec![Rope::read(keys, pairing, attention.head_width)?],
-            layers: vec![Layer { mixer: Mixer::Attention(attention), feed_forward }; layers],
+            layers: vec![
+                Layer { mixer: Mixer::Attention(attention), feed_forward, epilogue: None };
+                layers
+            ],
         })
     }
 

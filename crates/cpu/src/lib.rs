@@ -36,6 +36,7 @@ pub use ops::attention::{AttentionPlan, AttentionShape, AttentionStep, Heads, Pr
 pub use ops::experts::{Expert, ExpertOutputs, Mixture};
 pub use ops::grid::Grid;
 pub use ops::inputs::Inputs;
+pub use ops::layer_embeddings::LayerEmbeddings;
 pub use ops::{Norm, Projection};
 pub use rope::{Pairing, Rope, Rotations};
 pub use stored::{StoredTensor, WeightFormat};

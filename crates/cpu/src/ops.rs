@@ -5,6 +5,7 @@ pub(crate) mod attention;
 pub(crate) mod experts;
 pub(crate) mod grid;
 pub(crate) mod inputs;
+pub(crate) mod layer_embeddings;
 mod sample;
 
 use self::grid::{Grid, MANY_CELLS};
@@ -63,8 +64,23 @@ impl Backend {
         output: &mut Inputs,
         update: &(dyn Fn(usize, &mut [Floats]) + Sync),
     ) {
-        let (groups, is_large) = (norm.weights.len(), residual.len() >= MANY_CELLS);
-        let tokens = residual.len() / groups;
+        self.update_and_round(residual, norm.weights.len(), Some(norm), output, update);
+    }
+
+    /// Rounds `rows`, which have this many `groups` each, for a product.
+    pub fn round_rows(&self, rows: &mut [Floats], groups: usize, output: &mut Inputs) {
+        self.update_and_round(rows, groups, None, output, &|_, _| {});
+    }
+
+    fn update_and_round(
+        &self,
+        residual: &mut [Floats],
+        groups: usize,
+        norm: Option<&Norm>,
+        output: &mut Inputs,
+        update: &(dyn Fn(usize, &mut [Floats]) + Sync),
+    ) {
+        let (tokens, is_large) = (residual.len() / groups, residual.len() >= MANY_CELLS);
         let each = tokens.div_ceil(self.threads.count());
         let runs = output.token_runs(self, groups, tokens, each);
         let mut jobs = Vec::from_iter(residual.chunks_mut(each * groups).zip(runs));
@@ -75,7 +91,7 @@ impl Backend {
                 for (index, row) in rows.chunks_mut(groups).enumerate() {
                     update(job * each + index, row);
                     normalized.copy_from_slice(row);
-                    self.normalize(normalized, norm);
+                    norm.inspect(|norm| self.normalize(normalized, norm));
                     run.round(self.instructions, index, normalized);
                 }
             });
@@ -94,9 +110,20 @@ impl Backend {
         let index = token.0 as usize;
         let strip = self.arena.strip(table, index / GROUP);
         table.encoding.unpack_row(self.instructions, strip, index % GROUP, row);
-        let values = bytemuck::cast_slice_mut::<_, f32>(row);
-        values.iter_mut().for_each(|value| *value *= scale);
+        self.scale(row, scale);
         self.verify_strip(table, index / GROUP);
+    }
+
+    /// Multiplies a `row` by `factor`.
+    pub fn scale(&self, row: &mut [Floats], factor: f32) {
+        elementwise::multiply(row, factor);
+    }
+
+    /// Replaces each of the `logits` by `cap * tanh(logit / cap)`.
+    pub fn soft_cap(&self, logits: &mut Grid<Floats>, cap: f32) {
+        self.threads.for_each_chunk(logits.cells_mut(), MANY_CELLS, |_, cells| {
+            elementwise::soft_cap(self.instructions, cells, cap);
+        });
     }
 
     /// The products of `matrices` with `inputs`, one after another.

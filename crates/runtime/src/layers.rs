@@ -3,6 +3,7 @@
 
 mod attention;
 mod dense;
+mod epilogue;
 mod experts;
 mod loader;
 
@@ -12,6 +13,8 @@ use protocol::integrity;
 
 pub(crate) use self::attention::{Attention, AttentionPlans};
 use self::dense::Dense;
+use self::epilogue::Epilogue;
+pub(crate) use self::epilogue::load_embeddings;
 use self::experts::Experts;
 pub(crate) use self::loader::LayerLoader;
 use crate::transformer::Activations;
@@ -23,6 +26,7 @@ pub(crate) struct Layer {
     mixer_output: Projection,
     pub(crate) feed_forward_norm: Norm,
     feed_forward: FeedForward,
+    epilogue: Option<Epilogue>,
 }
 
 pub(crate) enum Mixer {
@@ -50,6 +54,7 @@ impl Layer {
             // This comes first, since it may have the name of the mixer's norm.
             feed_forward_norm: loader.norm(loader.architecture.feed_forward_norm)?,
             mixer_output: loader.projection(output, "post_attention_norm.weight")?,
+            epilogue: described.epilogue.map(|it| Epilogue::load(loader, it)).transpose()?,
             feed_forward: match described.feed_forward {
                 architecture::FeedForward::Dense(it) => {
                     FeedForward::Dense(Dense::load(loader, it)?)
@@ -71,6 +76,7 @@ impl Layer {
                 experts.run(backend, activations, &self.feed_forward_norm, next);
             }
         }
+        self.epilogue.iter().for_each(|epilogue| epilogue.run(backend, activations, next));
     }
 
     pub(crate) fn attention(&self) -> Option<&Attention> {
@@ -99,6 +105,7 @@ impl Layer {
             FeedForward::Dense(dense) => matrices.extend(dense.matrices()),
             FeedForward::Experts(experts) => matrices.extend(experts.matrices()),
         }
+        matrices.extend(self.epilogue.iter().flat_map(Epilogue::matrices));
         matrices
     }
 
@@ -113,8 +120,9 @@ impl Layer {
             FeedForward::Dense(dense) => dense.checksum(backend),
             FeedForward::Experts(experts) => experts.checksum(backend),
         };
+        let epilogue = self.epilogue.as_ref().map(|it| it.checksum(backend));
         let shapes = Vec::from_iter(self.matrices().into_iter().map(Matrix::shape));
-        integrity::checksum(&(norms, mixer, output, feed_forward, shapes))
+        integrity::checksum(&(norms, mixer, output, feed_forward, epilogue, shapes))
     }
 
     /// Changes the activation function, as faulty memory would.

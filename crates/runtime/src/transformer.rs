@@ -44,6 +44,8 @@ pub(crate) struct Activations {
     products: Grid<Floats>,
     /// The result of a mixer, or of a gate, before it is rounded.
     pub(crate) hidden: Grid<Floats>,
+    /// Each layer's own embeddings, if the model has those.
+    pub(crate) layer_embeddings: Grid<Floats>,
 }
 
 impl Transformer {
@@ -99,7 +101,8 @@ impl Transformer {
 }
 
 fn empty_cache(weights: &Weights, backend: &Backend) -> KvCache {
-    KvCache::new(backend, weights.layers.iter().filter_map(Layer::attention).map(|it| it.shape))
+    let layers = weights.layers.iter().filter_map(Layer::attention);
+    KvCache::new(backend, layers.filter(|it| it.stores_keys()).map(|it| it.shape))
 }
 
 /// Cuts a pass into nearly equal parts. A cut moves back a little if it then falls between two
@@ -149,6 +152,9 @@ impl Activations {
                 backend.embed(&weights.embedding, weights.embedding_scale, batch[token].token, row);
             },
         );
+        if let Some(embeddings) = &weights.layer_embeddings {
+            embeddings.run(backend, batch, &mut self.residual, &mut self.layer_embeddings);
+        }
         for (index, layer) in weights.layers.iter().enumerate() {
             let Self { inputs, products, hidden, .. } = self;
             let has_mixed = match &layer.mixer {
@@ -176,6 +182,7 @@ impl Activations {
             layer.finish(backend, self, norm(index + 1));
         }
         backend.multiply(std::slice::from_ref(&weights.output), &self.inputs, logits);
+        weights.logit_cap.inspect(|&cap| backend.soft_cap(logits, cap));
     }
 
     /// Drops all other tokens from the residual stream, and rounds the mixer's result for the `kept` ones.
@@ -185,6 +192,7 @@ impl Activations {
             self.residual.copy_within(token * groups..(token + 1) * groups, index * groups);
         }
         self.residual.truncate(kept.len() * groups);
+        self.layer_embeddings = self.layer_embeddings.select(kept.iter().copied());
         self.inputs.round(backend, &self.hidden.select(kept.into_iter()));
     }
 

@@ -1,20 +1,22 @@
 //! A model's tensors, in memory.
 
 use architecture::{Architecture, Arithmetic, EMBEDDING, OUTPUT, OUTPUT_NORM};
-use cpu::{Backend, Hardware, Loader, Matrix, Norm, Pairing, Rope};
+use cpu::{Backend, Hardware, LayerEmbeddings, Loader, Matrix, Norm, Pairing, Rope};
 use gguf::Gguf;
 use protocol::integrity;
 
 use crate::Error;
-use crate::layers::{Layer, LayerLoader};
+use crate::layers::{Layer, LayerLoader, load_embeddings};
 
 pub(crate) struct Weights {
     pub(crate) embedding: Matrix,
     pub(crate) embedding_scale: f32,
+    pub(crate) layer_embeddings: Option<LayerEmbeddings>,
     pub(crate) ropes: Vec<Rope>,
     pub(crate) layers: Vec<Layer>,
     pub(crate) output_norm: Norm,
     pub(crate) output: Matrix,
+    pub(crate) logit_cap: Option<f32>,
     /// The checksum of the sizes, and of the tensors that are kept as floats. Each strip has its own.
     floats_checksum: u64,
 }
@@ -44,9 +46,12 @@ impl Weights {
         let Architecture { width, norm_epsilon: epsilon, embedding_scale, .. } = *architecture;
         let arithmetic = Arithmetic::read(&loader.file)?;
         let embedding = loader.matrix(EMBEDDING, &[width, vocabulary_size])?;
-        let layers = (0..architecture.layers.len())
-            .map(|index| Layer::load(&mut LayerLoader { loader, architecture, arithmetic, index }))
-            .collect::<Result<_, _>>()?;
+        let mut layers = Vec::new();
+        for index in 0..architecture.layers.len() {
+            let mut loader =
+                LayerLoader { loader, architecture, arithmetic, index, earlier: &layers };
+            layers.push(Layer::load(&mut loader)?);
+        }
         let output_norm = Norm { weights: loader.vector(OUTPUT_NORM, &[width])?, epsilon };
         let output = match loader.file.has_tensor(OUTPUT) {
             true => loader.matrix(OUTPUT, &[width, vocabulary_size])?,
@@ -56,17 +61,25 @@ impl Weights {
         Ok(Self {
             embedding,
             embedding_scale,
+            layer_embeddings: load_embeddings(loader, architecture, vocabulary_size)?,
             ropes,
             layers,
             output_norm,
             output,
+            logit_cap: architecture.logit_cap,
             floats_checksum: 0,
         })
     }
 
     /// Every matrix that a pass multiplies.
     pub(crate) fn matrices(&self) -> Vec<&Matrix> {
-        self.layers.iter().flat_map(Layer::matrices).chain([&self.output]).collect()
+        let projection = self.layer_embeddings.as_ref().map(|it| &it.projection);
+        self.layers
+            .iter()
+            .flat_map(Layer::matrices)
+            .chain([&self.output])
+            .chain(projection)
+            .collect()
     }
 
     /// Whether the norms, biases, routers, RoPE frequencies and sizes are as they were loaded.
@@ -81,7 +94,18 @@ impl Weights {
         });
         let output_norm = self.output_norm.checksum(backend);
         let shapes = [&self.embedding, &self.output].map(Matrix::shape);
-        integrity::checksum(&(layers, output_norm, shapes, self.embedding_scale, &self.ropes))
+        let embeddings = self.layer_embeddings.as_ref();
+        let embeddings = embeddings
+            .map(|it| (it.table.shape(), it.projection.shape(), it.norm.checksum(backend)));
+        integrity::checksum(&(
+            layers,
+            output_norm,
+            shapes,
+            embeddings,
+            self.logit_cap,
+            self.embedding_scale,
+            &self.ropes,
+        ))
     }
 }
 

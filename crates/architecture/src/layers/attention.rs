@@ -24,6 +24,21 @@ pub struct Attention {
     pub query_scale: f32,
     /// Whether `attn_q` makes a gate after each query. Its logistic function multiplies that head's result.
     pub is_gated: bool,
+    /// Whether each value goes through an RMSNorm that has no weights.
+    pub normalizes_values: bool,
+    /// Where its keys and values come from.
+    pub kv_source: KvSource,
+}
+
+/// What makes a layer's keys and values.
+#[derive(Clone, Copy, PartialEq)]
+pub enum KvSource {
+    /// A projection for each.
+    TwoProjections,
+    /// The keys' projection makes the values too.
+    OneProjection,
+    /// It attends to those of this earlier layer, whose heads and window are like its own.
+    Layer(usize),
 }
 
 impl Attention {
@@ -41,6 +56,8 @@ impl Attention {
             rope: 0,
             query_scale: 1.0 / (head_width as f32).sqrt(),
             is_gated: false,
+            normalizes_values: false,
+            kv_source: KvSource::TwoProjections,
         })
     }
 
@@ -78,6 +95,9 @@ impl Attention {
 
     /// A key and a value, of two bytes for each dimension.
     pub(super) fn bytes_per_token(&self) -> usize {
-        self.kv_heads.saturating_mul(self.head_width).saturating_mul(2 * 2)
+        match self.kv_source {
+            KvSource::Layer(_) => 0,
+            _ => self.kv_heads.saturating_mul(self.head_width).saturating_mul(2 * 2),
+        }
     }
 }

@@ -90,6 +90,26 @@ pub(crate) fn scale(set: InstructionSet, values: &mut [Floats], factor: f32, wei
     }));
 }
 
+/// Multiplies `values` by `factor`.
+pub(crate) fn multiply(values: &mut [Floats], factor: f32) {
+    values.iter_mut().flat_map(|group| &mut group.0).for_each(|value| *value *= factor);
+}
+
+/// Replaces each value `x` by `cap * tanh(x / cap)`.
+pub(crate) fn soft_cap(set: InstructionSet, values: &mut [Floats], cap: f32) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for group in values {
+            let mut halves = group.load(simd);
+            for x in &mut halves {
+                let power = exp(*x * (2.0 / cap));
+                // `exp` would turn a NaN into a number. Adding zero times the value keeps the NaN.
+                *x = x.mul_add_precise(0.0, (power - 1.0) / (power + 1.0) * cap);
+            }
+            group.store(halves);
+        }
+    }));
+}
+
 /// Rounds each of `values` into one of `quants`.
 pub(crate) fn quantize<'a>(
     set: InstructionSet,

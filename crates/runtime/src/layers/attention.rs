@@ -1,6 +1,6 @@
 //! A layer's attention.
 
-use architecture::Arithmetic;
+use architecture::{Arithmetic, KvSource};
 use cpu::{
     AttentionPlan, AttentionShape, AttentionStep, Backend, Floats, Grid, Heads, Input, KvCache,
     Loader, Matrix, Precision, Projected, Rotations,
@@ -17,8 +17,8 @@ const LARGEST_BIAS: f32 = 3.0;
 const LARGEST_SPREAD: f32 = 3.0;
 
 pub(crate) struct Attention {
-    /// The query, key and value projections.
-    pub(crate) qkv: [Matrix; 3],
+    /// The query, key and value projections, as far as it has them.
+    pub(crate) qkv: Vec<Matrix>,
     pub(crate) shape: AttentionShape,
     heads: Heads,
     /// Which of the model's RoPEs it uses.
@@ -32,48 +32,63 @@ impl Attention {
         loader: &mut LayerLoader,
         described: architecture::Attention,
     ) -> Result<Self, Error> {
-        let architecture::Attention {
-            heads: count,
-            kv_heads,
-            head_width,
-            window,
-            rope,
-            query_scale,
-            is_gated,
-        } = described;
-        let qkv = [
-            loader.read("attn_q.weight", Loader::matrix)?,
-            loader.read("attn_k.weight", Loader::matrix)?,
-            loader.read("attn_v.weight", Loader::matrix)?,
-        ];
-        let heads = Heads {
-            biases: [
-                if is_gated { None } else { loader.optional("attn_q.bias")? },
-                loader.optional("attn_k.bias")?,
-                loader.optional("attn_v.bias")?,
-            ],
-            norms: [
-                loader.optional("attn_q_norm.weight")?,
-                loader.optional("attn_k_norm.weight")?,
-                None,
-            ],
-            norm_epsilon: loader.architecture.norm_epsilon,
-            query_scale,
-            is_gated,
-            sinks: loader.optional("attn_sinks.weight")?,
-            projected: Projected::KeysAndValues,
+        let architecture::Attention { kv_heads, head_width, rope, kv_source, .. } = described;
+        let parts = ["attn_q.weight", "attn_k.weight", "attn_v.weight"];
+        let (projected, parts) = match kv_source {
+            KvSource::TwoProjections => (Projected::KeysAndValues, &parts[..]),
+            KvSource::OneProjection => (Projected::Keys, &parts[..2]),
+            KvSource::Layer(_) => {
+                // Some files have these even in the layers that do not use them.
+                for part in [parts[1], parts[2], "attn_k_norm.weight"] {
+                    loader.ignore(part);
+                }
+                (Projected::Nothing, &parts[..1])
+            }
         };
+        let qkv =
+            parts.iter().map(|it| loader.read(it, Loader::matrix)).collect::<Result<_, _>>()?;
+        let heads = load_heads(loader, described, projected)?;
+        if let KvSource::Layer(index) = kv_source {
+            let source = loader.earlier[index].attention().expect("only attention shares keys");
+            return Ok(Self { qkv, heads, rope, ..*source });
+        }
         let is_int8 =
             loader.arithmetic == Arithmetic::Int8 && !has_outlier_keys(&heads, head_width);
         let precision = if is_int8 { Precision::Int8 } else { Precision::Half };
-        let window = window.unwrap_or(usize::MAX);
-        let shape = AttentionShape { heads: count, kv_heads, head_width, window, precision };
+        let window = described.window.unwrap_or(usize::MAX);
+        let shape =
+            AttentionShape { heads: described.heads, kv_heads, head_width, window, precision };
         Ok(Self { qkv, shape, heads, rope, cache_layer: loader.index })
+    }
+
+    /// Whether it has a place of its own in the KV cache.
+    pub(crate) fn stores_keys(&self) -> bool {
+        self.heads.projected != Projected::Nothing
     }
 
     pub(super) fn checksum(&self) -> u64 {
         integrity::checksum(&(self.shape, &self.heads, self.rope, self.cache_layer))
     }
+}
+
+/// A tensor that such a layer cannot use is left in the file, and so is refused.
+fn load_heads(
+    loader: &mut LayerLoader,
+    described: architecture::Attention,
+    projected: Projected,
+) -> Result<Heads, Error> {
+    let architecture::Attention { head_width, query_scale, is_gated, .. } = described;
+    let norm_epsilon = loader.architecture.norm_epsilon;
+    let has_biases = !is_gated && projected == Projected::KeysAndValues;
+    let mut bias = |part| if has_biases { loader.optional(part) } else { Ok(None) };
+    let biases = [bias("attn_q.bias")?, bias("attn_k.bias")?, bias("attn_v.bias")?];
+    let norms = [
+        loader.optional("attn_q_norm.weight")?,
+        loader.optional("attn_k_norm.weight")?,
+        described.normalizes_values.then(|| vec![1.0; head_width]),
+    ];
+    let sinks = loader.optional("attn_sinks.weight")?;
+    Ok(Heads { biases, norms, norm_epsilon, query_scale, is_gated, sinks, projected })
 }
 
 /// What the attention of all layers has in common, for one micro-batch.

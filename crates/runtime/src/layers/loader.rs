@@ -10,6 +10,8 @@ pub(crate) struct LayerLoader<'a> {
     pub(crate) architecture: &'a Architecture,
     pub(crate) arithmetic: Arithmetic,
     pub(crate) index: usize,
+    /// The layers before this one.
+    pub(crate) earlier: &'a [super::Layer],
 }
 
 impl LayerLoader<'_> {
@@ -50,6 +52,11 @@ impl LayerLoader<'_> {
         self.has(part)
             .then(|| self.read(part, |it, name, shape| it.file.floats(name, shape)))
             .transpose()
+    }
+
+    /// Drops a part that the file may have, and that the model does not use.
+    pub(super) fn ignore(&mut self, part: &str) {
+        self.loader.file.tensors.remove(&name_in_layer(self.index, part));
     }
 
     pub(super) fn has(&self, part: &str) -> bool {
