@@ -52,6 +52,8 @@ pub struct Architecture {
     pub feed_forward_norm: &'static str,
     /// If set, each logit becomes `cap * tanh(logit / cap)`.
     pub logit_cap: Option<f32>,
+    /// Multiplies the logits.
+    pub logit_scale: f32,
     /// Each distinct RoPE. That of the layers which see the whole text is first.
     pub ropes: Vec<Rope>,
     /// In the order in which they run.
@@ -131,6 +133,7 @@ impl Architecture {
             embedding_scale: 1.0,
             logit_cap: None,
             feed_forward_norm: "ffn_norm.weight",
+            logit_scale: 1.0,
             ropes: vec![Rope::read(keys, pairing, attention.head_width)?],
             layers: vec![
                 Layer { mixer: Mixer::Attention(attention), feed_forward, epilogue: None };
