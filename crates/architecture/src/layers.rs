@@ -4,12 +4,14 @@
 //! llama.cpp, a step has those for which the file has a tensor.
 
 mod attention;
+mod delta_net;
 mod dense;
 mod experts;
 
 use gguf::Error;
 
 pub use self::attention::Attention;
+pub use self::delta_net::DeltaNet;
 pub use self::dense::Dense;
 pub use self::experts::{Experts, SharedExpert};
 use crate::check_width;
@@ -29,6 +31,8 @@ pub struct Layer {
 pub enum Mixer {
     /// By attending to their keys and values.
     Attention(Attention),
+    /// By a state, which each of them has updated.
+    DeltaNet(DeltaNet),
 }
 
 /// What is computed from each token alone.
@@ -60,6 +64,7 @@ impl Layer {
     pub fn shape(&self, part: &str, width: usize) -> Vec<usize> {
         let of_mixer = match self.mixer {
             Mixer::Attention(attention) => attention.shape(part, width),
+            Mixer::DeltaNet(net) => net.shape(part, width),
         };
         let of_feed_forward = match self.feed_forward {
             FeedForward::Dense(dense) => dense.shape(part, width),
@@ -79,6 +84,7 @@ impl Layer {
     pub(crate) fn check(&self) -> Result<(), Error> {
         match self.mixer {
             Mixer::Attention(attention) => attention.check()?,
+            Mixer::DeltaNet(net) => net.check()?,
         }
         match self.feed_forward {
             FeedForward::Dense(dense) => check_width(dense.width),
@@ -93,6 +99,7 @@ impl Mixer {
         match self {
             Self::Attention(Attention { window: None, .. }) => "full_attention",
             Self::Attention(Attention { window: Some(_), .. }) => "sliding_attention",
+            Self::DeltaNet(_) => "linear_attention",
         }
     }
 
@@ -100,6 +107,7 @@ impl Mixer {
     pub(crate) fn head_width(&self) -> usize {
         match self {
             Self::Attention(attention) => attention.head_width,
+            Self::DeltaNet(net) => net.value_width,
         }
     }
 
@@ -107,6 +115,15 @@ impl Mixer {
     pub(crate) fn bytes_per_token(&self) -> usize {
         match self {
             Self::Attention(attention) => attention.bytes_per_token(),
+            Self::DeltaNet(_) => 0,
+        }
+    }
+
+    /// The size of its recurrent state, for one text.
+    pub(crate) fn state_bytes(&self) -> usize {
+        match self {
+            Self::Attention(_) => 0,
+            Self::DeltaNet(net) => net.state_bytes(),
         }
     }
 }

@@ -18,7 +18,9 @@ use gguf_rs_lib::format::MetadataValue;
 pub use conversion::{Conversion, Origin, Weight};
 pub use families::names;
 use keys::Keys;
-pub use layers::{Activation, Attention, Dense, Experts, FeedForward, Layer, Mixer, SharedExpert};
+pub use layers::{
+    Activation, Attention, DeltaNet, Dense, Experts, FeedForward, Layer, Mixer, SharedExpert,
+};
 pub use rope::{Pairing, QueryGrowth, Rope};
 pub use tensors::{Change, EMBEDDING, OUTPUT, OUTPUT_NORM, is_quantized, name_in_layer};
 
@@ -28,6 +30,8 @@ pub const INT8_ARITHMETIC: (&str, &str) = ("draftmesh.arithmetic", "int8");
 /// The weights must be at least this many times the size of one token's KV cache entry. Those of
 /// published models are 3,000 times or more.
 const WEIGHTS_PER_KV_ENTRY: usize = 512;
+/// The same, for one text's recurrent state. The weights of published models are 15 times that or more.
+const WEIGHTS_PER_STATE: usize = 4;
 /// The shortest row of a matrix that is accepted. Each row makes one float for each token of a
 /// pass, so this keeps a token's activations and logits under a twentieth of the size of the
 /// weights.
@@ -45,6 +49,10 @@ pub struct Architecture {
     pub norm_epsilon: f32,
     /// Multiplies a token's embedding.
     pub embedding_scale: f32,
+    /// What GGUF calls the norm that a feed-forward network reads.
+    pub feed_forward_norm: &'static str,
+    /// How many more layers the file has, which only draft later tokens. They are not run.
+    pub unused_layers: usize,
     /// Each distinct RoPE. That of the layers which see the whole text is first.
     pub ropes: Vec<Rope>,
     /// In the order in which they run.
@@ -79,6 +87,10 @@ impl Architecture {
         let mut this = Self::describe(family, Keys::of(family.name(), &file.metadata))?;
         this.check_memory(file.tensor_bytes())?;
         this.ropes[0].read_divisors(file)?;
+        for layer in (this.layers.len()..).take(this.unused_layers) {
+            let prefix = name_in_layer(layer, "");
+            file.tensors.retain(|name, _| !name.starts_with(&prefix));
+        }
         Ok(this)
     }
 
@@ -105,6 +117,8 @@ impl Architecture {
             context_tokens: keys.size("context_length")?,
             norm_epsilon: keys.float("attention.layer_norm_rms_epsilon").unwrap_or(1e-5) as f32,
             embedding_scale: 1.0,
+            feed_forward_norm: "ffn_norm.weight",
+            unused_layers: 0,
             ropes: vec![Rope::read(keys, pairing, attention.head_width)?],
             layers: vec![Layer { mixer: Mixer::Attention(attention), feed_forward }; layers],
         })
@@ -120,6 +134,14 @@ impl Architecture {
             return Err(Error::Damaged(format!(
                 "block_count, head_count_kv and key_length ask for {kv_bytes} bytes of KV cache \
                  a token, which is too much for {tensor_bytes} bytes of weights"
+            )));
+        }
+        let of_layers = self.layers.iter().map(|layer| layer.mixer.state_bytes());
+        let state_bytes = of_layers.fold(0, usize::saturating_add);
+        if state_bytes > tensor_bytes / WEIGHTS_PER_STATE {
+            return Err(Error::Damaged(format!(
+                "ssm.state_size and ssm.inner_size ask for {state_bytes} bytes of state a text, \
+                 which is too much for {tensor_bytes} bytes of weights"
             )));
         }
         Ok(())

@@ -34,6 +34,7 @@ macro_rules! vectorize {
 mod amx;
 pub(crate) mod attention;
 mod checksum;
+pub(crate) mod delta_rule;
 pub(crate) mod elementwise;
 pub(crate) mod five_bit_matmul;
 pub(crate) mod five_bit_words;

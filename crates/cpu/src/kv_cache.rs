@@ -5,18 +5,22 @@
 //! In a target model each page has checksums, which are verified after the page is read and before it
 //! is changed. So damage reaches no token, and no copy that is exported.
 
+mod float_pages;
 mod layout;
 mod pages;
 mod slabs;
+mod spans;
+mod states;
 
 use std::collections::BTreeSet;
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use model::{BlockId, NotABlock};
+use model::BlockId;
 
 use self::layout::Layout;
 pub(crate) use self::pages::{PageMut, Pages, PagesMut};
 use self::slabs::Slabs;
+use self::states::States;
 use crate::kernels::{GROUP, InstructionSet, Line};
 use crate::threads::Threads;
 use crate::{AttentionShape, Backend};
@@ -48,7 +52,7 @@ impl Block {
 }
 
 /// Where one token's keys and values are.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot {
     pub(crate) block: Block,
     pub(crate) offset: usize,
@@ -74,6 +78,8 @@ pub struct KvCache {
     /// The instructions for checksums, or `None` if it keeps none.
     checks: Option<InstructionSet>,
     threads: Threads,
+    /// `None` unless the model has recurrent layers.
+    pub(crate) states: Option<States>,
 }
 
 impl KvCache {
@@ -85,11 +91,11 @@ impl KvCache {
         let prefault = checks.map(|_| threads);
         let [pool, scratch] =
             [(); 2].map(|()| Slabs::new(layout.block_lines, layout.block_pages, prefault));
-        Self { pool, scratch, layout, checks, threads }
+        Self { pool, scratch, layout, checks, threads, states: None }
     }
 
-    /// The memory that one block takes.
-    pub fn block_bytes(&self) -> usize {
+    /// The memory that one block's keys and values take.
+    fn block_bytes(&self) -> usize {
         self.layout.block_lines * size_of::<Line>()
     }
 
@@ -110,6 +116,9 @@ impl KvCache {
 
     /// Copies draft tokens from the scratch space to their places in block tables.
     pub fn keep(&mut self, mut moves: Vec<(Slot, Slot)>) {
+        if let Some(states) = &mut self.states {
+            moves.iter().for_each(|&(from, to)| states.keep(from, to));
+        }
         if !moves.is_empty() {
             moves.sort_by_key(|(_, to)| to.block);
             self.threads.run(|| self.copy_tokens(&moves));
@@ -118,7 +127,7 @@ impl KvCache {
 
     /// `moves` are in the order of the blocks that they go to.
     fn copy_tokens(&mut self, moves: &[(Slot, Slot)]) {
-        let Self { pool, scratch, layout, checks, threads } = self;
+        let Self { pool, scratch, layout, checks, threads, .. } = self;
         let by_target = Vec::from_iter(moves.chunk_by(|left, right| left.1.block == right.1.block));
         let targets = Vec::from_iter(by_target.iter().map(|moves| moves[0].1.block.index()));
         let sources = BTreeSet::from_iter(moves.iter().map(|(from, _)| from.block.index()));
@@ -150,17 +159,18 @@ impl KvCache {
     /// Erases a block, which may be empty already.
     pub fn free(&mut self, block: BlockId) {
         self.pool.free(block.0 as usize);
+        self.states.iter_mut().for_each(|states| states.free(block));
     }
 
     /// Erases the scratch space.
     pub fn clear_scratch(&mut self) {
         self.scratch.clear();
+        self.forget_drafts([]);
     }
 
     /// Each page's keys and then its values. Anchors of different releases exchange these bytes.
-    pub fn export(&self, block: BlockId) -> Vec<u8> {
-        let (block, mut bytes) = (self.pool.get(block.0 as usize), vec![0; self.block_bytes()]);
-        let (mut rest, mut copies) = (&mut bytes[..], Vec::new());
+    fn export_block(&self, block: BlockId, mut rest: &mut [u8]) {
+        let (block, mut copies) = (self.pool.get(block.0 as usize), Vec::new());
         for layer in 0..self.layout.layers.len() {
             for head in 0..self.layout.layers[layer].kv_heads {
                 let page = Pages::new(block, &self.layout, layer, head..head + 1, self.checks);
@@ -175,14 +185,10 @@ impl KvCache {
             }
             page.verify();
         });
-        bytes
     }
 
-    /// Fills a block with what [`Self::export`] gave.
-    pub fn import(&mut self, block: BlockId, mut bytes: &[u8]) -> Result<(), NotABlock> {
-        if bytes.len() != self.block_bytes() {
-            return Err(NotABlock);
-        }
+    /// Fills a block with what [`Self::export_block`] gave.
+    fn import_block(&mut self, block: BlockId, mut bytes: &[u8]) {
         let (memory, layers) = (self.pool.lend(&[block.0 as usize]), 0..self.layout.layers.len());
         let mut copies = Vec::new();
         for page in PageMut::all(memory, &self.layout, layers, self.checks) {
@@ -196,7 +202,6 @@ impl KvCache {
                 }
             });
         });
-        Ok(())
     }
 
     /// Flips a bit in a block's last page, as faulty memory would.

@@ -33,6 +33,7 @@ pub use matrix::Matrix;
 pub use matrix::five_bits::{five_bit_row_bytes, round_to_five_bits};
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
 pub use ops::attention::{AttentionPlan, AttentionShape, AttentionStep, Heads};
+pub use ops::delta_net::{DeltaNet, DeltaShape};
 pub use ops::experts::{Expert, ExpertOutputs, Mixture};
 pub use ops::grid::Grid;
 pub use ops::inputs::Inputs;

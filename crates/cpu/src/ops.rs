@@ -1,7 +1,8 @@
-//! The fused operations of which a pass is made, each shared among the threads. Attention and the
-//! mixture of experts have files of their own.
+//! The fused operations of which a pass is made, each shared among the threads. Attention, the
+//! Gated DeltaNet and the mixture of experts have files of their own.
 
 pub(crate) mod attention;
+pub(crate) mod delta_net;
 pub(crate) mod experts;
 pub(crate) mod grid;
 pub(crate) mod inputs;

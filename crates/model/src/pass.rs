@@ -25,6 +25,9 @@ pub struct Segment {
     /// blocks that no other segment of the pass reads or writes.
     pub blocks: Vec<BlockId>,
     /// How many cached tokens precede `tokens`. Whatever the blocks hold beyond these is overwritten.
+    ///
+    /// A recurrent state cannot be rewound. So this is a whole number of blocks, or all the tokens that
+    /// these blocks have been given and have kept, or all but the last of those.
     pub cached: usize,
     /// Known text, which joins the cache: part of a prompt, or the newest verified token.
     pub tokens: Vec<Token>,
@@ -79,7 +82,7 @@ pub trait Model: Send {
     /// The most tokens that one stream may hold, prompt and reply together.
     fn context_tokens(&self) -> usize;
 
-    /// The tokens in one block.
+    /// The tokens in one block. A recurrent model's block also holds the state at its end, and is longer.
     fn block_tokens(&self) -> usize;
 
     /// A digest of its weights.

@@ -2,7 +2,7 @@
 //!
 //! Each text is cached in a block table, and its tree of draft tokens in the scratch space. When
 //! the text grows by tokens that were in its tree, their keys and values are copied instead of
-//! being computed again.
+//! being computed again. A recurrent model that is cut back goes on from the start of a span.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -216,6 +216,7 @@ impl CpuDraft {
                 }
                 let wants_root = paths.iter().any(Vec::is_empty);
                 let from = sequence.cached.min(sequence.text.len() - usize::from(wants_root));
+                let from = self.transformer.cache.resumable(&sequence.table, from);
                 parts.push((id, from, wants_root, sequence.grow(paths, &mut self.slots)));
                 sequence.cached = sequence.text.len();
                 let root = work.paths;
@@ -242,7 +243,14 @@ impl CpuDraft {
         if !self.transformer.forward_unless(&inputs, self.limits.interrupted()) {
             self.undo_pass(&starts);
         }
+        self.forget_dropped_nodes();
         work
+    }
+
+    /// A recurrent model keeps much for each node, so it keeps only those that are still in a tree.
+    fn forget_dropped_nodes(&mut self) {
+        let nodes = self.sequences.values().flat_map(|sequence| sequence.nodes.values());
+        self.transformer.cache.forget_drafts(nodes.map(|&slot| Slot::in_scratch(slot)));
     }
 
     /// Forgets what an interrupted pass has half computed. `starts` has each of its sequences, and
@@ -287,6 +295,7 @@ impl BatchDraftModel for CpuDraft {
         self.truncate(sequence, 0);
         self.sequences.remove(&sequence);
         self.last_pass.clear();
+        self.forget_dropped_nodes();
         if self.sequences.is_empty() {
             self.slots = 0;
             self.transformer.forget();
@@ -322,8 +331,10 @@ impl DraftModel for CpuDraft {
     }
 
     fn context_tokens(&self) -> usize {
-        let blocks = self.limits.cache_bytes() / self.transformer.cache.block_bytes() as u64;
-        let fitting = usize::try_from(blocks).unwrap_or(usize::MAX).saturating_mul(BLOCK_TOKENS);
+        let cache = &self.transformer.cache;
+        let spans = self.limits.cache_bytes() / cache.span_bytes() as u64;
+        let fitting =
+            usize::try_from(spans).unwrap_or(usize::MAX).saturating_mul(cache.span_tokens());
         fitting.min(self.trained_tokens).min(MAX_CONTEXT_TOKENS)
     }
 

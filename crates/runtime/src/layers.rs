@@ -2,6 +2,7 @@
 //! covers, and calls its operations.
 
 mod attention;
+mod delta_net;
 mod dense;
 mod experts;
 mod loader;
@@ -11,6 +12,7 @@ use gguf::Error;
 use protocol::integrity;
 
 pub(crate) use self::attention::{Attention, AttentionPlans};
+use self::delta_net::DeltaNet;
 use self::dense::Dense;
 use self::experts::Experts;
 pub(crate) use self::loader::LayerLoader;
@@ -27,6 +29,7 @@ pub(crate) struct Layer {
 
 pub(crate) enum Mixer {
     Attention(Attention),
+    DeltaNet(DeltaNet),
 }
 
 #[expect(clippy::large_enum_variant, reason = "a model has one for each layer")]
@@ -43,12 +46,17 @@ impl Layer {
             architecture::Mixer::Attention(it) => {
                 (Mixer::Attention(Attention::load(loader, it)?), "attn_output.weight")
             }
+            architecture::Mixer::DeltaNet(it) => {
+                (Mixer::DeltaNet(DeltaNet::load(loader, it)?), "ssm_out.weight")
+            }
         };
+        // Some families call this `post_attention_norm`, so it is read before the projection can take it.
+        let feed_forward_norm = loader.norm(loader.architecture.feed_forward_norm)?;
         Ok(Self {
             mixer_norm,
             mixer,
             mixer_output: loader.projection(output, "post_attention_norm.weight")?,
-            feed_forward_norm: loader.norm("ffn_norm.weight")?,
+            feed_forward_norm,
             feed_forward: match described.feed_forward {
                 architecture::FeedForward::Dense(it) => {
                     FeedForward::Dense(Dense::load(loader, it)?)
@@ -75,6 +83,14 @@ impl Layer {
     pub(crate) fn attention(&self) -> Option<&Attention> {
         match &self.mixer {
             Mixer::Attention(attention) => Some(attention),
+            Mixer::DeltaNet(_) => None,
+        }
+    }
+
+    pub(crate) fn delta_net(&self) -> Option<&DeltaNet> {
+        match &self.mixer {
+            Mixer::Attention(_) => None,
+            Mixer::DeltaNet(net) => Some(net),
         }
     }
 
@@ -92,6 +108,7 @@ impl Layer {
     pub(crate) fn matrices(&self) -> Vec<&Matrix> {
         let mut matrices = match &self.mixer {
             Mixer::Attention(attention) => Vec::from_iter(&attention.qkv),
+            Mixer::DeltaNet(net) => Vec::from_iter(&net.projections),
         };
         matrices.extend(&self.mixer_output.slices);
         match &self.feed_forward {
@@ -111,6 +128,7 @@ impl Layer {
         let norms = norms.map(|norm| norm.map(|it| it.checksum(backend)));
         let mixer = match &self.mixer {
             Mixer::Attention(attention) => attention.checksum(),
+            Mixer::DeltaNet(net) => net.checksum(backend),
         };
         let feed_forward = match &self.feed_forward {
             FeedForward::Dense(dense) => dense.checksum(backend),

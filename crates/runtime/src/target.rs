@@ -9,7 +9,6 @@ use std::sync::atomic::AtomicBool;
 
 use architecture::Architecture;
 use chat_template::NoCallFormat;
-use cpu::BLOCK_TOKENS;
 use gguf::Gguf;
 use model::{
     BlockId, Fingerprint, Logits, Model, NotABlock, Segment, SegmentLogits, Tokenizer, Verifier,
@@ -122,7 +121,15 @@ impl CpuTarget {
 
     /// The memory that a cached token takes.
     pub fn bytes_per_token(&self) -> usize {
-        self.transformer.cache.block_bytes() / BLOCK_TOKENS
+        self.transformer.cache.span_bytes() / self.block_tokens()
+    }
+
+    /// Keeps a path of draft nodes for each of some segments of the last pass.
+    fn keep_paths<'a>(&mut self, paths: impl Iterator<Item = (usize, &'a [usize])> + Clone) {
+        let (cache, outputs) = (&mut self.transformer.cache, &self.outputs);
+        cache.keep(paths.clone().flat_map(|(index, path)| outputs[index].moves(path)).collect());
+        // The next pass brings the states up to date. Only one that reaches a new span cannot wait.
+        cache.settle(paths.map(|(index, path)| outputs[index].text(path.len())), usize::MAX);
     }
 
     fn row(&self, segment: usize, after: Option<usize>) -> Logits<'_> {
@@ -149,7 +156,7 @@ impl Model for CpuTarget {
     }
 
     fn block_tokens(&self) -> usize {
-        BLOCK_TOKENS
+        self.transformer.cache.span_tokens()
     }
 
     fn weights_fingerprint(&self) -> Fingerprint {
@@ -165,9 +172,16 @@ impl Model for CpuTarget {
     }
 
     fn forward_unless(&mut self, batch: &[Segment], cancelled: &AtomicBool) -> bool {
-        let (inputs, outputs) = placement::place(batch);
+        let cache = &mut self.transformer.cache;
+        cache.forget_drafts([]);
+        let tables = Vec::from_iter(batch.iter().map(|it| placement::blocks(cache, &it.blocks)));
+        let (inputs, outputs) = placement::place(batch, &tables, cache.is_recurrent());
         self.outputs = outputs;
-        self.transformer.forward_unless(&inputs, cancelled)
+        let is_done = self.transformer.forward_unless(&inputs, cancelled);
+        if !is_done {
+            self.transformer.cache.forget_drafts([]);
+        }
+        is_done
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> Logits<'_> {
@@ -175,16 +189,16 @@ impl Model for CpuTarget {
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
-        self.transformer.cache.keep(self.outputs[segment].moves(path).collect());
+        self.keep_paths(std::iter::once((segment, path)));
     }
 
     fn verify_each(&mut self, batch: &[Segment], verify: &Verifier) {
-        let mut moves = vec![Vec::new(); batch.len()];
-        self.transformer.backend.threads.run_each(&mut moves, |segment, moves| {
-            let path = verify(segment, &mut Reader { model: self, segment });
-            moves.extend(self.outputs[segment].moves(&path));
+        let mut paths = vec![Vec::new(); batch.len()];
+        self.transformer.backend.threads.run_each(&mut paths, |segment, path| {
+            *path = verify(segment, &mut Reader { model: self, segment });
         });
-        self.transformer.cache.keep(moves.concat());
+        self.keep_paths(paths.iter().map(Vec::as_slice).enumerate());
+        self.transformer.cache.forget_drafts([]);
     }
 
     fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {
@@ -192,14 +206,17 @@ impl Model for CpuTarget {
     }
 
     fn free(&mut self, block: BlockId) {
-        self.transformer.cache.free(block);
+        let cache = &mut self.transformer.cache;
+        placement::blocks(cache, &[block]).iter().for_each(|&block| cache.free(block));
     }
 
     fn export(&mut self, block: BlockId) -> Vec<u8> {
-        self.transformer.cache.export(block)
+        let cache = &mut self.transformer.cache;
+        cache.export(&placement::blocks(cache, &[block]), cache.span_tokens())
     }
 
     fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
-        self.transformer.cache.import(block, bytes)
+        let cache = &mut self.transformer.cache;
+        cache.import(&placement::blocks(cache, &[block]), cache.span_tokens(), bytes)
     }
 }

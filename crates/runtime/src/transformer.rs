@@ -24,6 +24,12 @@ const MIXTURE_MICRO_BATCH_TOKENS: usize = 512;
 /// part can attend while the other multiplies. With fewer, reading the weights twice costs more than that
 /// gains.
 const PIPELINED_TOKENS: usize = 96;
+/// A recurrent model keeps a large row for each token until it is folded into a state. So a pass with more
+/// tokens than this is run in several rounds, with the states brought up to date after each.
+const ROUND_TOKENS: usize = 1024;
+/// A state is brought up to date when it lacks this many tokens. Until then each pass replays them, which
+/// costs less than writing the state.
+const UNFOLDED_TOKENS: usize = 6;
 
 pub(crate) struct Transformer {
     pub(crate) weights: Weights,
@@ -53,13 +59,30 @@ impl Transformer {
     }
 
     /// Stores each input's keys and values, and computes the logits of those that want them.
-    /// It stops after any layer and returns false if `cancelled` has been set.
+    /// It stops after any layer of its first round and returns false if `cancelled` has been set.
     pub(crate) fn forward_unless(&mut self, inputs: &[Input], cancelled: &AtomicBool) -> bool {
+        let size = if self.cache.is_recurrent() { ROUND_TOKENS } else { usize::MAX };
+        let (mut first_part, never) = (0, AtomicBool::new(false));
+        for round in inputs.chunks(size) {
+            let parts = micro_batches(round, &self.weights, &self.backend);
+            // Once a round has changed the states, the pass can no longer be undone.
+            if !self.run_round(&parts, first_part, if first_part == 0 { cancelled } else { &never })
+            {
+                return false;
+            }
+            first_part += parts.len();
+            let lasts = round.chunk_by(Input::shares_table).flat_map(<[_]>::last);
+            self.cache.settle(lasts.map(|last| (last.table, last.prefix)), UNFOLDED_TOKENS);
+        }
+        true
+    }
+
+    /// Runs some micro-batches, which follow `first` others in their pass.
+    fn run_round(&mut self, parts: &[&[Input]], first: usize, cancelled: &AtomicBool) -> bool {
         let Self { weights, backend, cache, activations, logits } = self;
-        let parts = micro_batches(inputs, weights, backend);
-        logits.resize_with(logits.len().max(parts.len()), Grid::default);
+        logits.resize_with(logits.len().max(first + parts.len()), Grid::default);
         let pipeline = Pipeline::new(cache, parts.len(), cancelled);
-        let waiting = Mutex::new(logits[..parts.len()].iter_mut().enumerate());
+        let waiting = Mutex::new(logits[first..][..parts.len()].iter_mut().enumerate());
         let next = || waiting.lock().expect("no holder panics").next();
         let run_parts = |activations: &mut Activations| {
             while !pipeline.has_stopped()
@@ -99,7 +122,9 @@ impl Transformer {
 }
 
 fn empty_cache(weights: &Weights, backend: &Backend) -> KvCache {
+    let nets = weights.layers.iter().filter_map(Layer::delta_net).map(|it| it.weights.clone());
     KvCache::new(backend, weights.layers.iter().filter_map(Layer::attention).map(|it| it.shape))
+        .with_states(backend, nets.collect())
 }
 
 /// Cuts a pass into nearly equal parts. A cut moves back a little if it then falls between two
@@ -156,6 +181,12 @@ impl Activations {
                     backend.multiply(&attention.qkv, inputs, products);
                     let attend = |cache: &mut _| plans.attend(attention, products, cache, hidden);
                     stage.with_cache(backend.threads, index, attend)
+                }
+                Mixer::DeltaNet(net) => {
+                    backend.multiply(&net.projections, inputs, products);
+                    stage.with_cache(backend.threads, index, |cache| {
+                        backend.delta_net(net.cache_layer, batch, products, cache, hidden);
+                    })
                 }
             };
             if !has_mixed {

@@ -140,7 +140,7 @@ pub(crate) fn sigmoid_gate<'a>(
 impl Activation {
     /// Every activation is `x` times a logistic function. The result multiplies `up`.
     #[inline(always)]
-    fn apply<S: Simd>(self, mut x: f32x16<S>, mut up: f32x16<S>) -> f32x16<S> {
+    pub(super) fn apply<S: Simd>(self, mut x: f32x16<S>, mut up: f32x16<S>) -> f32x16<S> {
         let logit = match self {
             Self::Silu => x,
             Self::Gelu => x * (x * x * 0.044_715 + 1.0) * (FRAC_2_SQRT_PI * SQRT_2),

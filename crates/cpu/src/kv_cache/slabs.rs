@@ -13,6 +13,8 @@ use crate::threads::Threads;
 const SLAB_BYTES: usize = 32 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SMALL_PAGE_BYTES: usize = 4 << 10;
+/// What one thread erases at a time.
+const ERASED_BYTES: usize = 64 << 10;
 
 /// The checksums of a page's keys and of its values, or `None` if it has not been written.
 pub(super) type Checksums = Option<[u64; 2]>;
@@ -87,7 +89,11 @@ impl Slabs {
             self.slabs[slab] = None;
         } else if was_used {
             let bytes = self.block_lines * size_of::<Line>();
-            memory[index * bytes..][..bytes].fill(0);
+            let block = &mut memory[index * bytes..][..bytes];
+            match self.threads {
+                Some(threads) => threads.for_each_chunk(block, ERASED_BYTES, |_, it| it.fill(0)),
+                None => block.fill(0),
+            }
         }
     }
 

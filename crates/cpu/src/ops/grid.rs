@@ -50,7 +50,7 @@ impl<T: Copy + Default> Grid<T> {
     }
 
     /// One token's cell in each group.
-    pub(super) fn token(&self, token: usize) -> impl Iterator<Item = &T> {
+    pub(crate) fn token(&self, token: usize) -> impl Iterator<Item = &T> {
         self.cells(0..self.groups)[token..].iter().step_by(self.tokens)
     }
 

@@ -66,7 +66,7 @@ impl Attention {
         let precision = if is_int8 { Precision::Int8 } else { Precision::Half };
         let window = window.unwrap_or(usize::MAX);
         let shape = AttentionShape { heads: count, kv_heads, head_width, window, precision };
-        Ok(Self { qkv, shape, heads, rope, cache_layer: loader.index })
+        Ok(Self { qkv, shape, heads, rope, cache_layer: loader.earlier_mixers_of_its_kind() })
     }
 
     pub(super) fn checksum(&self) -> u64 {

@@ -44,9 +44,18 @@ impl LayerLoader<'_> {
 
     /// A part that is kept in floats, if the file has it.
     pub(super) fn optional(&mut self, part: &str) -> Result<Option<Vec<f32>>, Error> {
-        self.has(part)
-            .then(|| self.read(part, |it, name, shape| it.file.floats(name, shape)))
-            .transpose()
+        self.has(part).then(|| self.floats(part)).transpose()
+    }
+
+    pub(super) fn floats(&mut self, part: &str) -> Result<Vec<f32>, Error> {
+        self.read(part, |it, name, shape| it.file.floats(name, shape))
+    }
+
+    /// The KV cache numbers each kind of mixer on its own.
+    pub(super) fn earlier_mixers_of_its_kind(&self) -> usize {
+        let kind = |layer: &architecture::Layer| std::mem::discriminant(&layer.mixer);
+        let earlier = self.architecture.layers[..self.index].iter();
+        earlier.filter(|it| kind(it) == kind(self.layer())).count()
     }
 
     pub(super) fn has(&self, part: &str) -> bool {

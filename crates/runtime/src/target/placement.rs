@@ -2,9 +2,12 @@
 //!
 //! The first child of a tree's root, its own first child and so on are written straight into the
 //! block table, as if they were text. The scheduler lists the likeliest drafts first, so most of the
-//! accepted tokens are already in their places. The other nodes wait in the scratch space.
+//! accepted tokens are already in their places. The other nodes wait in the scratch space. A recurrent
+//! model must tell its text from its drafts, so all its nodes wait there.
 
-use cpu::{Input, Slot};
+use std::borrow::Cow;
+
+use cpu::{BLOCK_TOKENS, Input, KvCache, Slot};
 use model::{BlockId, Segment};
 
 /// Where the last pass left one segment's results.
@@ -19,11 +22,23 @@ pub(super) struct Output {
     first_logits: usize,
 }
 
-/// The inputs of a pass, and an [`Output`] for each of its segments.
-pub(super) fn place(batch: &[Segment]) -> (Vec<Input<'_>>, Vec<Output>) {
+/// The cache's blocks that make up some of the scheduler's, each of which is a whole span.
+pub(super) fn blocks<'a>(cache: &KvCache, spans: &'a [BlockId]) -> Cow<'a, [BlockId]> {
+    match (cache.span_tokens() / BLOCK_TOKENS) as u32 {
+        1 => spans.into(),
+        each => spans.iter().flat_map(|it| it.0 * each..(it.0 + 1) * each).map(BlockId).collect(),
+    }
+}
+
+/// The inputs of a pass, and an [`Output`] for each of its segments. `tables` has each one's [`blocks`].
+pub(super) fn place<'a>(
+    batch: &'a [Segment],
+    tables: &'a [Cow<[BlockId]>],
+    is_recurrent: bool,
+) -> (Vec<Input<'a>>, Vec<Output>) {
     let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
     let (mut used_slots, mut first_logits) = (0, 0);
-    for Segment { blocks: table, cached, tokens, drafts, samples } in batch {
+    for (Segment { cached, tokens, drafts, samples, .. }, table) in batch.iter().zip(tables) {
         inputs.extend(Input::text(table, *cached, tokens, *samples));
         let (known, first_node) = (cached + tokens.len(), inputs.len());
         let mut last_in_table = None;
@@ -31,7 +46,7 @@ pub(super) fn place(batch: &[Segment]) -> (Vec<Input<'_>>, Vec<Output>) {
             let parent: Option<&Input> = node.parent.map(|parent| &inputs[first_node + parent]);
             let (mut prefix, mut path) =
                 parent.map_or((known, Vec::new()), |it| (it.prefix, it.path.clone()));
-            if node.parent == last_in_table {
+            if node.parent == last_in_table && !is_recurrent {
                 (last_in_table, prefix) = (Some(index), prefix + 1);
             } else {
                 path.push(used_slots);
@@ -41,7 +56,7 @@ pub(super) fn place(batch: &[Segment]) -> (Vec<Input<'_>>, Vec<Output>) {
         }
         first_logits += usize::from(*samples);
         let slots = inputs[first_node..].iter().map(|node| node.path.last().copied()).collect();
-        outputs.push(Output { table: table.clone(), known, slots, first_logits });
+        outputs.push(Output { table: table.to_vec(), known, slots, first_logits });
         first_logits += drafts.len();
     }
     (inputs, outputs)
@@ -51,6 +66,11 @@ impl Output {
     /// The index, among the pass's logits, of those after a draft node or after the segment's tokens.
     pub(super) fn logits_index(&self, after: Option<usize>) -> usize {
         after.map_or_else(|| self.first_logits - 1, |node| self.first_logits + node)
+    }
+
+    /// Its table, and the length of its text once a path of `depth` draft nodes has been kept.
+    pub(super) fn text(&self, depth: usize) -> (&[BlockId], usize) {
+        (&self.table, self.known + depth)
     }
 
     /// The copies, from the scratch space to the table, that keeping a path of draft nodes takes.

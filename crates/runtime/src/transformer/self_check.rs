@@ -35,14 +35,14 @@ fn digest(weights: &Weights, backend: &Backend) -> blake3::Hash {
     backend.threads.run(|| {
         for tokens in BATCH_TOKENS {
             record(&backend.sample_products(&matrices, activation, tokens));
-            run_attention(weights, backend, tokens, &mut record);
+            run_mixers(weights, backend, tokens, &mut record);
         }
     });
     digest.finalize()
 }
 
 /// Runs the first layer of each shape.
-fn run_attention(
+fn run_mixers(
     weights: &Weights,
     backend: &Backend,
     tokens: usize,
@@ -61,6 +61,14 @@ fn run_attention(
         let qkv = Grid::random(attention.qkv.iter().map(Matrix::output_groups).sum(), tokens);
         let mut output = Grid::default();
         plans.attend(attention, &qkv, &mut cache, &mut output);
+        record(output.cells_mut());
+    }
+    // Its kernel takes one token at a time, so a longer batch would check nothing more.
+    if let Some(net) = weights.layers.iter().find_map(Layer::delta_net) {
+        let batch = &batch[..tokens.min(BATCH_TOKENS[1])];
+        let groups = net.projections.iter().map(Matrix::output_groups).sum();
+        let (products, mut output) = (Grid::random(groups, batch.len()), Grid::default());
+        backend.delta_net(net.cache_layer, batch, &products, &mut cache, &mut output);
         record(output.cells_mut());
     }
 }

@@ -36,6 +36,6 @@ fn layers_with_different_numbers_of_kv_heads_share_a_block() {
         model.logits(0).0.to_vec()
     };
     let expected = logits(&mut whole, 0);
-    resumed.cache.import(table[0], &whole.cache.export(table[0])).unwrap();
+    resumed.cache.import(&table[..1], 32, &whole.cache.export(&table[..1], 32)).unwrap();
     assert_eq!(logits(&mut resumed, 32), expected);
 }

@@ -1,0 +1,50 @@
+//! A layer's Gated DeltaNet.
+
+use std::sync::Arc;
+
+use cpu::{Backend, DeltaShape, Loader, Matrix};
+use gguf::Error;
+use protocol::integrity;
+
+use super::LayerLoader;
+
+pub(crate) struct DeltaNet {
+    /// The three projections that make a token's row, and that of the gates on the output.
+    pub(crate) projections: [Matrix; 4],
+    /// The KV cache has these too, to bring states up to date between passes.
+    pub(crate) weights: Arc<cpu::DeltaNet>,
+    /// Its number among the KV cache's recurrent layers.
+    pub(crate) cache_layer: usize,
+}
+
+impl DeltaNet {
+    pub(super) fn load(
+        loader: &mut LayerLoader,
+        described: architecture::DeltaNet,
+    ) -> Result<Self, Error> {
+        let architecture::DeltaNet {
+            key_heads,
+            value_heads,
+            key_width,
+            value_width,
+            taps,
+            is_grouped,
+        } = described;
+        let shape = DeltaShape { key_heads, value_heads, key_width, value_width, taps, is_grouped };
+        let projections = [
+            loader.read("attn_qkv.weight", Loader::matrix)?,
+            loader.read("ssm_alpha.weight", Loader::matrix)?,
+            loader.read("ssm_beta.weight", Loader::matrix)?,
+            loader.read("attn_gate.weight", Loader::matrix)?,
+        ];
+        let (convolution, norm) =
+            (loader.floats("ssm_conv1d.weight")?, loader.norm("ssm_norm.weight")?);
+        let decays = [loader.floats("ssm_a")?, loader.floats("ssm_dt.bias")?];
+        let weights = Arc::new(cpu::DeltaNet::new(shape, &convolution, decays, norm));
+        Ok(Self { projections, weights, cache_layer: loader.earlier_mixers_of_its_kind() })
+    }
+
+    pub(super) fn checksum(&self, backend: &Backend) -> u64 {
+        integrity::checksum(&(self.weights.checksum(backend.instructions), self.cache_layer))
+    }
+}
