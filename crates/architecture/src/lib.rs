@@ -49,7 +49,7 @@ pub struct Architecture {
     pub norm_epsilon: f32,
     /// Multiplies a token's embedding.
     pub embedding_scale: f32,
-    /// What GGUF calls the norm that a feed-forward network reads.
+    /// The norm before each feed-forward step. Families differ in what they call it.
     pub feed_forward_norm: &'static str,
     /// How many more layers the file has, which only draft later tokens. They are not run.
     pub unused_layers: usize,
