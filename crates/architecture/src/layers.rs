@@ -4,6 +4,7 @@
 //! llama.cpp, a step has those for which the file has a tensor.
 
 mod attention;
+mod delta_net;
 mod dense;
 mod epilogue;
 mod experts;
@@ -11,6 +12,7 @@ mod experts;
 use gguf::Error;
 
 pub use self::attention::{Attention, KvSource};
+pub use self::delta_net::DeltaNet;
 pub use self::dense::Dense;
 pub use self::epilogue::Epilogue;
 pub use self::experts::{Experts, SharedExpert};
@@ -33,6 +35,8 @@ pub struct Layer {
 pub enum Mixer {
     /// By attending to their keys and values.
     Attention(Attention),
+    /// By a state, which each of them has updated.
+    DeltaNet(DeltaNet),
 }
 
 /// What is computed from each token alone.
@@ -64,6 +68,7 @@ impl Layer {
     pub fn shape(&self, part: &str, width: usize) -> Vec<usize> {
         let of_mixer = match self.mixer {
             Mixer::Attention(attention) => attention.shape(part, width),
+            Mixer::DeltaNet(net) => net.shape(part, width),
         };
         let of_feed_forward = match self.feed_forward {
             FeedForward::Dense(dense) => dense.shape(part, width),
@@ -84,6 +89,7 @@ impl Layer {
     pub(crate) fn check(&self) -> Result<(), Error> {
         match self.mixer {
             Mixer::Attention(attention) => attention.check()?,
+            Mixer::DeltaNet(net) => net.check()?,
         }
         self.epilogue.iter().try_for_each(Epilogue::check)?;
         match self.feed_forward {
@@ -99,6 +105,7 @@ impl Mixer {
         match self {
             Self::Attention(Attention { window: None, .. }) => "full_attention",
             Self::Attention(Attention { window: Some(_), .. }) => "sliding_attention",
+            Self::DeltaNet(_) => "linear_attention",
         }
     }
 
@@ -106,6 +113,7 @@ impl Mixer {
     pub(crate) fn head_width(&self) -> usize {
         match self {
             Self::Attention(attention) => attention.head_width,
+            Self::DeltaNet(net) => net.value_width,
         }
     }
 
@@ -113,6 +121,15 @@ impl Mixer {
     pub(crate) fn bytes_per_token(&self) -> usize {
         match self {
             Self::Attention(attention) => attention.bytes_per_token(),
+            Self::DeltaNet(_) => 0,
+        }
+    }
+
+    /// The size of its recurrent state, for one text.
+    pub(crate) fn state_bytes(&self) -> usize {
+        match self {
+            Self::Attention(_) => 0,
+            Self::DeltaNet(net) => net.state_bytes(),
         }
     }
 }

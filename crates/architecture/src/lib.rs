@@ -19,7 +19,7 @@ pub use conversion::{Conversion, Origin, Weight};
 pub use families::names;
 use keys::Keys;
 pub use layers::{
-    Activation, Attention, Dense, Epilogue, Experts, FeedForward, KvSource, Layer, Mixer,
+    Activation, Attention, DeltaNet, Dense, Epilogue, Experts, FeedForward, KvSource, Layer, Mixer,
     SharedExpert,
 };
 pub use rope::{Pairing, QueryGrowth, Rope};
@@ -31,6 +31,8 @@ pub const INT8_ARITHMETIC: (&str, &str) = ("draftmesh.arithmetic", "int8");
 /// The weights must be at least this many times the size of one token's KV cache entry. Those of
 /// published models are 3,000 times or more.
 const WEIGHTS_PER_KV_ENTRY: usize = 512;
+/// The same, for one text's recurrent state. The weights of published models are 15 times that or more.
+const WEIGHTS_PER_STATE: usize = 4;
 /// The shortest row of a matrix that is accepted. Each row makes one float for each token of a
 /// pass, so this keeps a token's activations and logits under a twentieth of the size of the
 /// weights.
@@ -54,6 +56,8 @@ pub struct Architecture {
     pub logit_cap: Option<f32>,
     /// Multiplies the logits.
     pub logit_scale: f32,
+    /// How many more layers the file has, which only draft later tokens. They are not run.
+    pub unused_layers: usize,
     /// Each distinct RoPE. That of the layers which see the whole text is first.
     pub ropes: Vec<Rope>,
     /// In the order in which they run.
@@ -90,6 +94,10 @@ impl Architecture {
         let mut this = Self::describe(family, keys)?;
         this.check_memory(file.tensor_bytes())?;
         this.ropes[0].read_divisors(file)?;
+        for layer in (this.layers.len()..).take(this.unused_layers) {
+            let prefix = name_in_layer(layer, "");
+            file.tensors.retain(|name, _| !name.starts_with(&prefix));
+        }
         Ok(this)
     }
 
@@ -134,6 +142,7 @@ impl Architecture {
             logit_cap: None,
             feed_forward_norm: "ffn_norm.weight",
             logit_scale: 1.0,
+            unused_layers: 0,
             ropes: vec![Rope::read(keys, pairing, attention.head_width)?],
             layers: vec![
                 Layer { mixer: Mixer::Attention(attention), feed_forward, epilogue: None };
@@ -152,6 +161,14 @@ impl Architecture {
             return Err(Error::Damaged(format!(
                 "block_count, head_count_kv and key_length ask for {kv_bytes} bytes of KV cache \
                  a token, which is too much for {tensor_bytes} bytes of weights"
+            )));
+        }
+        let of_layers = self.layers.iter().map(|layer| layer.mixer.state_bytes());
+        let state_bytes = of_layers.fold(0, usize::saturating_add);
+        if state_bytes > tensor_bytes / WEIGHTS_PER_STATE {
+            return Err(Error::Damaged(format!(
+                "ssm.state_size and ssm.inner_size ask for {state_bytes} bytes of state a text, \
+                 which is too much for {tensor_bytes} bytes of weights"
             )));
         }
         Ok(())

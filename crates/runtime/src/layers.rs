@@ -2,6 +2,7 @@
 //! covers, and calls its operations.
 
 mod attention;
+mod delta_net;
 mod dense;
 mod epilogue;
 mod experts;
@@ -12,6 +13,7 @@ use gguf::Error;
 use protocol::integrity;
 
 pub(crate) use self::attention::{Attention, AttentionPlans};
+use self::delta_net::DeltaNet;
 use self::dense::Dense;
 use self::epilogue::Epilogue;
 pub(crate) use self::epilogue::load_embeddings;
@@ -31,6 +33,7 @@ pub(crate) struct Layer {
 
 pub(crate) enum Mixer {
     Attention(Attention),
+    DeltaNet(DeltaNet),
 }
 
 #[expect(clippy::large_enum_variant, reason = "a model has one for each layer")]
@@ -46,6 +49,9 @@ impl Layer {
         let (mixer, output) = match described.mixer {
             architecture::Mixer::Attention(it) => {
                 (Mixer::Attention(Attention::load(loader, it)?), "attn_output.weight")
+            }
+            architecture::Mixer::DeltaNet(it) => {
+                (Mixer::DeltaNet(DeltaNet::load(loader, it)?), "ssm_out.weight")
             }
         };
         Ok(Self {
@@ -82,6 +88,14 @@ impl Layer {
     pub(crate) fn attention(&self) -> Option<&Attention> {
         match &self.mixer {
             Mixer::Attention(attention) => Some(attention),
+            Mixer::DeltaNet(_) => None,
+        }
+    }
+
+    pub(crate) fn delta_net(&self) -> Option<&DeltaNet> {
+        match &self.mixer {
+            Mixer::Attention(_) => None,
+            Mixer::DeltaNet(net) => Some(net),
         }
     }
 
@@ -99,6 +113,7 @@ impl Layer {
     pub(crate) fn matrices(&self) -> Vec<&Matrix> {
         let mut matrices = match &self.mixer {
             Mixer::Attention(attention) => Vec::from_iter(&attention.qkv),
+            Mixer::DeltaNet(net) => Vec::from_iter(&net.projections),
         };
         matrices.extend(&self.mixer_output.slices);
         match &self.feed_forward {
@@ -115,6 +130,7 @@ impl Layer {
         let output = self.mixer_output.checksum(backend);
         let mixer = match &self.mixer {
             Mixer::Attention(attention) => attention.checksum(),
+            Mixer::DeltaNet(net) => net.checksum(backend),
         };
         let feed_forward = match &self.feed_forward {
             FeedForward::Dense(dense) => dense.checksum(backend),

@@ -58,7 +58,7 @@ impl Attention {
         let window = described.window.unwrap_or(usize::MAX);
         let shape =
             AttentionShape { heads: described.heads, kv_heads, head_width, window, precision };
-        Ok(Self { qkv, shape, heads, rope, cache_layer: loader.index })
+        Ok(Self { qkv, shape, heads, rope, cache_layer: loader.earlier_mixers_of_its_kind() })
     }
 
     /// Whether it has a place of its own in the KV cache.
