@@ -107,11 +107,14 @@ impl Conversion {
             .map(|source| self.weight(source, None, shape.clone()))
     }
 
-    /// All the other tensors of the file, in order.
-    pub fn weights(&self) -> impl Iterator<Item = Weight> {
+    /// All the other tensors of the file, in order. `is_saved` says whether the checkpoint has a tensor.
+    pub fn weights(&self, is_saved: impl Fn(&str) -> bool) -> impl Iterator<Item = Weight> {
         let Architecture { width, layers, ropes, .. } = &self.architecture;
         let in_layers = layers.iter().enumerate().flat_map(move |(index, layer)| {
-            let sources = self.family.tensors(layer).into_iter();
+            let is_saved =
+                |it: &Source| is_saved(&format!("layers.{index}.{}", it.from.replace('*', "0")));
+            let resaved = self.family.resaved_tensors(layer).filter(|it| it.iter().all(is_saved));
+            let sources = resaved.unwrap_or_else(|| self.family.tensors(layer)).into_iter();
             sources.map(move |it| self.weight(it, Some(index), layer.shape(it.part, *width)))
         });
         let divisors = self.rope.divisors(&ropes[0]).map(|values| Weight {
@@ -139,6 +142,10 @@ impl Conversion {
             true => (0..saved.remove(0)).map(|it| from.replace('*', &it.to_string())).collect(),
             false => vec![from],
         };
+        // A convolution is saved with a dimension for its one input channel.
+        if part.contains("conv1d") {
+            saved.insert(1, 1);
+        }
         let mut rows = self.architecture.layers[layer.unwrap_or(0)].mixer.head_width();
         if is_transposed {
             saved.swap(1, 2);

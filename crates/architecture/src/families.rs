@@ -5,6 +5,7 @@ mod gpt_oss;
 mod llama;
 mod qwen2;
 mod qwen3;
+mod qwen35;
 mod qwen3_moe;
 
 use gguf::Error;
@@ -22,6 +23,8 @@ const FAMILIES: &[&dyn Family] = &[
     &qwen2::Qwen2,
     &qwen3::Qwen3,
     &qwen3_moe::Qwen3Moe,
+    &qwen35::Qwen35 { has_experts: false },
+    &qwen35::Qwen35 { has_experts: true },
     &gemma3::Gemma3,
     &gpt_oss::GptOss,
 ];
@@ -50,6 +53,11 @@ pub(crate) trait Family: Sync {
 
     /// The tensors of one of a checkpoint's layers, in the order in which they are written.
     fn tensors(&self, layer: &Layer) -> Vec<Source>;
+
+    /// The same for a checkpoint that `transformers` has saved again, if it then has other tensors.
+    fn resaved_tensors(&self, _layer: &Layer) -> Option<Vec<Source>> {
+        None
+    }
 
     /// The norm that follows a checkpoint's last layer.
     fn output_norm(&self) -> Source {

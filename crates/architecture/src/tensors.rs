@@ -42,10 +42,10 @@ pub fn name_in_layer(layer: usize, part: &str) -> String {
     format!("blk.{layer}.{part}")
 }
 
-/// Whether a conversion rounds this tensor. Vectors and biases stay in floats, and so do routers, since rounding
-/// would change which experts are chosen.
+/// Whether a conversion rounds this tensor. Vectors, biases and convolutions stay in floats, and so do routers,
+/// since rounding would change which experts are chosen.
 pub fn is_quantized(name: &str, shape: &[usize]) -> bool {
-    shape.len() > 1 && !name.ends_with(".bias") && !name.contains(".ffn_gate_inp")
+    shape.len() > 1 && ![".bias", ".ffn_gate_inp", "conv1d"].iter().any(|it| name.contains(it))
 }
 
 /// For a norm whose weights are saved less one.

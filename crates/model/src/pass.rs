@@ -144,6 +144,17 @@ pub trait Model: Send {
     /// Fills a block with what a model of the same fingerprint exported from the same position. The
     /// caller vouches for the bytes: a model can check only their length. An error changes nothing.
     fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock>;
+
+    /// A copy of a block's first `tokens`, none of which will be run again. `None` if the model has gone too
+    /// far beyond them, or if its blocks are so short that it copies only full ones.
+    fn export_part(&mut self, _block: BlockId, _tokens: usize) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Like [`Self::import`], for what [`Self::export_part`] gave for the same number of `tokens`.
+    fn import_part(&mut self, _block: BlockId, _tokens: usize, _: &[u8]) -> Result<(), NotABlock> {
+        Err(NotABlock)
+    }
 }
 
 /// A block table with room for `tokens`, for running a model with no scheduler. Tables with

@@ -10,6 +10,7 @@ use gguf_rs_lib::format::GGUFTensorType::I8;
 use model::{BlockId, DraftNode, Model, Segment, Token};
 use protocol::integrity::is_damage;
 
+use crate::hybrid_files::hybrid;
 use crate::random_files::Recipe;
 use crate::transformer::Transformer;
 use crate::{CpuTarget, Hardware, Settings};
@@ -129,4 +130,42 @@ fn no_logits_come_from_a_draft_token_that_went_bad_in_its_block_before_it_was_ke
     model.keep(0, &[0]);
     assert!(stops(|| model.export(BlockId(1))));
     assert!(stops(|| model.forward(&[Segment { cached: CACHED + 2, ..next_token(1) }])));
+}
+
+/// A recurrent model, with a state and with a token that is not folded into it.
+fn hybrid_with_a_text() -> CpuTarget {
+    let (file, hardware) = (hybrid("qwen35", &[I8]).write(), Hardware::new(NonZero::<u16>::MIN));
+    let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+    model.forward(&[hybrid_token(0, CACHED)]);
+    model
+}
+
+fn hybrid_token(cached: usize, count: usize) -> Segment {
+    Segment { cached, tokens: vec![Token(5); count], ..next_token(1) }
+}
+
+#[test]
+fn a_recurrent_state_or_row_that_has_gone_bad_reaches_no_logits_and_no_copy() {
+    let uses: [fn(&mut CpuTarget); 2] =
+        [|it| it.forward(&[hybrid_token(CACHED, 1)]), |it| _ = it.export_part(BlockId(0), CACHED)];
+    for (in_states, action) in [true, false].into_iter().flat_map(|it| uses.map(|u| (it, u))) {
+        let mut model = hybrid_with_a_text();
+        model.transformer.cache.damage_recurrent(in_states);
+        assert!(stops(|| action(&mut model)), "{in_states}");
+    }
+}
+
+#[test]
+fn freeing_a_texts_blocks_erases_its_states_and_rows_and_rejected_drafts_leave_none() {
+    let mut model = hybrid_with_a_text();
+    let entries = |model: &CpuTarget| model.transformer.cache.recurrent_entries();
+    let before = entries(&model);
+    let drafts = vec![DraftNode { token: Token(6), parent: None }; 9];
+    let batch = [Segment { drafts, ..hybrid_token(CACHED, 1) }];
+    model.forward(&batch);
+    model.verify_each(&batch, &|_, _| vec![3]);
+    assert_eq!(entries(&model), before + 2, "a row for the token, and one for the kept draft");
+    assert!(!model.forward_unless(&[hybrid_token(CACHED + 2, 50)], &true.into()));
+    [0, 1].into_iter().for_each(|block| model.free(BlockId(block)));
+    assert_eq!(entries(&model), 0);
 }

@@ -10,6 +10,9 @@
 mod damage_tests;
 mod draft;
 mod error;
+#[cfg(test)]
+#[path = "../tests/backend/hybrid_files.rs"]
+mod hybrid_files;
 mod layers;
 #[cfg(test)]
 #[expect(dead_code, reason = "the integration tests use the rest")]
@@ -22,4 +25,6 @@ mod weights;
 pub use cpu::{Hardware, InstructionSet};
 pub use draft::CpuDraft;
 pub use error::Error;
+#[cfg(test)]
+use random_files::Recipe;
 pub use target::{CpuTarget, Settings};

@@ -216,7 +216,22 @@ impl Model for CpuTarget {
     }
 
     fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+        self.import_part(block, self.block_tokens(), bytes)
+    }
+
+    fn export_part(&mut self, block: BlockId, tokens: usize) -> Option<Vec<u8>> {
+        let (cache, block) = (&mut self.transformer.cache, [block]);
+        let span = placement::blocks(cache, &block);
+        cache.can_export(&span, tokens).then(|| cache.export(&span, tokens))
+    }
+
+    fn import_part(
+        &mut self,
+        block: BlockId,
+        tokens: usize,
+        bytes: &[u8],
+    ) -> Result<(), NotABlock> {
         let cache = &mut self.transformer.cache;
-        cache.import(&placement::blocks(cache, &[block]), cache.span_tokens(), bytes)
+        cache.import(&placement::blocks(cache, &[block]), tokens, bytes)
     }
 }

@@ -169,6 +169,9 @@ fn word_splits(pre: &str) -> Result<Vec<Split>, Error> {
         "smollm" => vec![r"\p{N}".into(), gpt2],
         "llama3" | "llama-v3" | "llama-bpe" => vec![gpt4(3)],
         "qwen2" | "deepseek-r1-qwen" => vec![gpt4(1)],
+        "qwen35" => vec![format!(
+            r"(?i:{SUFFIX})|{LEAD}[\p{{L}}\p{{M}}]+|\p{{N}}| ?[^\s\p{{L}}\p{{M}}\p{{N}}]+[\r\n]*|\s*[\r\n]+|{SPACES}"
+        )],
         "tekken" => vec![format!(
             r"{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*|\p{{N}}|{SIGNS}[\r\n/]*|\s*[\r\n]+|{SPACES}"
         )],

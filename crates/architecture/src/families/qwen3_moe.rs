@@ -9,7 +9,7 @@ use crate::keys::Keys;
 use crate::tensors::Source;
 use crate::{Activation, Architecture, Attention, Experts, Layer, Pairing, refuse};
 
-const EXPERTS: &[Source] = &[
+pub(super) const EXPERTS: &[Source] = &[
     Source::new("ffn_gate_exps.weight", "mlp.experts.*.gate_proj.weight"),
     Source::new("ffn_up_exps.weight", "mlp.experts.*.up_proj.weight"),
     Source::new("ffn_down_exps.weight", "mlp.experts.*.down_proj.weight"),

@@ -57,6 +57,11 @@ impl KvCache {
         }
     }
 
+    /// Whether a span that holds this many tokens can give the state after them.
+    pub fn can_export(&self, span: &[BlockId], tokens: usize) -> bool {
+        self.states.as_ref().is_none_or(|it| it.of_span(span, 0).is_some_and(|it| it.1 <= tokens))
+    }
+
     /// A copy of the first `tokens` of a settled span: its blocks, and then its state. The size is always
     /// that of a full span. Anchors of different releases exchange these bytes.
     pub fn export(&mut self, span: &[BlockId], tokens: usize) -> Vec<u8> {

@@ -91,7 +91,7 @@ impl States {
     }
 
     /// The state of a table's `index`th span, and how many tokens of the whole text are folded into it.
-    fn of_span(&self, table: &[BlockId], index: usize) -> Option<(usize, usize)> {
+    pub(super) fn of_span(&self, table: &[BlockId], index: usize) -> Option<(usize, usize)> {
         let first = index * self.span_tokens;
         let &(state, folded) = self.spans.get(&Slot::in_table(table, first).block)?.verified();
         Some((state, first + folded))

@@ -292,15 +292,21 @@ fn words(splits: &[&Value]) -> Option<&'static str> {
     const UPPER: &str = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]";
     const LOWER: &str = r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]";
     let bytes = |cuts| json!({"type": "ByteLevel", "add_prefix_space": false, "use_regex": cuts});
-    let regex = |letters: &str, digits: &str, breaks: &str| {
-        let regex = format!(
-            r"{letters}|\p{{N}}{digits}| ?[^\s\p{{L}}\p{{N}}]+[{breaks}]*|\s*[\r\n]+|\s+(?!\S)|\s+"
-        );
+    let by_regex = |regex: &str| {
         let pattern = json!({"Regex": regex});
         let split =
             json!({"type": "Split", "pattern": pattern, "behavior": "Isolated", "invert": false});
         vec![split, bytes(false)]
     };
+    let regex = |letters: &str, digits: &str, breaks: &str| {
+        by_regex(&format!(
+            r"{letters}|\p{{N}}{digits}| ?[^\s\p{{L}}\p{{N}}]+[{breaks}]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+        ))
+    };
+    // Marks, such as accents, count as letters.
+    let with_marks = format!(
+        r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|{LEAD}[\p{{L}}\p{{M}}]+|\p{{N}}| ?[^\s\p{{L}}\p{{M}}\p{{N}}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+    );
     let any_case = format!(r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|{LEAD}\p{{L}}+");
     let by_case = format!("{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*");
     let with_suffix = by_case.split('|').map(|it| format!("{it}(?i:'s|'t|'re|'ve|'m|'ll|'d)?"));
@@ -309,6 +315,7 @@ fn words(splits: &[&Value]) -> Option<&'static str> {
         ("smollm", vec![json!({"type": "Digits", "individual_digits": true}), bytes(true)]),
         ("llama-bpe", regex(&any_case, "{1,3}", r"\r\n")),
         ("qwen2", regex(&any_case, "", r"\r\n")),
+        ("qwen35", by_regex(&with_marks)),
         ("tekken", regex(&by_case, "", r"\r\n/")),
         ("gpt-4o", regex(&Vec::from_iter(with_suffix).join("|"), "{1,3}", r"\r\n/")),
     ];

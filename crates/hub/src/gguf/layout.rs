@@ -20,7 +20,7 @@ pub(super) fn weights(
             weights.push(output);
         }
     }
-    for weight in conversion.weights() {
+    for weight in Vec::from_iter(conversion.weights(|name| tensors.has(name))) {
         weights.push(take(&mut tensors, weight)?);
     }
     tensors.finish().map(|()| weights)

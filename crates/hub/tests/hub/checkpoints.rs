@@ -30,7 +30,11 @@ pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
     config.as_object_mut().unwrap().extend(keys.as_object().unwrap().clone());
     // Gemma adds one to a norm's weights. Larger norms would magnify the backend's rounding.
     let norm_offset = f32::from(config["model_type"].as_str().unwrap().starts_with("gemma"));
-    let tensors = Vec::from_iter(shapes(&config));
+    let (norm_offset, tensors) = match config["model_type"].as_str().unwrap().starts_with("qwen3_5")
+    {
+        true => (1.0, Vec::from_iter(crate::qwen35::shapes(&config))),
+        false => (norm_offset, Vec::from_iter(shapes(&config))),
+    };
     let (mut files, mut weight_map) = (Files::new(), BTreeMap::new());
     for (shard, number) in tensors.chunks(tensors.len().div_ceil(2)).zip(1..) {
         let file = format!("model-0000{number}-of-00002.safetensors");
@@ -141,6 +145,10 @@ pub(crate) fn random(name: &str, shape: &[usize], norm_offset: f32) -> Vec<f32> 
     let value = |(index, byte): (usize, u8)| {
         let steps = f32::from(byte.cast_signed().max(-127));
         match shape {
+            // Some of a Gated DeltaNet's heads remember the whole text, and its norm has no offset.
+            [_] if name.ends_with("A_log") => steps / 32.0 - 4.0,
+            [_] if name.ends_with("linear_attn.norm.weight") => f32::from(64 + byte / 2) / 128.0,
+            [_, 1, _] => steps / 128.0,
             [_] if name.ends_with("bias") => steps / 128.0,
             [_] => f32::from(64 + byte / 2) / 128.0 - norm_offset,
             _ if index % 32 == 0 => 127f32.copysign(steps) / 1024.0,

@@ -18,7 +18,7 @@ pub(crate) fn write_exact_copy(converted: &Path, checkpoint: &Files, copy: &Path
     let mut originals = HashMap::new();
     for shard in checkpoint.values().filter_map(|bytes| SafeTensors::deserialize(bytes).ok()) {
         for (name, tensor) in shard.iter() {
-            let &[_, columns] = tensor.shape() else { continue };
+            let &[.., _, columns] = tensor.shape() else { continue };
             for row in random(name, tensor.shape(), 0.0).chunks(columns) {
                 let bytes = Vec::from_iter(row.iter().flat_map(|value| value.to_le_bytes()));
                 originals.insert(cpu::round_to_rotated(row, columns), bytes);

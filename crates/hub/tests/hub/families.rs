@@ -33,6 +33,9 @@ const IDS: &[(&str, &str)] = &[
     ("qwen2", "adfc80af67a04ad313df873f4c64be33"),
     ("qwen2_proportional", "4ee0a6913028ca671f887b69d30386a1"),
     ("qwen3", "7a823b7d62f107e73bf71de0a0691b1a"),
+    ("qwen3_5", "bc592e3964ba470169ed5d01cfddf822"),
+    ("qwen3_5_moe", "f7b54bdc70033e94d90230cfaa65adbf"),
+    ("qwen3_5_resaved", "8eec96dba377ed4d3ae1bbc907c18a79"),
     ("qwen3_moe", "e2fb7808b5c1cb5d3abdd779776c8c40"),
     ("qwen3_yarn", "222a47a38c89ba9f0664eca930907049"),
     ("smollm", "626ee0c34f1b4da624addca6e4b26729"),
@@ -46,7 +49,7 @@ struct Recorded {
     logits: Vec<f32>,
 }
 
-fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
+pub(crate) fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path().join(name);
     let files = checkpoint(keys, style, kind);

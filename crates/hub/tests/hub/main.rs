@@ -7,6 +7,7 @@ mod exact;
 mod families;
 mod folders;
 mod mock;
+mod qwen35;
 mod smaller;
 mod special_tokens;
 mod tokenizers;

@@ -18,6 +18,7 @@ pub(crate) enum Style {
     Mistral,
     Tekken,
     Qwen,
+    Qwen35,
     Gemma,
 }
 
@@ -40,6 +41,11 @@ pub(crate) fn tokenizer(style: Style) -> Value {
         Style::Llama3 => (none, regex(&qwen.replace(r"|\p{N}|", r"|\p{N}{1,3}|"))),
         Style::Tekken => (none, regex(tekken)),
         Style::Qwen => (json!({"type": "NFC"}), regex(qwen)),
+        // Without the normalizer, the text has a mark.
+        Style::Qwen35 => (
+            none,
+            regex(&qwen.replace(r"\p{L}+", r"[\p{L}\p{M}]+").replace(r"\s\p{L}", r"\s\p{L}\p{M}")),
+        ),
         Style::Llama2 => (json!({"type": "Sequence", "normalizers": [prepend, replace]}), none),
         Style::Gemma => (replace, split(json!({"String": " "}), "MergedWithPrevious")),
         Style::Mistral => (

@@ -11,6 +11,7 @@ use model::{
 };
 
 use crate::files::{FORMATS, Recipe};
+use crate::hybrid_files::hybrid;
 use crate::{load, logits_after, random_text};
 
 const SAMPLING: Sampling =
@@ -22,7 +23,16 @@ fn load_draft(path: &Path) -> CpuDraft {
 
 #[test]
 fn with_the_targets_weights_it_foresees_the_target_along_every_branch() {
-    let file = Recipe::new("gemma3", &FORMATS).write();
+    foresees_every_branch(Recipe::new("gemma3", &FORMATS), 30);
+}
+
+#[test]
+fn a_recurrent_one_does_so_too_though_its_text_is_cut_back_into_earlier_spans() {
+    foresees_every_branch(hybrid("qwen35", &FORMATS), 250);
+}
+
+fn foresees_every_branch(recipe: Recipe, first_tokens: usize) {
+    let file = recipe.write();
     let (mut target, mut draft_model) = (load(file.path()), load_draft(file.path()));
     let mut counter = 0;
     let mut below = |limit: usize| {
@@ -33,7 +43,7 @@ fn with_the_targets_weights_it_foresees_the_target_along_every_branch() {
     let mut text = |longest: usize| -> Vec<Token> {
         (0..below(longest + 1)).map(|_| Token(50 + below(2) as u32)).collect()
     };
-    let mut context = random_text(0, 30);
+    let mut context = random_text(0, first_tokens);
     draft_model.prefill(0, &context);
     for step in 0..80 {
         let keep = if step % 17 == 16 { context.len() / 2 } else { context.len() };
@@ -75,7 +85,13 @@ fn load_limited(path: &Path) -> (CpuDraft, Arc<DraftLimits>) {
 
 #[test]
 fn an_interrupted_pass_drafts_nothing_and_spoils_no_later_one() {
-    let file = Recipe::new("llama", &FORMATS).write();
+    [Recipe::new("llama", &FORMATS), hybrid("qwen35", &FORMATS)]
+        .into_iter()
+        .for_each(survives_an_interruption);
+}
+
+fn survives_an_interruption(recipe: Recipe) {
+    let file = recipe.write();
     let (mut steady, (mut interrupted, limits)) =
         (load_draft(file.path()), load_limited(file.path()));
     let (text, paths) = (random_text(1, 70), [vec![], vec![Token(50), Token(51)]]);
@@ -103,7 +119,16 @@ fn it_drafts_only_while_the_text_fits_the_memory_for_its_cache() {
 
 #[test]
 fn texts_that_share_its_passes_are_each_drafted_for_as_if_alone() {
-    let file = Recipe::new("llama", &FORMATS).write();
+    drafts_as_if_alone(Recipe::new("llama", &FORMATS));
+}
+
+#[test]
+fn texts_that_share_a_recurrent_ones_passes_are_each_drafted_for_as_if_alone() {
+    drafts_as_if_alone(hybrid("qwen35", &FORMATS));
+}
+
+fn drafts_as_if_alone(recipe: Recipe) {
+    let file = recipe.write();
     let (mut target, mut draft_model) = (load(file.path()), load_draft(file.path()));
     // For each sequence, what the model has read and how many tokens it skipped.
     let mut texts = vec![(Vec::new(), 0); 3];

@@ -8,6 +8,7 @@ use model::{BlockId, DraftNode, Model, NotABlock, Scores, Segment, Token, block_
 use tempfile::NamedTempFile;
 
 use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
+use crate::hybrid_files::hybrid;
 use crate::{load, logits_after, random_text};
 
 /// The most tokens that a stream reaches here.
@@ -85,7 +86,11 @@ fn every_model() -> impl Iterator<Item = (String, NamedTempFile)> {
         [(family.into(), recipe()), (format!("{family}, int8"), recipe().with_int8_cache())]
     });
     let mixed = ("mixed".into(), with_an_outlier("qwen2", "blk.0.attn_k.bias"));
-    recipes.chain([mixed]).map(|(name, recipe)| (name, recipe.write()))
+    let hybrids = [
+        ("qwen35".into(), hybrid("qwen35", &FORMATS)),
+        ("qwen35moe, int8".into(), hybrid("qwen35moe", &FORMATS).with_int8_cache()),
+    ];
+    recipes.chain([mixed]).chain(hybrids).map(|(name, recipe)| (name, recipe.write()))
 }
 
 /// A model that asks for a KV cache of 8 bits, in which one entry of `tensor` is very large.
@@ -214,7 +219,8 @@ fn a_mixture_of_experts_is_invariant_in_passes_of_hundreds_of_tokens() {
 fn streams_can_share_blocks_and_move_to_another_model_by_them() {
     for (family, file) in every_model() {
         let (mut first, mut second) = (load(file.path()), load(file.path()));
-        let text = random_text(2, 75);
+        let shared = 2 * first.block_tokens();
+        let text = random_text(2, shared + 11);
         let expected = logits_after(&mut first, &text, 0);
 
         for (from, to) in [(0, 7), (1, 3)] {
@@ -224,12 +230,12 @@ fn streams_can_share_blocks_and_move_to_another_model_by_them() {
         }
         let segment = |last_block, tokens| Segment {
             blocks: [7, 3, last_block].map(BlockId).into(),
-            cached: 64,
+            cached: shared,
             tokens,
             drafts: Vec::new(),
             samples: true,
         };
-        second.forward(&[segment(0, random_text(3, 20)), segment(1, text[64..].to_vec())]);
+        second.forward(&[segment(0, random_text(3, 20)), segment(1, text[shared..].to_vec())]);
         assert_eq!(bits(&second.logits(1, None).by_token()), bits(&expected), "{family}");
     }
 }

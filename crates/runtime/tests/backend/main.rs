@@ -4,8 +4,10 @@ mod draft_model;
 mod files;
 mod fingerprints;
 mod hostile_files;
+mod hybrid_files;
 mod invariance;
 mod loading;
+mod recurrent;
 mod reference;
 mod rotated;
 mod small_model;
@@ -15,6 +17,8 @@ use std::path::Path;
 
 use draftmesh_runtime::{CpuTarget, Hardware, Settings};
 use model::{Model, Scores, Segment, Token, block_table};
+
+use crate::files::Recipe;
 
 fn one_thread() -> Hardware {
     Hardware::new(NonZero::<u16>::MIN)
