@@ -25,6 +25,9 @@ pub struct Segment {
     /// blocks that no other segment of the pass reads or writes.
     pub blocks: Vec<BlockId>,
     /// How many cached tokens precede `tokens`. Whatever the blocks hold beyond these is overwritten.
+    ///
+    /// A recurrent state cannot be rewound. So this is a whole number of blocks, or all the tokens that
+    /// these blocks have been given and have kept, or all but the last of those.
     pub cached: usize,
     /// Known text, which joins the cache: part of a prompt, or the newest verified token.
     pub tokens: Vec<Token>,
@@ -79,7 +82,7 @@ pub trait Model: Send {
     /// The most tokens that one stream may hold, prompt and reply together.
     fn context_tokens(&self) -> usize;
 
-    /// The tokens in one block.
+    /// The tokens in one block. A recurrent model's block also holds the state at its end, and is longer.
     fn block_tokens(&self) -> usize;
 
     /// A digest of its weights.
@@ -141,6 +144,17 @@ pub trait Model: Send {
     /// Fills a block with what a model of the same fingerprint exported from the same position. The
     /// caller vouches for the bytes: a model can check only their length. An error changes nothing.
     fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock>;
+
+    /// A copy of a block's first `tokens`, none of which will be run again. `None` if the model has gone too
+    /// far beyond them, or if its blocks are so short that it copies only full ones.
+    fn export_part(&mut self, _block: BlockId, _tokens: usize) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Like [`Self::import`], for what [`Self::export_part`] gave for the same number of `tokens`.
+    fn import_part(&mut self, _block: BlockId, _tokens: usize, _: &[u8]) -> Result<(), NotABlock> {
+        Err(NotABlock)
+    }
 }
 
 /// A block table with room for `tokens`, for running a model with no scheduler. Tables with

@@ -2,16 +2,22 @@
 //! covers, and calls its operations.
 
 mod attention;
+mod delta_net;
 mod dense;
+mod epilogue;
 mod experts;
 mod loader;
 
-use cpu::{Activation, Backend, Matrix, Mixture, Norm, Projection};
+use cpu::{Activation, Backend, Matrix, Norm, Projection};
 use gguf::Error;
 use protocol::integrity;
 
 pub(crate) use self::attention::{Attention, AttentionPlans};
+use self::delta_net::DeltaNet;
 use self::dense::Dense;
+use self::epilogue::Epilogue;
+pub(crate) use self::epilogue::load_embeddings;
+use self::experts::Experts;
 pub(crate) use self::loader::LayerLoader;
 use crate::transformer::Activations;
 
@@ -22,15 +28,18 @@ pub(crate) struct Layer {
     mixer_output: Projection,
     pub(crate) feed_forward_norm: Norm,
     feed_forward: FeedForward,
+    epilogue: Option<Epilogue>,
 }
 
 pub(crate) enum Mixer {
     Attention(Attention),
+    DeltaNet(DeltaNet),
 }
 
+#[expect(clippy::large_enum_variant, reason = "a model has one for each layer")]
 enum FeedForward {
     Dense(Dense),
-    Experts(Mixture),
+    Experts(Experts),
 }
 
 impl Layer {
@@ -41,18 +50,23 @@ impl Layer {
             architecture::Mixer::Attention(it) => {
                 (Mixer::Attention(Attention::load(loader, it)?), "attn_output.weight")
             }
+            architecture::Mixer::DeltaNet(it) => {
+                (Mixer::DeltaNet(DeltaNet::load(loader, it)?), "ssm_out.weight")
+            }
         };
         Ok(Self {
             mixer_norm,
             mixer,
+            // This comes first, since it may have the name of the mixer's norm.
+            feed_forward_norm: loader.norm(loader.architecture.feed_forward_norm)?,
             mixer_output: loader.projection(output, "post_attention_norm.weight")?,
-            feed_forward_norm: loader.norm("ffn_norm.weight")?,
+            epilogue: described.epilogue.map(|it| Epilogue::load(loader, it)).transpose()?,
             feed_forward: match described.feed_forward {
                 architecture::FeedForward::Dense(it) => {
                     FeedForward::Dense(Dense::load(loader, it)?)
                 }
                 architecture::FeedForward::Experts(it) => {
-                    FeedForward::Experts(experts::load(loader, it)?)
+                    FeedForward::Experts(Experts::load(loader, it)?)
                 }
             },
         })
@@ -64,15 +78,24 @@ impl Layer {
         activations.project(backend, &self.mixer_output, &self.feed_forward_norm);
         match &self.feed_forward {
             FeedForward::Dense(dense) => dense.run(backend, activations, next),
-            FeedForward::Experts(mixture) => {
-                experts::run(mixture, backend, activations, &self.feed_forward_norm, next);
+            FeedForward::Experts(experts) => {
+                experts.run(backend, activations, &self.feed_forward_norm, next);
             }
         }
+        self.epilogue.iter().for_each(|epilogue| epilogue.run(backend, activations, next));
     }
 
     pub(crate) fn attention(&self) -> Option<&Attention> {
         match &self.mixer {
             Mixer::Attention(attention) => Some(attention),
+            Mixer::DeltaNet(_) => None,
+        }
+    }
+
+    pub(crate) fn delta_net(&self) -> Option<&DeltaNet> {
+        match &self.mixer {
+            Mixer::Attention(_) => None,
+            Mixer::DeltaNet(net) => Some(net),
         }
     }
 
@@ -83,47 +106,48 @@ impl Layer {
     pub(crate) fn activation(&self) -> Activation {
         match &self.feed_forward {
             FeedForward::Dense(dense) => dense.activation,
-            FeedForward::Experts(mixture) => mixture.activation,
+            FeedForward::Experts(experts) => experts.mixture.activation,
         }
     }
 
     pub(crate) fn matrices(&self) -> Vec<&Matrix> {
         let mut matrices = match &self.mixer {
             Mixer::Attention(attention) => Vec::from_iter(&attention.qkv),
+            Mixer::DeltaNet(net) => Vec::from_iter(&net.projections),
         };
         matrices.extend(&self.mixer_output.slices);
         match &self.feed_forward {
             FeedForward::Dense(dense) => matrices.extend(dense.matrices()),
-            FeedForward::Experts(mixture) => matrices.extend(experts::matrices(mixture)),
+            FeedForward::Experts(experts) => matrices.extend(experts.matrices()),
         }
+        matrices.extend(self.epilogue.iter().flat_map(Epilogue::matrices));
         matrices
     }
 
     /// Covers all that a pass reads, but for the strips of its matrices, which have checksums of their own.
     pub(crate) fn checksum(&self, backend: &Backend) -> u64 {
-        let norms = [
-            Some(&self.mixer_norm),
-            self.mixer_output.norm.as_ref(),
-            Some(&self.feed_forward_norm),
-        ];
-        let norms = norms.map(|norm| norm.map(|it| it.checksum(backend)));
+        let norms = [&self.mixer_norm, &self.feed_forward_norm].map(|it| it.checksum(backend));
+        let output = self.mixer_output.checksum(backend);
         let mixer = match &self.mixer {
             Mixer::Attention(attention) => attention.checksum(),
+            Mixer::DeltaNet(net) => net.checksum(backend),
         };
         let feed_forward = match &self.feed_forward {
             FeedForward::Dense(dense) => dense.checksum(backend),
-            FeedForward::Experts(mixture) => experts::checksum(mixture, backend),
+            FeedForward::Experts(experts) => experts.checksum(backend),
         };
+        let epilogue = self.epilogue.as_ref().map(|it| it.checksum(backend));
         let shapes = Vec::from_iter(self.matrices().into_iter().map(Matrix::shape));
-        integrity::checksum(&(norms, mixer, feed_forward, shapes))
+        integrity::checksum(&(norms, mixer, output, feed_forward, epilogue, shapes))
     }
 
     /// Changes the activation function, as faulty memory would.
     #[cfg(test)]
     pub(crate) fn damage_activation(&mut self) {
-        let (FeedForward::Dense(Dense { activation, .. })
-        | FeedForward::Experts(Mixture { activation, .. })) = &mut self.feed_forward;
-        *activation = Activation::Gelu;
+        match &mut self.feed_forward {
+            FeedForward::Dense(dense) => dense.activation = Activation::Gelu,
+            FeedForward::Experts(experts) => experts.mixture.activation = Activation::Gelu,
+        }
     }
 }
 
@@ -131,5 +155,6 @@ fn activation(activation: architecture::Activation) -> Activation {
     match activation {
         architecture::Activation::Silu => Activation::Silu,
         architecture::Activation::Gelu => Activation::Gelu,
+        architecture::Activation::ClampedSwiglu => Activation::ClampedSwiglu,
     }
 }

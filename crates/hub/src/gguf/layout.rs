@@ -20,17 +20,19 @@ pub(super) fn weights(
             weights.push(output);
         }
     }
-    for weight in conversion.weights() {
+    for weight in Vec::from_iter(conversion.weights(|name| tensors.has(name))) {
         weights.push(take(&mut tensors, weight)?);
     }
     tensors.finish().map(|()| weights)
 }
 
 fn take(tensors: &mut Tensors, weight: Weight) -> Result<(Weight, Vec<Tensor>), Error> {
-    let Origin::Saved { names, shape, half, .. } = &weight.origin else {
-        return Ok((weight, Vec::new()));
+    let saved = match &weight.origin {
+        Origin::Saved { names, shape, half, .. } => {
+            names.iter().map(|name| tensors.take(name, shape, *half)).collect::<Result<_, _>>()?
+        }
+        Origin::Mxfp4 { name, .. } => super::mxfp4::take(tensors, name, &weight.shape)?,
+        Origin::Computed(_) => Vec::new(),
     };
-    let saved =
-        names.iter().map(|name| tensors.take(name, shape, *half)).collect::<Result<_, _>>()?;
     Ok((weight, saved))
 }
