@@ -227,7 +227,7 @@ fn a_requests_arguments_become_variables_and_prevail_over_its_effort() {
     let options = PromptOptions { arguments, reasoning_effort: Some("high"), ..Default::default() };
     let (pieces, _) = template.render(&question("Hi"), &options).unwrap();
     assert!(
-        matches!(&pieces[0], Piece::Text(text) if text.starts_with("False <s>@")),
+        matches!(&pieces[0], draftmesh_chat_template::Piece::Text(text) if text.starts_with("False <s>@")),
         "{pieces:?}"
     );
 }
