@@ -87,6 +87,10 @@ impl Config {
             self.differs("decoder_sparse_step", 1) || self.differs("mlp_only_layers", json!([]));
         refuse([
             (
+                self["quantization_config"]["quant_method"] == "fp8",
+                "a checkpoint in FP8 (give its BF16 edition, or a GGUF)",
+            ),
+            (
                 is_set("quantization_config"),
                 "a quantized checkpoint (give the original, or a GGUF)",
             ),

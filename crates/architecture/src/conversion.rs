@@ -138,14 +138,16 @@ impl Conversion {
             .chain(divisors)
     }
 
-    /// About the size of the converted weights, which have a byte each. An output matrix is counted only if
-    /// the checkpoint must have one.
+    /// About the size of the converted weights, which have a byte each unless they are in MXFP4. An output
+    /// matrix is counted only if the checkpoint must have one.
     pub fn least_bytes(&self) -> u64 {
         let embeddings =
             self.embeddings().into_iter().take(if self.ties_embeddings { 1 } else { 2 });
-        let bytes =
-            |it: Weight| it.shape.iter().map(|&size| size as u64).fold(1, u64::saturating_mul);
-        embeddings.chain(self.weights()).map(bytes).fold(0, u64::saturating_add)
+        let bytes = |Weight { shape, origin, .. }| {
+            let count = shape.iter().map(|&size| size as u64).fold(1, u64::saturating_mul);
+            if matches!(origin, Origin::Mxfp4 { .. }) { count / 32 * 17 } else { count }
+        };
+        embeddings.chain(self.weights(|_| false)).map(bytes).fold(0, u64::saturating_add)
     }
 
     fn weight(&self, source: Source, layer: Option<usize>, shape: Vec<usize>) -> Weight {

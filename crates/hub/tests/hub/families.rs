@@ -11,8 +11,9 @@ use safetensors::tensor::Dtype;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::checkpoints::{checkpoint, save};
+use crate::checkpoints::{checkpoint, save, with};
 use crate::exact::write_exact_copy;
+use crate::folders::assert_refused;
 use crate::tokenizers::{FIRST_ADDED, Style, TEXT};
 use crate::{load, logits_after, offline, relative_error};
 
@@ -152,6 +153,17 @@ fn a_ministral_3_that_sees_images_gives_the_file_of_its_language_model() {
     });
     let [alone, seeing] = files.map(Result::unwrap);
     assert!(alone == seeing);
+}
+
+#[test]
+fn other_layers_without_rope_and_other_language_models_in_mistral_3_are_refused() {
+    let smollm = json!({"model_type": "smollm3", "no_rope_layers": [0, 1]});
+    assert_refused(&checkpoint(smollm, Style::Llama3, Dtype::BF16), "no_rope_layers");
+    let seeing = checkpoint(ministral("mistral3"), Style::Tekken, Dtype::BF16);
+    let mut config: Value = serde_json::from_slice(&seeing["config.json"]).unwrap();
+    config["text_config"]["model_type"] = "mistral".into();
+    let other = with(seeing, "config.json", "text_config", config["text_config"].take());
+    assert_refused(&other, "not ministral3");
 }
 
 #[test]

@@ -75,13 +75,14 @@ fn a_chat_template_is_found_in_each_place_where_transformers_has_kept_it() {
 
 #[test]
 fn what_the_backend_would_compute_differently_is_refused() {
-    let cases: [(&str, Value, &str); 12] = [
+    let cases: [(&str, Value, &str); 13] = [
         ("is_causal", false.into(), "is_causal"),
         ("transformers_weights", "other.safetensors".into(), "transformers_weights"),
         ("model_type", "phi3".into(), "the architecture phi3 is not supported"),
         ("architectures", json!(["LlamaForSequenceClassification"]), "ForSequenceClassification"),
         ("rope_scaling", json!({"rope_type": "dynamic", "factor": 4.0}), "dynamic scaling"),
         ("quantization_config", json!({"quant_method": "awq"}), "a quantized checkpoint"),
+        ("quantization_config", json!({"quant_method": "fp8"}), "FP8 (give its BF16 edition"),
         ("hidden_act", "relu".into(), "activation"),
         ("attention_bias", true.into(), "attention_bias"),
         ("partial_rotary_factor", 0.5.into(), "part of a head"),
