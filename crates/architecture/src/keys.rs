@@ -16,7 +16,7 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub(crate) fn of(family: &'static str, metadata: &Metadata) -> Self {
-        let prefix = format!("{family}.");
+        let prefix = prefix(family);
         let own = metadata.iter().filter_map(|(key, value)| {
             Some((key.strip_prefix(&prefix)?.to_owned(), value.clone()))
         });
@@ -28,7 +28,7 @@ impl Keys {
         let mut metadata = Metadata::new();
         metadata.insert(gguf::ARCHITECTURE.into(), MetadataValue::String(self.family.into()));
         for (key, value) in self.values {
-            metadata.insert(format!("{}.{key}", self.family), value);
+            metadata.insert(prefix(self.family) + &key, value);
         }
         metadata
     }
@@ -112,4 +112,9 @@ impl Keys {
             (has_pattern, "this sliding-window pattern"),
         ])
     }
+}
+
+/// How a family's keys begin, once [read](gguf::Gguf::metadata).
+fn prefix(family: &str) -> String {
+    family.replace('-', "_") + "."
 }

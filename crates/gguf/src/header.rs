@@ -1,5 +1,7 @@
 //! The part of a file that comes before its tensors.
 
+use std::io::Read;
+
 use gguf_rs_lib::format::{GGUFTensorType, GGUFValueType, Metadata, MetadataValue};
 
 use crate::ARCHITECTURE;
@@ -7,6 +9,8 @@ use crate::ARCHITECTURE;
 /// The header and each tensor are padded to a multiple of this. It is GGUF's default, which holds unless
 /// the key `general.alignment` gives another.
 pub const ALIGNMENT: usize = 32;
+/// The keys follow the format's name, its version, the number of tensors and their own number.
+pub(crate) const KEYS_START: usize = 24;
 
 /// What a file's header says of one tensor.
 pub struct Entry<'a> {
@@ -48,14 +52,15 @@ pub fn header(metadata: &Metadata, entries: &[Entry]) -> gguf_rs_lib::Result<Vec
 
 /// The model's family, if the first bytes of a file name it.
 pub fn architecture_in(beginning: &[u8]) -> Option<String> {
-    // The keys follow the format's version and two counts.
-    let mut rest = beginning.get(24..).unwrap_or_default();
-    let mut next = || {
-        let key = MetadataValue::read_from(&mut rest, GGUFValueType::String).ok()?;
-        let kind = MetadataValue::read_from(&mut rest, GGUFValueType::U32).ok()?.as_u64()?;
-        let kind = GGUFValueType::from_u32(kind as u32).ok()?;
-        Some((key, MetadataValue::read_from(&mut rest, kind).ok()?))
-    };
-    let (_, name) = std::iter::from_fn(&mut next).find(|it| it.0.as_str() == Some(ARCHITECTURE))?;
+    let mut rest = beginning.get(KEYS_START..).unwrap_or_default();
+    let (_, name) = std::iter::from_fn(|| read_entry(&mut rest)).find(|it| it.0 == ARCHITECTURE)?;
     name.as_str().map(Into::into)
+}
+
+/// Reads a key and its value.
+pub(crate) fn read_entry(rest: &mut impl Read) -> Option<(String, MetadataValue)> {
+    let key = MetadataValue::read_from(rest, GGUFValueType::String).ok()?;
+    let kind = MetadataValue::read_from(rest, GGUFValueType::U32).ok()?.as_u64()?;
+    let kind = GGUFValueType::from_u32(kind as u32).ok()?;
+    Some((key.as_str()?.into(), MetadataValue::read_from(rest, kind).ok()?))
 }

@@ -2,6 +2,7 @@
 
 mod error;
 mod header;
+mod hyphens;
 mod reader;
 
 use gguf_rs_lib::format::GGUFTensorType;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use gguf_rs_lib::format::{GGUFTensorType, Metadata, MetadataValue};
 use gguf_rs_lib::reader::GGUFFileReader;
 
+use crate::hyphens::WithoutHyphens;
 use crate::{Error, floats};
 
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
@@ -16,7 +17,7 @@ pub struct Gguf {
     pub paths: Vec<PathBuf>,
     /// Once this returns true, reading a tensor fails.
     pub is_abandoned: Option<Box<dyn Fn() -> bool + Send + Sync>>,
-    /// The model's metadata, all of which is in the first file.
+    /// The model's metadata, all of which is in the first file. A hyphen in a key has become an underscore.
     pub metadata: Metadata,
     /// A tensor is removed from here when it is read.
     pub tensors: BTreeMap<String, Tensor>,
@@ -42,7 +43,7 @@ impl Gguf {
         let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
         let mut this =
             Self { paths: Vec::new(), is_abandoned: None, metadata, tensors, buffer: Vec::new() };
-        this.metadata = this.add_part(path)?.metadata().clone();
+        this.metadata = this.add_part(path)?;
         let parts = this.get("split.count", count).unwrap_or(1);
         for part in 2..=parts {
             let path = path_of_part(path, part, parts).ok_or(Error::NotFirstPart(parts))?;
@@ -51,14 +52,14 @@ impl Gguf {
         Ok(this)
     }
 
-    fn add_part(&mut self, path: &Path) -> Result<GGUFFileReader<BufReader<File>>, Error> {
+    fn add_part(&mut self, path: &Path) -> Result<Metadata, Error> {
         let mut magic = Vec::new();
         File::open(path)?.take(4).read_to_end(&mut magic)?;
         if magic != b"GGUF" {
             return Err(Error::NotGguf);
         }
         // This checks that every tensor lies inside the file, and that no two overlap.
-        let reader = GGUFFileReader::new(BufReader::new(File::open(path)?))
+        let reader = GGUFFileReader::new(WithoutHyphens::new(BufReader::new(File::open(path)?))?)
             .map_err(|error| Error::Damaged(error.to_string()))?;
         for info in reader.tensor_infos() {
             let tensor = Tensor {
@@ -73,7 +74,7 @@ impl Gguf {
             }
         }
         self.paths.push(path.into());
-        Ok(reader)
+        Ok(reader.metadata().clone())
     }
 
     /// The value of `key`, if it has one that `read` accepts.
