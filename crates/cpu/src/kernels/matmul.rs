@@ -229,11 +229,12 @@ impl<'a> Weights<'a> {
             Scaling::KHalves => {
                 self.header[0].widen(simd, half) * self.factors(simd, 2 * part + half)
             }
-            // The least exponent gives zero, since its weights would be subnormal. The greatest, which
-            // stands for NaN, gives infinity, and so reaches the logits too.
+            // The least exponent gives zero, since its weights would be subnormal. The greatest
+            // stands for NaN, which adding zero times infinity makes.
             Scaling::PowerOfTwo => {
                 let words = self.header[0].words(simd) >> (16 * self.place + 8 * half) as u32;
-                ((words & 0xff) << 23).bitcast::<f32x16<S>>() * 0.5
+                let powers: f32x16<S> = ((words & 0xff) << 23).bitcast();
+                powers.mul_add_precise(0.0, powers * 0.5)
             }
         }
     }
