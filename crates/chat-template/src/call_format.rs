@@ -4,8 +4,8 @@
 //! writes around those is the format.
 
 use model::{
-    CallFormat, CallId, Message, ParameterTags, PromptOptions, REPLY_MARKERS, Role, THINK_CLOSE,
-    Tool, ToolCall,
+    Arguments, CallFormat, CallId, Dialect, Message, ParameterTags, PromptOptions, REPLY_MARKERS,
+    Role, THINK_CLOSE, Tool, ToolCall, gemma, harmony,
 };
 
 use crate::{ChatTemplate, Error, Piece, spell};
@@ -44,6 +44,11 @@ impl ChatTemplate {
     pub(crate) fn learn_call_format(&mut self) -> Result<Result<CallFormat, NoCallFormat>, Error> {
         if !self.render_sample(None)?.is_some_and(|prompt| spell(&prompt).contains(DESCRIPTION)) {
             return Ok(Err(NoCallFormat::ToolsIgnored));
+        }
+        match self.dialect {
+            Dialect::Harmony => return Ok(Ok(harmony::call_format())),
+            Dialect::Gemma => return Ok(Ok(gemma::call_format())),
+            Dialect::Usual => {}
         }
         self.needs_short_ids = self.refuses_long_ids()?;
         let answer = self.render_sample(Some(Message::new(Role::Assistant, ANSWER)))?;
@@ -98,12 +103,12 @@ fn reply_text(chat: &[Piece], header: &str) -> String {
 /// The format of a reply that has `one` call, and of one that has `two` if the template allows that.
 fn infer(one: &str, two: Option<&str>) -> Option<CallFormat> {
     let (open, rest) = one.split_once(NAMES[0])?;
-    let (middle, parameters, end_of_arguments) = match rest.split_once(ARGUMENTS) {
-        Some((middle, _)) => (middle, None, ARGUMENTS.to_owned()),
+    let (middle, arguments, end_of_arguments) = match rest.split_once(ARGUMENTS) {
+        Some((middle, _)) => (middle, Arguments::Json, ARGUMENTS.to_owned()),
         None => {
             let (middle, tags) = infer_tags(rest)?;
             let end = [VALUES[1], &tags.close].concat();
-            (middle, Some(tags), end)
+            (middle, Arguments::Tagged(tags), end)
         }
     };
     let close = rest.split_once(&end_of_arguments)?.1;
@@ -119,7 +124,7 @@ fn infer(one: &str, two: Option<&str>) -> Option<CallFormat> {
     let (middle, between, close) = (without_id(middle), between.map(without_id), without_id(close));
     let ends_a_name = middle.starts_with(['"', '>', '(', '[', '{', ' ', '\n']);
     let has_no_sample = ![open, &middle, &close].iter().any(|text| text.contains("probe"));
-    let format = CallFormat { open: open.into(), middle, between, close, id, parameters };
+    let format = CallFormat { open: open.into(), middle, between, close, id, arguments };
     (!open.is_empty() && ends_a_name && has_no_sample).then_some(format)
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
-use model::Token;
+use model::{Dialect, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -33,6 +33,8 @@ pub struct ControlTokens {
     pub all: Vec<(Token, String)>,
     /// The spellings of the added tokens that are not control tokens.
     pub added: Vec<String>,
+    /// The dialect whose tokens it has.
+    pub dialect: Dialect,
 }
 
 /// A part of a rendered prompt.

@@ -3,6 +3,7 @@
 mod call_format;
 mod continuation;
 mod control_tokens;
+mod dialects;
 mod jinja;
 mod long_numbers;
 mod markers;
@@ -12,14 +13,15 @@ mod variables;
 use std::sync::Once;
 
 use model::{
-    CallFormat, Message, PromptOptions, PromptVersion, Reasoning, ReplyFormat, Role, THINK_CLOSE,
-    THINK_OPEN, Unservable, tools_as_text,
+    CallFormat, Dialect, Message, PromptOptions, PromptVersion, Reasoning, ReplyFormat, Role,
+    THINK_CLOSE, THINK_OPEN, Unservable, tools_as_text,
 };
 use sandbox::Stopped;
 
 pub use crate::call_format::NoCallFormat;
 use crate::control_tokens::Marks;
 pub use crate::control_tokens::{ControlTokens, Piece};
+use crate::dialects::Rendered;
 pub use crate::jinja::Renderer;
 use crate::jinja::{Jinja, Program};
 use crate::markers::Markers;
@@ -64,6 +66,7 @@ pub struct ChatTemplate {
     named_in_samples: Vec<(String, String)>,
     call_format: Result<CallFormat, NoCallFormat>,
     needs_short_ids: bool,
+    dialect: Dialect,
     /// The model may reason before it answers.
     thinks: bool,
     /// Logs a warning for the first chat with tools that cannot be given the model's own format.
@@ -107,6 +110,7 @@ impl ChatTemplate {
             markers: Markers::new(source, controls),
             call_format: Err(NoCallFormat::ToolsIgnored),
             needs_short_ids: false,
+            dialect: controls.dialect,
             thinks: source.contains(THINK_OPEN) || source.contains(THINK_CLOSE),
             warning: Once::new(),
         })
@@ -167,17 +171,30 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<(Vec<Piece>, ReplyFormat), Error> {
-        let (prompt, calls) = match self.render_in_own_format(messages, options)? {
+        let (prompt, reasoning, calls) = match self.dialect {
+            Dialect::Harmony => self.render_harmony(messages, options)?,
+            Dialect::Usual | Dialect::Gemma => self.render_turns(messages, options)?,
+        };
+        let calls = (!options.tools.is_empty()).then(|| Box::new(calls));
+        Ok((prompt, ReplyFormat { reasoning, calls, json: options.json }))
+    }
+
+    fn render_turns(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> Result<Rendered, Error> {
+        let (mut prompt, calls) = match self.render_in_own_format(messages, options)? {
             Some(rendered) => rendered,
             None => (self.render_as_text(messages, options)?, CallFormat::fallback()),
         };
         let reasoning = match spell(&prompt).trim_end() {
+            _ if self.dialect == Dialect::Gemma => self.finish_gemma(&mut prompt),
             end if !self.thinks || end.ends_with(THINK_CLOSE) => Reasoning::None,
             end if end.ends_with(THINK_OPEN) => Reasoning::Begun,
             _ => Reasoning::Possible,
         };
-        let calls = (!options.tools.is_empty()).then(|| Box::new(calls));
-        Ok((prompt, ReplyFormat { reasoning, calls, json: options.json }))
+        Ok((prompt, reasoning, calls))
     }
 
     /// `None` if the model has no format for calls, if that cannot express this chat's, or if the

@@ -1,6 +1,6 @@
 //! A chat as the variables that a template reads.
 
-use model::{Message, PromptOptions, PromptVersion, Role, Tool, ToolCall};
+use model::{Dialect, Message, PromptOptions, PromptVersion, Role, Tool, ToolCall};
 use serde_json::{Value, json};
 
 use crate::control_tokens::SpareMarks;
@@ -26,7 +26,7 @@ impl ChatTemplate {
     ) -> Result<Rendering, Error> {
         check_arguments(messages)?;
         let mut numbers = LongNumbers::new(messages, options.tools);
-        let tools: Vec<_> = options.tools.iter().map(Tool::to_json).collect();
+        let tools: Vec<_> = options.tools.iter().map(|tool| self.tool(tool)).collect();
         let mut variables = json!({
             "messages": messages.iter().map(|message| self.turn(message, options.version, &mut numbers)).collect::<Vec<_>>(),
             "tools": (!tools.is_empty()).then_some(tools),
@@ -64,6 +64,15 @@ impl ChatTemplate {
         })
     }
 
+    fn tool(&self, tool: &Tool) -> Value {
+        let mut json = tool.to_json();
+        // Harmony's template fails on a function that has no description.
+        if self.dialect == Dialect::Harmony {
+            json["function"]["description"] = tool.description.as_str().into();
+        }
+        json
+    }
+
     /// A message as templates expect it, with a call's arguments as an object.
     fn turn(&self, message: &Message, version: PromptVersion, numbers: &mut LongNumbers) -> Value {
         let call = |ToolCall { id, name, arguments }: &ToolCall| {
@@ -80,8 +89,9 @@ impl ChatTemplate {
         }
         // Clients send reasoning under either name, and templates read either.
         let Message { name, reasoning, .. } = message;
+        let other_name = if self.dialect == Dialect::Harmony { "thinking" } else { "reasoning" };
         for (key, part) in
-            [("name", name), ("reasoning_content", reasoning), ("reasoning", reasoning)]
+            [("name", name), ("reasoning_content", reasoning), (other_name, reasoning)]
         {
             if let Some(part) = part.as_deref().filter(|_| version >= PromptVersion::V2) {
                 turn[key] = part.into();

@@ -19,6 +19,7 @@
 //! and workers that die change neither a reply's tokens nor how it ends.
 
 mod account_queue;
+mod gemma_arguments;
 mod json_schema;
 mod limits;
 mod service;

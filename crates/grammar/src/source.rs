@@ -6,11 +6,12 @@ use std::fmt::Display;
 
 use serde_json::{Map, Value, json};
 
+use super::gemma_arguments;
 use super::json_schema::{JsonSchema, WHITE_SPACE, forbid_other_properties, literal};
 use super::tagged_arguments::tagged_arguments_rule;
 use model::{
-    CallFormat, CallId, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tool, ToolChoice, Tools,
-    Unservable,
+    Arguments, CallFormat, CallId, Reasoning, ReplyFormat, Tool, ToolChoice, Tools, Unservable,
+    harmony,
 };
 
 /// The largest grammar. It is limited because a grammar is stored in the ledger and sent to every
@@ -170,51 +171,106 @@ fn write<'a>(
     format: &ReplyFormat,
     add_value: AddValue<'a, '_>,
 ) -> Result<String, Unservable> {
-    let (open, close) = (literal(THINK_OPEN), literal(THINK_CLOSE));
+    let [open, close] = format.reasoning.tags().map(literal);
     let mut rules = vec![r"ANY: /(?s:.*)/".to_owned(), r"BREAK: /\n{1,2}/".to_owned()];
     // Free text must not begin with the tag that opens reasoning. Otherwise the lexer could mistake
     // a call that is mentioned inside the reasoning for a real one.
     let (reasoning, thought, free) = match format.reasoning {
         Reasoning::None => ("", String::new(), "ANY".to_owned()),
-        Reasoning::Possible => ("(thought BREAK?)?", open.clone(), format!("ANY & ~({open} ANY)")),
-        Reasoning::Begun => ("thought BREAK?", String::new(), "ANY".to_owned()),
+        Reasoning::Possible | Reasoning::PossibleInGemma => {
+            ("(thought BREAK?)?", open.clone(), format!("ANY & ~({open} ANY)"))
+        }
+        Reasoning::Begun | Reasoning::BegunInGemma => {
+            ("thought BREAK?", String::new(), "ANY".to_owned())
+        }
+        Reasoning::InHarmony => ("thought?", open, "ANY".to_owned()),
     };
     rules.push(format!("thought[lazy]: {thought} ANY {close}"));
     rules.push(format!("FREE: {free}"));
 
-    let must_call = must_call(tools, format);
+    let (must_call, is_harmony) =
+        (must_call(tools, format), format.reasoning == Reasoning::InHarmony);
     let mut answers = Vec::new();
     if let Some(calls) = &format.calls {
         let is_free = !must_call && answer.is_none();
-        rules.extend(call_rules(tools, calls, is_free, add_value)?);
+        let arguments = arguments_rules(tools, calls, &mut rules, add_value)?;
+        rules.extend(match is_harmony {
+            true => harmony_call_rules(&arguments, is_free),
+            false => call_rules(&arguments, tools, calls, is_free),
+        });
         answers.push("calls");
     }
     if !must_call {
-        rules.push(format!("answer: {}", answer.unwrap_or("FREE")));
+        let header = if is_harmony { "FINAL " } else { "" };
+        rules.extend(
+            is_harmony
+                .then(|| harmony_header("FINAL", &literal(&[harmony::CHANNEL, "final"].concat()))),
+        );
+        rules.push(format!("answer: {header}{}", answer.unwrap_or("FREE")));
         answers.push("answer");
     }
     Ok(format!("start: {reasoning} ({})\n{}\n", answers.join(" | "), rules.join("\n")))
 }
 
-/// Defines `calls`, which free text may precede.
-fn call_rules<'a>(
+/// Defines a rule for the arguments of each tool that may be called, and returns its name after the tool's.
+fn arguments_rules<'a>(
     tools: &'a Tools,
     format: &CallFormat,
-    after_free_text: bool,
+    all_rules: &mut Vec<String>,
     add_value: AddValue<'a, '_>,
-) -> Result<Vec<String>, Unservable> {
+) -> Result<Vec<(&'a str, String)>, Unservable> {
     let only = if let ToolChoice::Named(name) = &tools.choice { Some(name) } else { None };
     let allowed = tools.offered.iter().filter(|tool| only.is_none_or(|name| *name == tool.name));
-    let (mut rules, mut calls) = (Vec::new(), Vec::new());
+    let (mut rules, mut names) = (Vec::new(), Vec::new());
+    if format.arguments == Arguments::Gemma {
+        rules = gemma_arguments::shared_rules();
+    }
     for (index, tool) in allowed.enumerate() {
-        let arguments = match &format.parameters {
-            Some(tags) => tagged_arguments_rule(tool, tags, &mut rules, |it| add_value(tool, it)),
-            None => add_value(tool, arguments_schema(tool)?),
+        let mut add = |schema| add_value(tool, schema);
+        let arguments = match &format.arguments {
+            Arguments::Json => add(arguments_schema(tool)?),
+            Arguments::Tagged(tags) => tagged_arguments_rule(tool, tags, &mut rules, add),
+            Arguments::Gemma => {
+                gemma_arguments::arguments_rule(tool, arguments_schema(tool)?, &mut rules, &mut add)
+            }
         };
         rules.push(format!("arguments{index}: {arguments}"));
-        calls.push(call_rule(&tool.name, &format!("arguments{index}"), format));
+        names.push((&*tool.name, format!("arguments{index}")));
     }
-    rules.push(format!("call: {}", calls.join(" | ")));
+    all_rules.extend(rules);
+    Ok(names)
+}
+
+/// Defines `calls` as one of Harmony's messages, which a message of free text may precede. The model names
+/// the channel before the function or after it, and now and then makes a call in its reasoning's channel.
+fn harmony_call_rules(arguments: &[(&str, String)], after_free_text: bool) -> Vec<String> {
+    let [channel, recipient, message, next] =
+        [harmony::CHANNEL, harmony::RECIPIENT, harmony::MESSAGE, harmony::NEXT].map(literal);
+    let calls = arguments.iter().map(|(name, rule)| format!("{} AFTER_NAME {rule}", literal(name)));
+    let preamble = if after_free_text { "preamble? " } else { "" };
+    vec![
+        format!(r#"preamble[lazy]: {channel} "commentary" {message} ANY {next}"#),
+        format!(r#"BEFORE_NAME: ({channel} ("commentary" | "analysis"))? {recipient}"#),
+        harmony_header("AFTER_NAME", &format!(r#"({channel} "commentary")?"#)),
+        format!("calls: {preamble}BEFORE_NAME ({})", Vec::from_iter(calls).join(" | ")),
+    ]
+}
+
+/// Defines `name` as the `start` of a header's end, and then what may say that the message is JSON.
+fn harmony_header(name: &str, start: &str) -> String {
+    let [json, message] = [harmony::JSON, harmony::MESSAGE].map(literal);
+    format!(r#"{name}: {start} (" "? {json} | " json")? {message}"#)
+}
+
+/// Defines `calls`, which free text may precede.
+fn call_rules(
+    arguments: &[(&str, String)],
+    tools: &Tools,
+    format: &CallFormat,
+    after_free_text: bool,
+) -> Vec<String> {
+    let calls = arguments.iter().map(|(name, rule)| call_rule(name, rule, format));
+    let mut rules = vec![format!("call: {}", Vec::from_iter(calls).join(" | "))];
 
     let open = if after_free_text {
         rules.push(format!("trigger[lazy]: FREE {}", literal(format.trigger())));
@@ -222,10 +278,11 @@ fn call_rules<'a>(
     } else {
         literal(&format.open)
     };
-    let between = format.between.as_ref().filter(|_| tools.parallel && only.is_none());
+    let is_named = matches!(tools.choice, ToolChoice::Named(_));
+    let between = format.between.as_ref().filter(|_| tools.parallel && !is_named);
     let more = between.map(|between| format!("({} call)*", literal(between))).unwrap_or_default();
     rules.push(format!("calls: {open} call {more} {}", literal(&format.close)));
-    Ok(rules)
+    rules
 }
 
 /// A call to the function `name`, from that name to the end of its arguments and its id.

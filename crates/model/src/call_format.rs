@@ -4,8 +4,8 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::PromptOptions;
 use crate::tool_parameters::{Kind, Parameter};
+use crate::{PromptOptions, gemma};
 
 /// How a model spells calls: `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct CallFormat {
     /// The text before the first call's name. It must not begin with white space.
     pub open: String,
     /// The text between a name and its arguments. It must begin with a character that cannot be in
-    /// a name.
+    /// a name. If it is empty, the arguments must begin with a brace.
     pub middle: String,
     /// The text between two calls. `None` if the model makes only one call in a reply.
     pub between: Option<String>,
@@ -21,8 +21,20 @@ pub struct CallFormat {
     pub close: String,
     /// Set if the model may give each call an id.
     pub id: Option<CallId>,
-    /// Set if each argument is written between tags. Otherwise the arguments are a JSON object.
-    pub parameters: Option<ParameterTags>,
+    /// How it spells the arguments.
+    pub arguments: Arguments,
+}
+
+/// How a model spells a call's arguments. The first two have the encoding of an `Option`, which earlier
+/// releases have here.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arguments {
+    /// As a JSON object.
+    Json,
+    /// Each between tags.
+    Tagged(ParameterTags),
+    /// As [Gemma 4](gemma) does.
+    Gemma,
 }
 
 /// How a model spells a call's id: `open ID close`. The id that the model writes is ignored, since
@@ -80,6 +92,8 @@ pub(crate) struct ArgumentScan {
     depth: usize,
     in_string: bool,
     after_backslash: bool,
+    /// Whether it is between two of Gemma's quotes.
+    in_raw_string: bool,
     /// Which part of an argument between tags it has reached.
     tagged: TaggedPart,
 }
@@ -94,14 +108,24 @@ enum TaggedPart {
 
 impl ArgumentScan {
     /// Whether `text` is a JSON object that has not closed yet. It must begin with the text of the
-    /// previous call.
-    fn is_unclosed(&mut self, text: &str) -> bool {
-        for &byte in &text.as_bytes()[self.scanned_bytes..] {
+    /// previous call. Strings that have no escapes may be between two of a `raw_quote`.
+    fn is_unclosed(&mut self, text: &str, raw_quote: Option<&str>) -> bool {
+        while let Some(&byte) = text.as_bytes().get(self.scanned_bytes) {
             if self.depth == 0 && (self.scanned_bytes > 0 || byte != b'{') {
                 break;
             }
+            if let Some(quote) = raw_quote.filter(|it| !self.in_string && it.as_bytes()[0] == byte)
+            {
+                let Some(is_quote) = begins_with(&text[self.scanned_bytes..], quote) else { break };
+                if is_quote {
+                    self.in_raw_string = !self.in_raw_string;
+                    self.scanned_bytes += quote.len();
+                    continue;
+                }
+            }
             self.scanned_bytes += 1;
             match byte {
+                _ if self.in_raw_string => {}
                 _ if std::mem::take(&mut self.after_backslash) => {}
                 b'\\' => self.after_backslash = true,
                 b'"' => self.in_string = !self.in_string,
@@ -147,7 +171,14 @@ impl CallFormat {
     pub fn fallback() -> Self {
         let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
         let (middle, between) = ("\", \"arguments\": ".into(), Some(format!("{close}\n{open}")));
-        Self { open: open.into(), middle, between, close: close.into(), id: None, parameters: None }
+        Self {
+            open: open.into(),
+            middle,
+            between,
+            close: close.into(),
+            id: None,
+            arguments: Arguments::Json,
+        }
     }
 
     /// This format for one request's tools. `None` if it cannot express their arguments, or if a call
@@ -158,7 +189,7 @@ impl CallFormat {
             return None;
         }
         let mut format = self.clone();
-        let Some(tags) = &mut format.parameters else { return Some(format) };
+        let Arguments::Tagged(tags) = &mut format.arguments else { return Some(format) };
         for tool in options.tools {
             for Parameter { key, kind, is_nullable, .. } in Parameter::all(tool, tags)? {
                 if matches!(kind, Kind::Text { .. } | Kind::OneOf(_)) {
@@ -188,13 +219,21 @@ impl CallFormat {
             true => text.strip_prefix(&self.open)?,
             false => self.skip_id(text)?.strip_prefix(self.between.as_ref()?)?,
         };
-        let (name, rest) = text.split_once(&self.middle)?;
+        let (name, rest) = match self.middle.is_empty() {
+            true => text.split_at(text.find('{')?),
+            false => text.split_once(&self.middle)?,
+        };
         let name = self.id.as_ref().and_then(|id| name.split(&id.open).next()).unwrap_or(name);
-        let (arguments, rest) = match &self.parameters {
-            Some(tags) if scan.has_more_tags(rest, tags) => return None,
-            Some(tags) => tags.read(name, rest)?,
-            None if scan.is_unclosed(rest) => return None,
-            None => read_object(rest)?,
+        let (arguments, rest) = match &self.arguments {
+            Arguments::Tagged(tags) if scan.has_more_tags(rest, tags) => return None,
+            Arguments::Tagged(tags) => tags.read(name, rest)?,
+            Arguments::Json if scan.is_unclosed(rest, None) => return None,
+            Arguments::Json => read_object(rest)?,
+            Arguments::Gemma if scan.is_unclosed(rest, Some(gemma::QUOTE)) => return None,
+            Arguments::Gemma => {
+                let (arguments, rest) = rest.split_at(scan.scanned_bytes);
+                (gemma::to_json(arguments)?, rest)
+            }
         };
         Some(ReadCall { name, arguments, rest })
     }

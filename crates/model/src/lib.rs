@@ -8,11 +8,14 @@ mod call_format;
 mod chat;
 mod chat_details;
 mod clock;
+mod dialect;
 mod draft;
 mod embedding;
 mod ending;
 mod fingerprint;
+pub mod gemma;
 mod grammars;
+pub mod harmony;
 pub mod json_text;
 mod logit_processors;
 mod logits;
@@ -36,10 +39,11 @@ pub use batch_draft::{
     BatchDraftModel, DraftSegment, DraftWork, Gap, SequenceId, time_draft_passes,
 };
 pub use calibration::time_passes;
-pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
+pub use call_format::{Arguments, CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, Finish, PromptForm, Request, Unservable};
 pub use chat_details::ChatDetails;
 pub use clock::{Clock, SimulatedClock};
+pub use dialect::Dialect;
 pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use embedding::Embedding;
 pub use ending::Ending;

@@ -5,14 +5,16 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 
 use crate::call_format::{ArgumentScan, ReadCall, begins_with};
-use crate::{CallFormat, ToolCall};
+use crate::harmony::{self, Header};
+use crate::{CallFormat, ToolCall, gemma};
 
 /// Opens a thinking model's reasoning.
 pub const THINK_OPEN: &str = "<think>";
 /// Closes it.
 pub const THINK_CLOSE: &str = "</think>";
 /// The control tokens whose text appears in a reply, because they mark where reasoning or a tool
-/// call begins and ends. Other control tokens have no text in a reply.
+/// call begins and ends. Other control tokens have no text in a reply, apart from those of the
+/// model's [`Dialect`](crate::Dialect).
 pub const REPLY_MARKERS: [&str; 7] =
     [THINK_OPEN, THINK_CLOSE, "<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]"];
 
@@ -39,6 +41,25 @@ pub enum Reasoning {
     Possible,
     /// The prompt ended with [`THINK_OPEN`].
     Begun,
+    /// It does if it begins with [`gemma::THOUGHT_OPEN`].
+    PossibleInGemma,
+    /// The prompt ended with [`gemma::THOUGHT_OPEN`].
+    BegunInGemma,
+    /// The reply is a series of [Harmony's messages](harmony), whose headers say what they hold.
+    InHarmony,
+}
+
+impl Reasoning {
+    /// The texts that open the reasoning and close it.
+    pub fn tags(self) -> [&'static str; 2] {
+        match self {
+            Self::None | Self::Possible | Self::Begun => [THINK_OPEN, THINK_CLOSE],
+            Self::PossibleInGemma | Self::BegunInGemma => {
+                [gemma::THOUGHT_OPEN, gemma::THOUGHT_CLOSE]
+            }
+            Self::InHarmony => ["<|channel|>analysis<|message|>", harmony::NEXT],
+        }
+    }
 }
 
 /// The parts of a reply that some newly arrived text has made certain.
@@ -77,6 +98,10 @@ enum Section {
     Content,
     FirstCall,
     LaterCall,
+    /// These three are Harmony's.
+    Header,
+    Analysis,
+    Preamble,
 }
 
 impl ReplyFormat {
@@ -100,8 +125,9 @@ impl ReplyParser {
     pub fn new(format: ReplyFormat, seed: i64, prompt_tokens: u32) -> Self {
         let section = match format.reasoning {
             Reasoning::None => answer_section(&format),
-            Reasoning::Possible => Section::MaybeReasoning,
-            Reasoning::Begun => Section::Reasoning,
+            Reasoning::Possible | Reasoning::PossibleInGemma => Section::MaybeReasoning,
+            Reasoning::Begun | Reasoning::BegunInGemma => Section::Reasoning,
+            Reasoning::InHarmony => Section::Header,
         };
         let mut ids = format.calls.is_some().then(Box::<blake3::Hasher>::default);
         if let Some(ids) = &mut ids {
@@ -112,13 +138,14 @@ impl ReplyParser {
 
     /// Whether the next token is part of the reasoning.
     pub fn is_reasoning(&self) -> bool {
-        self.section == Section::Reasoning
+        matches!(self.section, Section::Reasoning | Section::Analysis)
     }
 
     /// What [`Self::is_reasoning`] would say after `text` had been pushed.
     pub(crate) fn is_reasoning_after(&self, text: &str) -> bool {
-        if text.is_empty() || !matches!(self.section, Section::MaybeReasoning | Section::Reasoning)
-        {
+        let may_begin =
+            matches!(self.section, Section::MaybeReasoning | Section::Header | Section::Preamble);
+        if text.is_empty() || !(may_begin || self.is_reasoning()) {
             return self.is_reasoning();
         }
         let mut ahead = self.clone();
@@ -147,8 +174,10 @@ impl ReplyParser {
     pub fn finish(&mut self) -> ReplyParts {
         let (held, none) = (mem::take(&mut self.held), ReplyParts::default());
         match self.section {
-            Section::Reasoning => ReplyParts { reasoning: held, ..none },
-            Section::FirstCall | Section::LaterCall => none,
+            Section::Analysis | Section::Preamble if held.starts_with(harmony::END) => none,
+            Section::Reasoning | Section::Analysis => ReplyParts { reasoning: held, ..none },
+            Section::FirstCall | Section::LaterCall | Section::Header => none,
+            Section::MaybeReasoning if held.starts_with(gemma::CHANNEL) => none,
             // There is no free text, so what is held is the start of a tag.
             Section::MaybeReasoning | Section::MaybeCalls if self.format.json => none,
             _ => ReplyParts { content: held, ..none },
@@ -160,16 +189,19 @@ impl ReplyParser {
     fn read_section(&mut self, parts: &mut ReplyParts) -> Option<Section> {
         let Self { format, held, scan, ids, .. } = self;
         let trigger = || format.calls.as_ref().map_or("", |calls| calls.trigger());
+        let [open, close] = format.reasoning.tags();
         match self.section {
-            Section::MaybeReasoning if begins_with(held, THINK_OPEN)? => {
-                held.drain(..THINK_OPEN.len());
+            Section::Header => read_header(held, format.calls.as_deref()),
+            Section::Analysis => move_past(held, close, &mut parts.reasoning, Section::Header),
+            Section::Preamble => move_past(held, close, &mut parts.content, Section::Header),
+            Section::MaybeReasoning if begins_with(held, open)? => {
+                held.drain(..open.len());
                 Some(Section::Reasoning)
             }
             Section::MaybeReasoning => Some(answer_section(format)),
-            Section::Reasoning => move_until(held, THINK_CLOSE, &mut parts.reasoning).then(|| {
-                held.drain(..THINK_CLOSE.len());
-                Section::AfterReasoning
-            }),
+            Section::Reasoning => {
+                move_past(held, close, &mut parts.reasoning, Section::AfterReasoning)
+            }
             Section::AfterReasoning => {
                 *held = held.trim_start_matches('\n').to_owned();
                 (!held.is_empty()).then(|| answer_section(format))
@@ -206,6 +238,33 @@ fn answer_section(format: &ReplyFormat) -> Section {
     }
 }
 
+/// Removes one of Harmony's headers from `held`, once it is whole, and returns its message's section.
+fn read_header(held: &mut String, calls: Option<&CallFormat>) -> Option<Section> {
+    let (header, length) = Header::read(held, calls.is_some())?;
+    let (section, replacement) = match header {
+        Header::Reasoning => (Section::Analysis, String::new()),
+        Header::Preamble => (Section::Preamble, String::new()),
+        Header::Answer => (Section::Content, String::new()),
+        // A call's header has several spellings, of which the format has one.
+        Header::Call(name) => (Section::FirstCall, [&calls?.open, name, &calls?.middle].concat()),
+    };
+    held.replace_range(..length, &replacement);
+    Some(section)
+}
+
+/// Calls [`move_until`]. Once the whole marker has come, drops it and returns the `next` section.
+fn move_past(
+    held: &mut String,
+    marker: &str,
+    settled: &mut String,
+    next: Section,
+) -> Option<Section> {
+    move_until(held, marker, settled).then(|| {
+        held.drain(..marker.len());
+        next
+    })
+}
+
 /// Moves to `settled` what comes before `marker`, or before what may turn out to be it. Says
 /// whether `held` now begins with the whole marker.
 fn move_until(held: &mut String, marker: &str, settled: &mut String) -> bool {
@@ -238,7 +297,8 @@ mod tests {
     fn so_is_a_long_call_whose_arguments_are_between_tags() {
         let (open, separator, close) = ("<p=".into(), ">\n".into(), "\n</p>\n".into());
         let tags = crate::ParameterTags { open, separator, close, texts: Vec::new() };
-        let calls = CallFormat { parameters: Some(tags), ..CallFormat::fallback() };
+        let calls =
+            CallFormat { arguments: crate::Arguments::Tagged(tags), ..CallFormat::fallback() };
         let head = format!("{}f{}<p=a>\n", calls.open, calls.middle);
         let format = ReplyFormat { calls: Some(Box::new(calls)), ..ReplyFormat::default() };
         let mut parser = ReplyParser::new(format, 0, 0);

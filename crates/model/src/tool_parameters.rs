@@ -1,4 +1,4 @@
-//! A tool's schema as a list of parameters, for a model that writes each argument between tags.
+//! A tool's schema as a list of parameters, for a model that does not write its arguments as JSON.
 
 use std::collections::HashSet;
 
@@ -68,9 +68,7 @@ impl Parameter {
                 && required.iter().all(is_listed)
                 && !(properties.is_empty() && needs_others)
                 && refers_only_to_definitions(&root);
-        // Each parameter that refers to the definitions gets a copy of them, so this bounds the copies.
-        let copies = tool.parameters.matches("\"$ref\"").count().min(properties.len());
-        if !is_a_list || copies * tool.parameters.len() > MAX_COPIED_BYTES {
+        if !is_a_list || !can_copy_definitions(tool, properties.len()) {
             return None;
         }
         let required: HashSet<_> = required.iter().filter_map(Value::as_str).collect();
@@ -88,6 +86,12 @@ impl Parameter {
     }
 }
 
+/// Whether so many `parts` of a tool's schema can each have a copy of its definitions, if they refer to those.
+pub fn can_copy_definitions(tool: &Tool, parts: usize) -> bool {
+    let copies = tool.parameters.matches("\"$ref\"").count().min(parts);
+    copies * tool.parameters.len() <= MAX_COPIED_BYTES
+}
+
 /// How a value that fits `schema` is written, and whether it may be null.
 fn classify(schema: &Value, root: &Value, tags: &ParameterTags) -> Option<(Kind, bool)> {
     let (plain, is_nullable) = without_null(resolve(schema, root));
@@ -103,7 +107,7 @@ fn classify(schema: &Value, root: &Value, tags: &ParameterTags) -> Option<(Kind,
 }
 
 /// The kind of a string that only its length constrains, if a pattern can count to that length.
-fn plain_text(schema: &Value) -> Option<Kind> {
+pub fn plain_text(schema: &Value) -> Option<Kind> {
     // JSON may write a whole number as `2.0`.
     let length = |keyword: &str| schema[keyword].as_f64().map(|it| it as u64);
     let (least, most) = (length("minLength").unwrap_or(0), length("maxLength"));
@@ -119,7 +123,7 @@ fn resolve<'a>(schema: &'a Value, root: &'a Value) -> &'a Value {
 }
 
 /// Undoes the two usual ways to make a value optional, and says whether either was used.
-fn without_null(schema: &Value) -> (Value, bool) {
+pub fn without_null(schema: &Value) -> (Value, bool) {
     let is_null = |it: &Value| it["type"] == "null" && has_only(it, &["type"]);
     let pair = |keyword: &str| schema[keyword].as_array().map_or(&[][..], Vec::as_slice);
     match (pair("type"), pair("anyOf")) {
@@ -147,7 +151,8 @@ fn listed_texts(schema: &Value, tags: &ParameterTags) -> Option<Vec<String>> {
     listed.iter().map(|it| it.as_str().filter(is_clear).map(String::from)).collect()
 }
 
-fn with_definitions(schema: &Value, root: &Value) -> Option<Map<String, Value>> {
+/// A part of `root` as a schema that stands alone.
+pub fn with_definitions(schema: &Value, root: &Value) -> Option<Map<String, Value>> {
     let mut whole = schema.as_object()?.clone();
     if schema.to_string().contains("\"$ref\"") {
         whole.extend(DEFINITIONS.iter().filter_map(|&it| Some((it.into(), root.get(it)?.clone()))));
@@ -157,7 +162,7 @@ fn with_definitions(schema: &Value, root: &Value) -> Option<Map<String, Value>> 
 
 /// A `$ref` to anything else would change its meaning once a property is taken out of its schema, and so
 /// would one within a nested `$id`.
-fn refers_only_to_definitions(schema: &Value) -> bool {
+pub fn refers_only_to_definitions(schema: &Value) -> bool {
     let is_definition =
         |target: &str| DEFINITIONS.iter().any(|it| target.starts_with(&format!("#/{it}/")));
     let members = schema.as_object().into_iter().flat_map(Map::values);
@@ -167,7 +172,7 @@ fn refers_only_to_definitions(schema: &Value) -> bool {
 }
 
 /// Whether `schema` is an object that constrains a value by no other keywords than these.
-fn has_only(schema: &Value, keywords: &[&str]) -> bool {
+pub fn has_only(schema: &Value, keywords: &[&str]) -> bool {
     let is_expected = |(key, value): (&String, &Value)| match &**key {
         "format" => !is_enforced_format(value),
         key => keywords.contains(&key) || ANNOTATIONS.contains(&key),

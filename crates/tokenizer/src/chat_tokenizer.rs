@@ -245,7 +245,13 @@ pub fn read_template(
     };
     let all = vocabulary.of_kinds(&[Kind::Control]).map(|(token, _)| (token, spell(token)));
     let added = vocabulary.of_kinds(&[Kind::UserDefined]).map(|(token, _)| spell(token)).collect();
-    let controls = ControlTokens { named, named_in_samples, all: all.collect(), added };
+    let controls = ControlTokens {
+        named,
+        named_in_samples,
+        all: all.collect(),
+        added,
+        dialect: vocabulary.dialect,
+    };
     let own = |name| file.get(&format!("tokenizer.chat_template{name}"), MetadataValue::as_str);
     let source = match (replacement, own(""), own(".tool_use")) {
         (None, Some(usual), Some(for_tools)) => &with_template_for_tools(usual, for_tools),

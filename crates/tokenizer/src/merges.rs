@@ -64,8 +64,13 @@ impl Merges {
                 side("draftmesh.merges.left")?.into_iter().zip(side("draftmesh.merges.right")?);
             return Ok((listed(pairs.collect(), ignores_merges)?, None));
         }
+        // Gemma 4's file lists its pairs, and its scores mean nothing.
+        let pairs = || file.array("tokenizer.ggml.merges", |pair| pair.as_str()?.split_once(' '));
+        if file.get("tokenizer.ggml.model", MetadataValue::as_str) == Some("gemma4") {
+            return Ok((listed(pairs()?, false)?, None));
+        }
         let unlisted = Self::ByToken(by_token(file, vocabulary, steps.clone())?.into());
-        match file.array("tokenizer.ggml.merges", |pair| pair.as_str()?.split_once(' ')) {
+        match pairs() {
             Ok(pairs) if is_byte_level && !pairs.is_empty() => {
                 Ok((listed(pairs, WHOLE_WORDS_FIRST.contains(&pre))?, Some(unlisted)))
             }

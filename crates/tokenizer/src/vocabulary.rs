@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use gguf_rs_lib::format::MetadataValue;
 use grammar::GrammarWorkers;
-use model::{Fingerprint, Grammars, Logits, Token, Vocabulary as _};
+use model::{Dialect, Fingerprint, Grammars, Logits, Token, Vocabulary as _};
 use protocol::integrity::{Checked, checksum, verify};
 
 use gguf::{Error, Gguf, count};
@@ -43,7 +43,7 @@ pub(crate) enum Scheme {
 pub(crate) enum Kind {
     Normal,
     /// Written only by a chat template or the model. A reply shows it only if it is one of the
-    /// [`model::REPLY_MARKERS`].
+    /// [`model::REPLY_MARKERS`], or of those of the [`Dialect`].
     Control,
     /// Text that is always one token, whatever is around it.
     UserDefined,
@@ -60,12 +60,15 @@ pub(crate) struct Entry {
 /// The tokens of a GGUF model.
 pub struct Vocabulary {
     pub(crate) scheme: Scheme,
+    pub(crate) dialect: Dialect,
     pub(crate) entries: Vec<Entry>,
     /// One for each entry.
     checksums: Vec<u64>,
     pub(crate) end_of_reply: Checked<Token>,
     /// The other tokens that end a reply, in descending order.
     other_endings: Checked<Vec<usize>>,
+    /// Control tokens that the model's publisher forbids in a reply, such as the one that ends an image.
+    suppressed: Checked<Vec<usize>>,
     lookalikes: Vec<Token>,
     grammars: GrammarWorkers,
 }
@@ -81,7 +84,7 @@ impl Vocabulary {
     pub fn read_for_target(file: &Gguf, guesses_end_tokens: bool) -> Result<Self, Error> {
         let scheme = match file.require("tokenizer.ggml.model", MetadataValue::as_str)? {
             "gpt2" => Scheme::ByteLevel,
-            "llama" => Scheme::SentencePiece,
+            "llama" | "gemma4" => Scheme::SentencePiece,
             other => return Err(Error::Unsupported(format!("the tokenizer {other}"))),
         };
         let spellings = file.array("tokenizer.ggml.tokens", MetadataValue::as_str)?;
@@ -104,6 +107,8 @@ impl Vocabulary {
         };
         let mut endings: BTreeSet<usize> = named.into_iter().flatten().collect();
         endings.extend(file.array("draftmesh.end_token_ids", id).unwrap_or_default());
+        let dialect = find_dialect(file, |spelling| spelled(spelling).is_some());
+        endings.extend(dialect.endings().iter().filter_map(|it| spelled(it)));
         let template = file.get("tokenizer.chat_template", MetadataValue::as_str).unwrap_or("");
         let mut lookalikes = Vec::new();
         if file.own_flag("lists_all_end_tokens") != Some(true) {
@@ -117,8 +122,30 @@ impl Vocabulary {
         }
         let other_endings: Vec<usize> = endings.into_iter().rev().filter(|&id| id != eos).collect();
         other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
+        // llama.cpp's files have some of a dialect's control tokens as text, so that its replies show them.
+        for entry in entries
+            .iter_mut()
+            .filter(|it| dialect != Dialect::Usual && it.kind == Kind::UserDefined)
+        {
+            if entry.bytes.starts_with(b"<|") || entry.bytes.ends_with(b"|>") {
+                entry.kind = Kind::Control;
+            }
+        }
+        let suppressed = file.array("tokenizer.ggml.suppress_tokens", id).unwrap_or_default();
+        let is_spare = |&id: &usize| {
+            entries[id].kind == Kind::Control
+                && id != eos
+                && !is_marker(&entries[id].bytes, dialect)
+        };
+        if !suppressed.iter().all(is_spare) {
+            return Err(Error::Unsupported(
+                "suppress_tokens with a token that a reply needs".into(),
+            ));
+        }
         Ok(Self {
             scheme,
+            dialect,
+            suppressed: Checked::new(suppressed),
             checksums: entries.iter().map(Entry::checksum).collect(),
             entries,
             end_of_reply: Checked::new(Token(eos as u32)),
@@ -165,6 +192,9 @@ impl Vocabulary {
     /// merged into one, which gets the highest of their scores.
     pub fn logits<'a>(&self, (row, stride): (&'a [[f32; 32]], usize)) -> Logits<'a> {
         let (mut logits, end) = (Logits::dense(row, stride, self.size()), self.end_of_reply());
+        for &id in self.suppressed.verified() {
+            logits.remove(Token(id as u32));
+        }
         let others = self.other_endings.verified().iter().map(|&id| Token(id as u32));
         let scores = [end].into_iter().chain(others).filter_map(|token| logits.remove(token));
         let highest = scores.reduce(f32::max).expect("the row has every token");
@@ -175,11 +205,10 @@ impl Vocabulary {
 
 impl model::Vocabulary for Vocabulary {
     fn bytes(&self, token: Token) -> &[u8] {
-        let is_marker = |bytes| model::REPLY_MARKERS.iter().any(|it| it.as_bytes() == bytes);
         let entry = self.entries.get(token.0 as usize);
         verify(entry.map(Entry::checksum).as_ref() == self.checksums.get(token.0 as usize));
         match entry {
-            Some(Entry { kind: Kind::Control, bytes }) if is_marker(bytes) => bytes,
+            Some(Entry { kind: Kind::Control, bytes }) if is_marker(bytes, self.dialect) => bytes,
             None | Some(Entry { kind: Kind::Control | Kind::Unused, .. }) => &[],
             Some(entry) => &entry.bytes,
         }
@@ -216,6 +245,22 @@ impl Entry {
     fn checksum(&self) -> u64 {
         checksum(&(self.kind as u8, &self.bytes))
     }
+}
+
+/// A vocabulary has a dialect if it `has` all its special tokens. Harmony's count only beside gpt-oss's own
+/// pre-tokenizer, so that the models which earlier releases could load keep their fingerprints.
+fn find_dialect(file: &Gguf, has: impl Fn(&'static str) -> bool) -> Dialect {
+    let dialect = match file.get("tokenizer.ggml.pre", MetadataValue::as_str) {
+        Some("gpt-4o") => Dialect::Harmony,
+        _ => Dialect::Gemma,
+    };
+    let has_all = dialect.markers().iter().chain(dialect.endings()).copied().all(has);
+    if has_all { dialect } else { Dialect::Usual }
+}
+
+/// Whether a control token has its spelling as its text in a reply.
+fn is_marker(spelling: &[u8], dialect: Dialect) -> bool {
+    model::REPLY_MARKERS.iter().chain(dialect.markers()).any(|it| it.as_bytes() == spelling)
 }
 
 fn check_size(entries: &[Entry]) -> Result<(), Error> {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use ledger::inherited::{Contents, Progress, Record, Reply, Roster};
 use model::{
-    CallFormat, CallId, Fingerprint, Finish, LogitProcessors, Logprobs, ParameterTags, Reasoning,
-    ReplyFormat, Request, Sampling, TextParameter, Token,
+    Arguments, CallFormat, CallId, Fingerprint, Finish, LogitProcessors, Logprobs, ParameterTags,
+    Reasoning, ReplyFormat, Request, Sampling, TextParameter, Token,
 };
 use protocol::drafting::TicketKey;
 use protocol::export::Export;
@@ -175,7 +175,8 @@ fn call_format(old: records::CallFormat) -> CallFormat {
         let text = |(tool, key, is_nullable)| TextParameter { tool, key, is_nullable };
         ParameterTags { open, separator, close, texts: texts.into_iter().map(text).collect() }
     });
-    CallFormat { open, middle, between, close, id, parameters }
+    let arguments = parameters.map_or(Arguments::Json, Arguments::Tagged);
+    CallFormat { open, middle, between, close, id, arguments }
 }
 
 fn origin((anchor, source): (old::AnchorId, Option<records::DraftSource>)) -> Origin {

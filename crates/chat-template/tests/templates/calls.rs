@@ -24,7 +24,7 @@ const TAGGED_ARGUMENTS: &str = "{{ '\n<tool_call>\n<function=' ~ c.function.name
 const STYLES: [&str; 5] =
     [JSON_IN_TAGS, ONE_IN_BARE_JSON, LIST_WITH_IDS, CONTROL_TOKENS, TAGGED_ARGUMENTS];
 
-fn schema() -> Value {
+pub(super) fn schema() -> Value {
     json!({
         "type": "object",
         "properties": {
@@ -43,10 +43,10 @@ fn schema() -> Value {
 }
 
 /// A vocabulary of the 256 bytes and the control tokens, with a template.
-struct Bytes {
-    template: ChatTemplate,
-    spellings: Vec<Vec<u8>>,
-    grammars: GrammarWorkers,
+pub(super) struct Bytes {
+    pub(super) template: ChatTemplate,
+    pub(super) spellings: Vec<Vec<u8>>,
+    pub(super) grammars: GrammarWorkers,
 }
 
 impl Bytes {
@@ -69,6 +69,14 @@ impl Bytes {
             strict: Vec::new(),
         };
         let chat = Chat { temperature: 0.0, tools, ..Chat::new(question("Hi").into()) };
+        self.reply_to(chat, score)
+    }
+
+    pub(super) fn reply_to(
+        &self,
+        chat: Chat,
+        score: impl Fn(&[u8], Token) -> f32,
+    ) -> (String, ReplyParts) {
         let request = chat.prepare(self, 8192, 0).unwrap();
         let (mut sampler, mut text) = (request.sampler(self, &[]), Vec::new());
         for index in 0..5000 {
@@ -90,11 +98,16 @@ impl Bytes {
 
     /// The reply of a model that wants to write `script`.
     fn recite(&self, choice: ToolChoice, script: &str) -> (String, ReplyParts) {
-        self.reply(choice, |text, token| match script.as_bytes().strip_prefix(text) {
+        self.reply(choice, self.wanting(script))
+    }
+
+    /// The scores of a model that wants to write `script`.
+    pub(super) fn wanting(&self, script: &str) -> impl Fn(&[u8], Token) -> f32 {
+        move |text, token| match script.as_bytes().strip_prefix(text) {
             _ if token == self.end_of_reply() => 0.5,
             Some(rest) if rest.starts_with(self.bytes(token)) => self.bytes(token).len() as f32,
             _ => 0.0,
-        })
+        }
     }
 }
 
@@ -134,7 +147,7 @@ impl Tokenizer for Bytes {
     }
 }
 
-fn arguments(parts: &ReplyParts) -> Vec<Value> {
+pub(super) fn arguments(parts: &ReplyParts) -> Vec<Value> {
     assert!(parts.calls.iter().all(|call| call.name == "find"), "{parts:?}");
     parts.calls.iter().map(|call| serde_json::from_str(&call.arguments).unwrap()).collect()
 }
@@ -176,7 +189,7 @@ fn calls_that_are_written_as_the_template_writes_them_are_allowed_and_read() {
 fn a_number_between_tags_reaches_the_client_as_the_model_wrote_it() {
     let schema = r#"{"properties": {"id": {"type": "number"}}}"#;
     let (_, calls) = second_turn(&calling(TAGGED_ARGUMENTS), schema, false);
-    let tags = calls.parameters.clone().unwrap();
+    let model::Arguments::Tagged(tags) = calls.arguments.clone() else { panic!("{calls:?}") };
     for value in ["12345678901234567890123", "1e999", "[0.10000000000000000001]"] {
         let argument = format!("{}id{}{value}{}", tags.open, tags.separator, tags.close);
         let text = format!("{}find{}{argument}{}", calls.open, calls.middle, calls.close);

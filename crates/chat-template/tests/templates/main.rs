@@ -1,6 +1,7 @@
 //! Templates in the styles of several families of models. They are rendered in the sandbox.
 
 mod calls;
+mod dialects;
 mod forgery;
 mod limits;
 mod messages;
@@ -36,7 +37,13 @@ const CONTROLS: [&str; 9] = [
 fn controls() -> ControlTokens {
     let all = (256..).map(Token).zip(CONTROLS.map(String::from)).collect();
     let named = vec![("bos_token".into(), "<s>".into()), ("eos_token".into(), "</s>".into())];
-    ControlTokens { named_in_samples: Vec::clone(&named), named, all, added: Vec::new() }
+    ControlTokens {
+        named_in_samples: Vec::clone(&named),
+        named,
+        all,
+        added: Vec::new(),
+        dialect: Default::default(),
+    }
 }
 
 fn template(source: &str) -> ChatTemplate {

@@ -10,6 +10,7 @@ mod chat_identity;
 mod choices;
 mod clients;
 mod departures;
+mod dialects;
 mod embeddings;
 mod failover;
 mod hostile;

@@ -32,6 +32,8 @@ pub(crate) struct Tokenizer {
     /// The token that stands for all that end a reply.
     pub(crate) eos: usize,
     pub(crate) end_tokens: BTreeSet<usize>,
+    /// The control tokens that no reply may have.
+    pub(crate) suppressed: BTreeSet<usize>,
     pub(crate) template: Option<String>,
     pub(crate) template_for_tools: Option<String>,
 }
@@ -126,6 +128,11 @@ impl Tokenizer {
         let listed = &generation["eos_token_id"];
         let end_tokens =
             ids(if listed.is_null() { &config.end_tokens } else { listed }, tokens.len())?;
+        let suppressed = ids(&generation["suppress_tokens"], tokens.len()).ok();
+        let suppressed =
+            suppressed.filter(|ids| ids.iter().all(|&id| tokens[id].kind == Kind::Control));
+        let what = "suppress_tokens, in generation_config.json, with an ordinary token";
+        let suppressed = suppressed.ok_or_else(|| Error::Unsupported(what.into()))?;
         let eos = named("eos_token").or(end_tokens.first().copied());
         let prefix = text_prefix(&file["post_processor"])?.and_then(Value::as_str).and_then(id);
         Ok(Self {
@@ -136,6 +143,7 @@ impl Tokenizer {
             adds_bos: prefix.is_some(),
             eos: eos.ok_or_else(|| Error::NoFile("token that ends a reply".into()))?,
             end_tokens,
+            suppressed,
             template: (folder.text("chat_template.jinja")?)
                 .or(template(&settings, "default"))
                 .or(template(&optional("chat_template.json")?, "default")),
@@ -150,7 +158,7 @@ impl Tokenizer {
 /// Refuses the settings that `transformers` applies to every text, and the backend does not. Those for
 /// sampling are not among them, since each request has its own.
 fn check_settings(tokenizer: &Value, generation: &Value, scheme: &Scheme) -> Result<(), Error> {
-    const OF_GENERATION: [&str; 12] = [
+    const OF_GENERATION: [&str; 11] = [
         "bad_words_ids",
         "begin_suppress_tokens",
         "exponential_decay_length_penalty",
@@ -161,7 +169,6 @@ fn check_settings(tokenizer: &Value, generation: &Value, scheme: &Scheme) -> Res
         "no_repeat_ngram_size",
         "sequence_bias",
         "stop_strings",
-        "suppress_tokens",
         "watermarking_config",
     ];
     let is_set = |key: &&str| match &generation[key] {

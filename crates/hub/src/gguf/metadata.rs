@@ -45,6 +45,10 @@ fn add_tokenizer(metadata: &mut Metadata, tokenizer: &Tokenizer) -> Result<()> {
     set("tokenizer.ggml.eos_token_id", count(tokenizer.eos));
     set("draftmesh.end_token_ids", array(U32, tokenizer.end_tokens.iter().copied().map(count))?);
     set("draftmesh.lists_all_end_tokens", Bool(true));
+    if !tokenizer.suppressed.is_empty() {
+        let ids = tokenizer.suppressed.iter().map(|&id| MetadataValue::I32(id as i32));
+        set("tokenizer.ggml.suppress_tokens", array(I32, ids)?);
+    }
     for (side, key) in ["draftmesh.merges.left", "draftmesh.merges.right"].into_iter().enumerate() {
         set(key, array(U32, tokenizer.merges.iter().map(|pair| count(pair[side])))?);
     }
