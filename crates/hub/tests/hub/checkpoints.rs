@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 
 use crate::tokenizers::{FIRST_ADDED, Style, TEMPLATE, tokenizer};
 
-const WIDTH: usize = 256;
-const HIDDEN: usize = 320;
-const VOCABULARY: usize = 352;
+pub(crate) const WIDTH: usize = 256;
+pub(crate) const HIDDEN: usize = 320;
+pub(crate) const VOCABULARY: usize = 352;
 /// The types of the models that see images, each with that of its language model.
 const SEEING: [(&str, &str); 2] = [("gemma3", "gemma3_text"), ("mistral3", "ministral3")];
 
@@ -167,7 +167,7 @@ pub(crate) fn random(name: &str, shape: &[usize], norm_offset: f32) -> Vec<f32> 
     noise.into_iter().enumerate().map(value).collect()
 }
 
-fn encode(values: Vec<f32>, kind: Dtype) -> Vec<u8> {
+pub(crate) fn encode(values: Vec<f32>, kind: Dtype) -> Vec<u8> {
     let values = values.into_iter();
     match kind {
         Dtype::BF16 => values.flat_map(|value| bf16::from_f32(value).to_le_bytes()).collect(),

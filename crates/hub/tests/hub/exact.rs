@@ -19,9 +19,22 @@ pub(crate) fn write_exact_copy(converted: &Path, checkpoint: &Files, copy: &Path
     for shard in checkpoint.values().filter_map(|bytes| SafeTensors::deserialize(bytes).ok()) {
         for (name, tensor) in shard.iter() {
             let &[.., _, columns] = tensor.shape() else { continue };
-            for row in random(name, tensor.shape(), 0.0).chunks(columns) {
+            if !columns.is_multiple_of(32) {
+                continue;
+            }
+            let values = random(name, tensor.shape(), 0.0);
+            let mut rows = Vec::from_iter(values.chunks(columns).map(Vec::from));
+            // gpt-oss saves each expert with its columns as rows.
+            if name.contains("mlp.experts.") && tensor.shape().len() == 3 {
+                for expert in values.chunks(tensor.shape()[1] * columns) {
+                    let column =
+                        |at: usize| expert[at..].iter().step_by(columns).copied().collect();
+                    rows.extend((0..columns).map(column));
+                }
+            }
+            for row in rows {
                 let bytes = Vec::from_iter(row.iter().flat_map(|value| value.to_le_bytes()));
-                originals.insert(cpu::round_to_rotated(row, columns), bytes);
+                originals.insert(cpu::round_to_rotated(&row, row.len()), bytes);
             }
         }
     }

@@ -11,7 +11,7 @@ use safetensors::tensor::Dtype;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::checkpoints::{checkpoint, save};
+use crate::checkpoints::{Files, checkpoint, save};
 use crate::exact::write_exact_copy;
 use crate::tokenizers::{FIRST_ADDED, Style, TEXT};
 use crate::{load, logits_after, offline, relative_error};
@@ -25,6 +25,10 @@ const MOST_CONVERTED_ERROR: f32 = 0.09;
 /// A ledger is tied to its model's id, which digests every byte of the converted file, and its logits.
 const IDS: &[(&str, &str)] = &[
     ("gemma3", "73f75e59dec3153fd15e4fa38b6318c2"),
+    ("gemma4", "c95dab0010d84ad4a2998228c5a8523f"),
+    ("gemma4_experts", "5e42f4a6ef12b60766aa189dc3de6aab"),
+    ("gpt_oss", "79d915839b6297c2b0638befccaaa460"),
+    ("gpt_oss_mxfp4", "927a60c8667856bcb00d49f86d62d32f"),
     ("granite", "1922cc3b774434964fa15b16fb5c9113"),
     ("granitemoe", "4eb7b05a7110ed91465301abaf4483a9"),
     ("llama2", "21bbd02342dc5eac22df6aa0e002d0b5"),
@@ -54,9 +58,12 @@ struct Recorded {
 }
 
 pub(crate) fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
+    compare_files(name, checkpoint(keys, style, kind));
+}
+
+pub(crate) fn compare_files(name: &str, files: Files) {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path().join(name);
-    let files = checkpoint(keys, style, kind);
     save(&files, &folder);
     let reference = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/reference");
     let record = reference.join(format!("{name}.json"));

@@ -6,6 +6,7 @@ mod downloads;
 mod exact;
 mod families;
 mod folders;
+mod gpt_oss_and_gemma4;
 mod mock;
 mod qwen35;
 mod smaller;

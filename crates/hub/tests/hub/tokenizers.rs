@@ -20,6 +20,7 @@ pub(crate) enum Style {
     Qwen,
     Qwen35,
     Gemma,
+    GptOss,
 }
 
 pub(crate) fn tokenizer(style: Style) -> Value {
@@ -40,6 +41,14 @@ pub(crate) fn tokenizer(style: Style) -> Value {
         }
         Style::Llama3 => (none, regex(&qwen.replace(r"|\p{N}|", r"|\p{N}{1,3}|"))),
         Style::Tekken => (none, regex(tekken)),
+        Style::GptOss => {
+            let suffix = "(?i:'s|'t|'re|'ve|'m|'ll|'d)?";
+            let with_suffixes = tekken.replacen("]+|", &format!("]+{suffix}|"), 1);
+            (
+                none,
+                regex(&with_suffixes.replace(r"*|\p{N}|", &format!(r"*{suffix}|\p{{N}}{{1,3}}|"))),
+            )
+        }
         Style::Qwen => (json!({"type": "NFC"}), regex(qwen)),
         // Without the normalizer, the text has a mark.
         Style::Qwen35 => (

@@ -115,7 +115,7 @@ impl Recipe {
     pub(crate) fn write_part(&self, path: &Path, part: usize, parts: usize) {
         let mut builder = GGUFBuilder::new();
         for (key, value) in self.metadata.iter().filter(|_| part == 0) {
-            builder = builder.add_metadata(key, value.clone());
+            builder = builder.add_metadata(key.replace('-', "_"), value.clone());
         }
         if parts > 1 {
             builder = builder.add_metadata("split.count", MetadataValue::U16(parts as u16));
@@ -132,6 +132,18 @@ impl Recipe {
             builder = builder.add_tensor(name, shape, *kind, data).unwrap();
         }
         builder.build_to_file(path).unwrap();
+        // The builder refuses the hyphens that the keys of gpt-oss have.
+        let keys =
+            Vec::from_iter(self.metadata.keys().filter(|key| part == 0 && key.contains('-')));
+        if !keys.is_empty() {
+            let mut bytes = std::fs::read(path).unwrap();
+            for key in keys {
+                let written = key.replace('-', "_");
+                let at = bytes.windows(key.len()).position(|it| it == written.as_bytes()).unwrap();
+                bytes[at..][..key.len()].copy_from_slice(key.as_bytes());
+            }
+            std::fs::write(path, bytes).unwrap();
+        }
     }
 }
 
@@ -191,6 +203,16 @@ fn random_tensor(seed: u64, name: &str, shape: &[usize], kind: GGUFTensorType) -
         F16 => return floats.flat_map(|it| f16::from_f32(it).to_le_bytes()).collect(),
         BF16 => return floats.flat_map(|it| bf16::from_f32(it).to_le_bytes()).collect(),
         I8 => return cpu::round_to_rotated(&Vec::from_iter(floats), shape[0]),
+        MXFP4 => {
+            // Its levels have a deviation of about 3, and an exponent of 127 multiplies them by one.
+            let exponent = (127.0 + (deviation / 3.0).log2()) as u8;
+            let block = |index: usize| {
+                let bits =
+                    [0, 1].map(|half| noise::hash(!seed, (2 * index + half) as u64).to_le_bytes());
+                [vec![exponent + u8::from(bell(index) > 0.0)], bits.concat()].concat()
+            };
+            return (0..count / 32).flat_map(block).collect();
+        }
         Q4_0 => (32, 18, 0, 4.6, None),
         Q4_1 => (32, 20, 0, 4.6, Some(-7.5)),
         Q5_0 => (32, 22, 0, 9.2, None),

@@ -3,12 +3,13 @@
 use std::num::NonZero;
 
 use draftmesh_runtime::{CpuDraft, CpuTarget, Hardware, InstructionSet, Settings};
-use gguf_rs_lib::format::GGUFTensorType::{F16, F32, Q4_0, Q8_0};
+use gguf_rs_lib::format::GGUFTensorType::{F16, F32, MXFP4, Q4_0, Q8_0};
 use gguf_rs_lib::format::MetadataValue;
 use half::f16;
 use model::{Chat, DraftModel, Finish, Message, Model, Role};
 
 use crate::files::{Recipe, VOCABULARY, array};
+use crate::gpt_oss_and_gemma4::{MODELS, recipe, using_all_experts};
 use crate::loading::refusal;
 use crate::one_thread;
 
@@ -19,10 +20,10 @@ fn chat() -> Chat {
 
 #[test]
 fn any_number_in_the_metadata_may_be_absurd() {
-    for family in ["qwen3moe", "gemma3"] {
-        let mut recipe = Recipe::new(family, &[Q4_0]);
+    let usual = ["qwen3moe", "gemma3"].map(|family| Recipe::new(family, &[Q4_0]));
+    for mut recipe in usual.into_iter().chain(MODELS.map(|model| recipe(model, &[Q4_0]))) {
         // Without this key, nothing in the metadata contradicts a huge `key_length`.
-        recipe.metadata.remove(&format!("{family}.attention.value_length"));
+        recipe.metadata.retain(|key, _| !key.contains(".attention.value_length"));
         for (key, usual) in recipe.metadata.clone() {
             let absurd = match usual {
                 MetadataValue::U32(_) => [0, 1 << 20, u32::MAX - 31].map(MetadataValue::U32),
@@ -75,14 +76,31 @@ fn a_huge_token_or_vocabulary_is_refused() {
 
 #[test]
 fn a_nan_in_any_tensor_ends_the_reply_with_an_error_and_silences_the_draft_model() {
-    let mut recipe = Recipe::new("qwen3", &[Q8_0, F16]);
+    assert_nans_are_noticed(Recipe::new("qwen3", &[Q8_0, F16]), |_| true);
+}
+
+#[test]
+fn so_does_a_nan_in_gpt_oss_or_in_gemma_4() {
+    for model in MODELS {
+        // Each NaN is in the first expert, which must be among those that are used.
+        let recipe = using_all_experts(model, &[Q8_0]);
+        assert_nans_are_noticed(recipe, |name| {
+            name.starts_with("blk.1.") || name.contains("_proj")
+        });
+    }
+}
+
+fn assert_nans_are_noticed(mut recipe: Recipe, is_tried: impl Fn(&str) -> bool) {
     for (name, (_, kind)) in recipe.tensors.clone() {
         // The first row of the embedding belongs to a token that is not in the chat.
-        if name == "token_embd.weight" {
+        if name == "token_embd.weight" || !is_tried(&name) {
             continue;
         }
-        let nan =
-            if kind == F32 { f32::NAN.to_le_bytes().into() } else { f16::NAN.to_le_bytes().into() };
+        let nan = match kind {
+            F32 => f32::NAN.to_le_bytes().into(),
+            MXFP4 => vec![u8::MAX],
+            _ => f16::NAN.to_le_bytes().into(),
+        };
         recipe.overwrites = [(name.clone(), nan)].into();
         let file = recipe.write();
         for instructions in InstructionSet::available() {

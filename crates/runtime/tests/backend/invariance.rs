@@ -3,11 +3,12 @@
 use std::num::NonZero;
 
 use draftmesh_runtime::{CpuTarget, Hardware, InstructionSet, Settings};
-use gguf_rs_lib::format::GGUFTensorType::Q8_0;
+use gguf_rs_lib::format::GGUFTensorType::{I8, Q8_0};
 use model::{BlockId, DraftNode, Model, NotABlock, Scores, Segment, Token, block_table, noise};
 use tempfile::NamedTempFile;
 
 use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
+use crate::gpt_oss_and_gemma4::{MODELS, recipe};
 use crate::hybrid_files::hybrid;
 use crate::{load, logits_after, random_text};
 
@@ -90,7 +91,12 @@ fn every_model() -> impl Iterator<Item = (String, NamedTempFile)> {
         ("qwen35".into(), hybrid("qwen35", &FORMATS)),
         ("qwen35moe, int8".into(), hybrid("qwen35moe", &FORMATS).with_int8_cache()),
     ];
-    recipes.chain([mixed]).chain(hybrids).map(|(name, recipe)| (name, recipe.write()))
+    // Each has standard matrices and a cache of 16 bits, and then rotated ones and a cache of 8.
+    let own = MODELS.into_iter().flat_map(|model| {
+        let rotated = (format!("{model}, int8"), recipe(model, &[I8]).with_int8_cache());
+        [(model.into(), recipe(model, &FORMATS)), rotated]
+    });
+    recipes.chain([mixed]).chain(hybrids).chain(own).map(|(name, recipe)| (name, recipe.write()))
 }
 
 /// A model that asks for a KV cache of 8 bits, in which one entry of `tensor` is very large.

@@ -3,6 +3,7 @@
 mod draft_model;
 mod files;
 mod fingerprints;
+mod gpt_oss_and_gemma4;
 mod hostile_files;
 mod hybrid_files;
 mod invariance;

@@ -10,11 +10,13 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use gguf_rs_lib::format::GGUFTensorType::{F16, Q8_0};
+use gguf_rs_lib::format::MetadataValue;
 use half::f16;
 use model::{Message, Model, Role, Token};
 use serde_json::{Value, json};
 
 use crate::files::{FAMILIES, FORMATS, Recipe};
+use crate::gpt_oss_and_gemma4::{MODELS, using_all_experts};
 use crate::small_model::FILE;
 use crate::{load, logits_after, random_text};
 
@@ -70,6 +72,19 @@ fn every_family_has_llama_cpps_logits() {
         assert_same_logits(family, &Recipe::new(family, &FORMATS));
     }
     assert_same_logits("mixtral", &Recipe::new("llama", &FORMATS).with_experts("llama"));
+}
+
+#[test]
+fn gpt_oss_and_gemma_4_have_llama_cpps_logits() {
+    for model in MODELS {
+        let mut recipe = using_all_experts(model, &FORMATS);
+        // llama.cpp rounds the ends of YaRN's blend to whole pairs, which gpt-oss's publisher does not.
+        let truncates = (model == "gpt-oss").then_some(MetadataValue::Bool(true));
+        recipe
+            .metadata
+            .extend(truncates.map(|it| ("gpt-oss.rope.scaling.yarn_truncate".into(), it)));
+        assert_same_logits(model, &recipe);
+    }
 }
 
 #[test]
