@@ -6,17 +6,20 @@
 
 mod layout;
 mod metadata;
+mod rounding;
 mod smaller;
 mod writer;
 
 use std::path::{Path, PathBuf};
 
-use architecture::{Origin, Weight, is_quantized};
+use architecture::{Origin, Weight};
 use cpu::WeightFormat;
+use gguf_rs_lib::format::Metadata;
 use rayon::prelude::*;
 
+pub use self::rounding::Rounding;
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
-use self::writer::Writer;
+pub use self::writer::Writer;
 use crate::checkpoint::Checkpoint;
 use crate::{Error, files};
 
@@ -87,16 +90,21 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     Ok(())
 }
 
+/// The keys and the tensors that the conversion of a checkpoint would have. Its `folder` needs no weights.
+pub fn outline(folder: &Path) -> Result<(Metadata, Vec<Weight>), Error> {
+    let checkpoint = Checkpoint::read(folder, true)?;
+    let conversion = &checkpoint.conversion;
+    let embeddings = if conversion.ties_embeddings { 1 } else { 2 };
+    let weights = conversion.embeddings().into_iter().take(embeddings).chain(conversion.weights());
+    Ok((metadata::describe(&checkpoint).map_err(too_large)?, weights.collect()))
+}
+
 fn too_large(error: impl std::fmt::Display) -> Error {
     Error::Unsupported(format!("so large a tokenizer ({error})"))
 }
 
 fn format(weight: &Weight) -> WeightFormat {
-    if is_quantized(&weight.name, &weight.shape) {
-        WeightFormat::EightBits
-    } else {
-        WeightFormat::Floats
-    }
+    Rounding::EightBits.format(&weight.name, &weight.shape, false)
 }
 
 /// Refuses a GGUF file whose first bytes show that it cannot be run.

@@ -2,12 +2,11 @@
 
 use std::path::Path;
 
-use architecture::{EMBEDDING, OUTPUT, is_quantized};
-use cpu::{StoredTensor, WeightFormat};
+use architecture::OUTPUT;
+use cpu::StoredTensor;
 use gguf::Gguf;
 
-use super::metadata;
-use super::writer::Writer;
+use super::{Rounding, Writer, metadata};
 use crate::{Error, files};
 
 /// This is raised whenever the same model would get a copy with other bytes.
@@ -43,12 +42,12 @@ fn write(model: &Gguf, path: &Path) -> Result<(), Error> {
     // A terminal's KV cache then takes half the memory.
     metadata::ask_for_int8_cache(&mut keys);
     let is_tied = !model.has_tensor(OUTPUT);
-    let entries = Vec::from_iter(
-        StoredTensor::all(model).map(|it| format(&it, is_tied).entry(it.name, &it.shape)),
-    );
+    let format = |it: &StoredTensor| Rounding::FiveBits.format(it.name, &it.shape, is_tied);
+    let entries =
+        Vec::from_iter(StoredTensor::all(model).map(|it| format(&it).entry(it.name, &it.shape)));
     let mut writer = Writer::create(path, "making a smaller copy of the model", &keys, &entries)?;
     for tensor in StoredTensor::all(model) {
-        let format = format(&tensor, is_tied);
+        let format = format(&tensor);
         for first in (0..tensor.rows()).step_by(ROWS_AT_ONCE) {
             let rows = first..tensor.rows().min(first + ROWS_AT_ONCE);
             let values = tensor.read(rows).map_err(Error::Gguf)?;
@@ -61,17 +60,4 @@ fn write(model: &Gguf, path: &Path) -> Result<(), Error> {
 
 fn weights(tensor: &StoredTensor) -> usize {
     tensor.shape.iter().product()
-}
-
-/// If the model `is_tied`, its embedding is its output matrix too.
-fn format(tensor: &StoredTensor, is_tied: bool) -> WeightFormat {
-    if !is_quantized(tensor.name, &tensor.shape) || !tensor.shape[0].is_multiple_of(32) {
-        return WeightFormat::Floats;
-    }
-    // These small matrices gain the most agreement with the target for each byte that they are given.
-    match tensor.name.rsplit('.').nth(1) {
-        Some("output" | "attn_v") => WeightFormat::EightBits,
-        _ if is_tied && tensor.name == EMBEDDING => WeightFormat::EightBits,
-        _ => WeightFormat::FiveBits,
-    }
 }

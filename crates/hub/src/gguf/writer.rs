@@ -14,7 +14,8 @@ use crate::progress::Progress;
 /// for gigabytes.
 const SYNC_BYTES: usize = 8 << 20;
 
-pub(super) struct Writer<'a> {
+/// A file that is being written.
+pub struct Writer<'a> {
     path: &'a Path,
     file: File,
     written: usize,
@@ -23,7 +24,7 @@ pub(super) struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     /// Writes the header. The tensors must follow, in the order of their `entries`.
-    pub(super) fn create(
+    pub fn create(
         path: &'a Path,
         task: &str,
         metadata: &Metadata,
@@ -39,7 +40,8 @@ impl<'a> Writer<'a> {
         Ok(this)
     }
 
-    pub(super) fn put(&mut self, bytes: &[u8]) -> Result<(), Error> {
+    /// Appends some of a tensor's bytes.
+    pub fn put(&mut self, bytes: &[u8]) -> Result<(), Error> {
         self.file.write_all(bytes).map_err(Error::at(self.path))?;
         if self.written % SYNC_BYTES + bytes.len() >= SYNC_BYTES {
             self.file.sync_data().map_err(Error::at(self.path))?;
@@ -50,7 +52,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Call this after each tensor.
-    pub(super) fn align(&mut self) -> Result<(), Error> {
+    pub fn align(&mut self) -> Result<(), Error> {
         self.put(&[0; ALIGNMENT][..self.written.next_multiple_of(ALIGNMENT) - self.written])
     }
 }
