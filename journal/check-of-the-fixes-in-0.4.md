@@ -10,7 +10,7 @@ An independent check ran commit d025b11d under load and faults, and tried the fi
 | Version 2 of prompts came into force beside a gateway of 0.3, so one request and seed gave two texts. | Fixed: the switch waits for that gateway. No test covers this yet. |
 | Any key could take its requests out of the daily totals with `x-draftmesh-superseded`. | Fixed. |
 | A cached embedding model was refused offline. | Fixed. |
-| During `anchors recover --replies erase`, a polling client read an erased response in 3 of 5 recoveries. The ledger serves before the command commits the erasures. | Open, as bug 1353. |
+| During `anchors recover --replies erase`, a polling client read an erased response in 3 of 5 recoveries. The ledger serves before the command commits the erasures. | Fixed, as [bug 1353](bugs/bug-1353-recovery-serves-before-it-erases.md). |
 | A gateway of 0.3 gives null for `completed_at` and `max_output_tokens`, since anchors send a reply's summary only over links of version 16. | Open, as bug 1380. |
 | A prompt that was repeated at once went to another anchor in 2 of 4 tries, and in none of 5 after 0.3 s. | Open, as bug 1381. |
 

@@ -697,8 +697,10 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1330](bug-1330-wiped-terminal-forgets-a-revocation.md): a nightly wipe made a terminal forget that certificates were revoked.
 - [1340](bug-1340-private-chat-opens-a-day-after-a-loss.md): a private chat whose record was lost opened to peers after a day.
 - [1341](bug-1341-order-to-forget-is-no-write.md): a rollback that undid only `cells forget` went unnoticed.
+- [1342](bug-1342-late-image-serves-on-its-own.md): an old image that rejoined a recovered cell served on its own.
 - [1350](bug-1350-restore-revives-revoked-keys.md): `restore` revived revoked keys by default.
 - [1351](bug-1351-rollback-revives-erased-replies.md): accepting a rollback revived erased replies.
 - [1352](bug-1352-recovery-of-two-old-images.md): a recovery of two old images revived erased replies without asking.
+- [1353](bug-1353-recovery-serves-before-it-erases.md): a recovered ledger served its replies before it erased them.
 - [1360](bug-1360-a-misnamed-request-for-privacy-ran-as-open.md): a misnamed request for privacy ran as open.
 - [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text.

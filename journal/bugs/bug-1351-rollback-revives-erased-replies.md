@@ -18,7 +18,7 @@ Both commands take `--replies keep` or `erase`. Without it they ask, or refuse i
 
 A ledger that serves commits at least every 3 s, and forgets an erasure after half an hour, so a copy with under 600 entries of its own has forgotten none. That bound is cautious, since an idle ledger adds them far faster.
 
-The erasures are committed with the other withdrawals, before the acceptance, and are saved in case the command is interrupted. Gateways follow a recovered ledger as soon as it serves, so after `recover` a reply can be read in the moment before its erasure commits.
+The erasures are committed with the other withdrawals, before the acceptance, and are saved in case the command is interrupted. Gateways follow a recovered ledger as soon as it serves, so `recover` also [erases them in the founding](bug-1353-recovery-serves-before-it-erases.md).
 
 That rule for `recover` [missed a case](bug-1352-recovery-of-two-old-images.md), so `recover` now always asks.
 

@@ -63,8 +63,8 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
             && !std::mem::replace(&mut has_warned, true)
         {
             tracing::warn!(
-                "the secrets folder has a service's layout.json, so this cluster takes no requests \
-                 until that service's directory has enrolled it as a cell"
+                "the secrets folder has a service's layout.json, or one did when the ledger was \
+                 recovered, so this cluster takes no requests until that service's directory has enrolled it as a cell"
             );
         }
         drop(timeout(CHECK_EVERY, layouts.changed()).await);

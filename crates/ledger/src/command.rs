@@ -115,6 +115,22 @@ pub(crate) enum Command {
         /// Those of each append.
         cached_tokens: Vec<u32>,
     },
+    /// An `Import` that also erases replies, as the first command of a recovered ledger. From version 22.
+    ImportAndErase(Export, Erasure),
+}
+
+/// The replies that a recovery erases before its ledger serves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Erasure {
+    /// Every reply, whether it is pending, running or stored.
+    All,
+    /// Those of these [completions](StreamId::completion) that the ledger has.
+    Of(BTreeSet<StreamId>),
+}
+
+impl Erasure {
+    /// The first ledger version in which a recovery can carry one.
+    pub const FIRST_VERSION: u32 = 22;
 }
 
 impl Command {
@@ -231,6 +247,11 @@ pub enum LeaseChange {
 /// The command with which a founding has the new ledger import `export`.
 pub fn founding_command(export: Export) -> Vec<u8> {
     protocol::encode(&Command::Import(export))
+}
+
+/// The same, for a recovery that also erases replies.
+pub fn erasing_command(export: Export, erasure: Erasure) -> Vec<u8> {
+    protocol::encode(&Command::ImportAndErase(export, erasure))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,7 +39,8 @@ mod token_table;
 mod unreplicated;
 
 pub use command::{
-    DirectoryCommand, LeaseChange, ModelRefusal, TerminalClaim, TerminalCounts, founding_command,
+    DirectoryCommand, Erasure, LeaseChange, ModelRefusal, TerminalClaim, TerminalCounts,
+    erasing_command, founding_command,
 };
 pub use committed_tokens::{Committed, Follower, Updates};
 pub use decision::Placement;

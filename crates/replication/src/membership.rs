@@ -20,6 +20,7 @@ pub(crate) mod rejoin;
 pub(crate) mod removals;
 pub(crate) mod requests;
 pub(crate) mod rollbacks;
+pub(crate) mod service_mark;
 pub(crate) mod silence;
 pub(crate) mod spread;
 mod survey;

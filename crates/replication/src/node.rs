@@ -117,7 +117,7 @@ impl Node {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
         self.log.commits().add_to(&mut extensions);
-        versions::report_oldest_served(self, &mut extensions);
+        versions::report(self, &mut extensions);
         if self.is_sound() {
             extensions.0.insert(Report::SOUND, Vec::new());
         }

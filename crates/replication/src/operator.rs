@@ -18,8 +18,10 @@ pub use self::inquiry::Refusal;
 use self::inquiry::{Answer, BETWEEN_ATTEMPTS, ask_everyone, require};
 use crate::founding::plan::{self, NoSource, founders};
 use crate::membership::policy::Member;
+use crate::membership::service_mark;
 use crate::raft::Command;
 use crate::rpc::messages::{Call, Order, Report};
+use crate::versions;
 
 /// Whether the first call on a replication `link`, which another replica has dialled, comes from a ledger.
 pub async fn caller_has_ledger(link: link::Link) -> bool {
@@ -154,6 +156,13 @@ pub struct Recovery {
     pub has_only_witnesses: bool,
     /// An encoded command that is applied before anything is served. A plan has none at first.
     pub command: Option<Vec<u8>>,
+    /// The version at which the new ledger begins. At first it is the one in force in the source's log. It may be
+    /// raised as far as `newest_version`, and a missing anchor that cannot run it must then be upgraded to rejoin.
+    pub version: u32,
+    /// The newest version that every survivor can run.
+    pub newest_version: u32,
+    /// Whether the new ledger is to record that it belongs to a service of several cells. A plan does not at first.
+    pub is_in_service: bool,
     /// The ledger that the source holds.
     pub ledger: LedgerId,
     /// The generations of the ledgers that an operator's order has replaced by that one.
@@ -196,7 +205,12 @@ async fn try_to_recover(
     // If the source holds another ledger than was agreed, it has taken the order already.
     if now.ledger == agreed.ledger {
         let reports = Vec::from_iter(survivors.iter().map(|answer| &answer.report));
-        let founding = plan::recovery(&reports, agreed.command.clone().map(Command::new));
+        if agreed.version > now.newest_version {
+            return Err(Refusal::Changed(now.source));
+        }
+        let mut founding = plan::recovery(&reports, agreed.command.clone().map(Command::new));
+        let members = versions::stamped(&founding.members, agreed.version.max(now.version));
+        founding.members = service_mark::with_mark(&members, agreed.is_in_service);
         survivors[0].order(links, Order::Found(founding)).await;
     }
     Err(Refusal::NotServing)
@@ -226,6 +240,8 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, Vec<&Answer>), Refusal> {
     let answer_of = |report: &&Report| answers.iter().find(|answer| answer.is_from(report));
     let answers = Vec::from_iter(reports.iter().filter_map(answer_of));
     let members = newest.members.nodes().map(|(&id, _)| id);
+    let version = versions::in_force(newest.members.membership());
+    let runnable = reports.iter().map(|it| versions::newest_of(it)).min();
     let recovery = Recovery {
         source: survivors[0],
         entries: newest.last.next_index(),
@@ -235,6 +251,9 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, Vec<&Answer>), Refusal> {
         other_ledgers,
         has_only_witnesses: reports.iter().all(|report| report.is_witness()),
         command: None,
+        version,
+        newest_version: runnable.unwrap_or(0).max(version),
+        is_in_service: false,
         ledger: ancestry.id,
         replaced: ancestry.replaced().collect(),
     };

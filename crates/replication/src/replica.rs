@@ -16,7 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::applier::Raft;
 use crate::membership::policy::any_quorum_resumes;
-use crate::membership::{handover, removals, silence};
+use crate::membership::{handover, removals, service_mark, silence};
 use crate::node::Node;
 use crate::raft::Command;
 use crate::rpc::dispatch::{ask_member, through_leader};
@@ -135,6 +135,11 @@ impl<M: Machine> Replica<M> {
         let entry = (*self.node.applier.members().log_id())?;
         let (term, index) = (entry.leader_id.term, entry.index);
         Some(MembershipId { ledger, term, index, replaced: self.replaced() })
+    }
+
+    /// Whether the ledger's latest recovery has recorded that it belongs to a service of several cells.
+    pub fn was_recovered_in_service(&self) -> bool {
+        service_mark::is_marked(self.node.applier.members().membership())
     }
 
     /// Whether this replica is the only voter, and has no other to ask when it starts.

@@ -25,6 +25,8 @@ use crate::{Error, Extensions};
 /// The number of [`Machine::OLDEST_SERVED_VERSION`](crate::Machine::OLDEST_SERVED_VERSION) among the
 /// extensions of a report.
 const EXTENSION: u32 = 30;
+/// The same for [`Machine::VERSION`](crate::Machine::VERSION).
+const NEWEST_EXTENSION: u32 = 35;
 
 pub(crate) fn in_force(members: &Membership<AnchorId, Member>) -> u32 {
     members.nodes().map(|(_, member)| member.version).max().unwrap_or_default()
@@ -39,13 +41,20 @@ pub(crate) fn is_too_old(node: &Node, members: &Membership<AnchorId, Member>) ->
     members.nodes().next().is_some() && in_force(members) < node.oldest_served
 }
 
-pub(crate) fn report_oldest_served(node: &Node, extensions: &mut Extensions) {
+pub(crate) fn report(node: &Node, extensions: &mut Extensions) {
+    extensions.0.insert(NEWEST_EXTENSION, protocol::encode(node.machine_versions.end()));
     extensions.0.insert(EXTENSION, protocol::encode(&node.oldest_served));
 }
 
 /// A release that does not say serves from any ledger that it can read.
 fn oldest_served_by(report: &Report) -> u32 {
     report.extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or(0)
+}
+
+/// The newest version at which this replica can found a ledger. It is 0 for a release that does not say.
+pub(crate) fn newest_of(report: &Report) -> u32 {
+    let newest = report.extensions.0.get(&NEWEST_EXTENSION);
+    newest.and_then(|it| protocol::decode(it).ok()).unwrap_or(0)
 }
 
 /// The same members, with `version` in force.

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use draftmesh_replication::{Disk, Error, Machine, MemoryDisk, Replica, Settings};
+use draftmesh_replication::{Disk, Error, Machine, MemoryDisk, Replica, Settings, operator};
 use link::{Identity, Links, Simulated};
 use model::Fingerprint;
 use protocol::AnchorId;
@@ -319,6 +319,31 @@ fn a_release_that_cannot_run_the_version_in_force_says_so_and_changes_nothing() 
         cluster.assert_refuses(0, Release::First, &too_old);
         cluster.swap(0, Release::Second);
     }
+}
+
+#[test]
+fn a_recovery_may_begin_at_a_later_version_and_a_missing_member_rejoins_once_it_can_run_that() {
+    let mut cluster = Cluster::serving(3);
+    (0..3).for_each(|anchor| cluster.stop(anchor));
+    (0..2).for_each(|anchor| cluster.start(anchor, Release::Second));
+    cluster.run(COMPACT_EVERY);
+    cluster.sim.client("operator", async {
+        let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+        let survivors = [0, 1].map(|anchor| format!("{}:1", name(anchor)));
+        let mut plan = operator::plan_recovery(&links, &survivors).await?;
+        assert_eq!((plan.version, plan.newest_version), (1, 2));
+        plan.version = 2;
+        Ok(operator::recover(&links, &survivors, &plan, 30 * COMPACT_EVERY).await?)
+    });
+    while !cluster.sim.step().unwrap() {}
+    assert_eq!(cluster.versions()[..2], [2; 2]);
+
+    cluster.start(2, Release::First);
+    cluster.run(4 * COMPACT_EVERY);
+    let too_old = Error::OtherVersion { found: 2, supported: 1..=1 };
+    assert_eq!(cluster.hosts[2].borrow().failure, Some(too_old));
+    cluster.swap(2, Release::Second);
+    assert_eq!(cluster.versions(), [2; 3]);
 }
 
 /// Three voters of the first release, whose learner has stopped.

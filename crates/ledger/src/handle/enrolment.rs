@@ -109,8 +109,12 @@ impl Ledger {
     /// Whether this cluster is meant to be a cell, and its ledger does not show that. The cell is new, or its
     /// ledger is a copy from before it was enrolled. It must take no request until the directory has enrolled it,
     /// since the other cells would never hear of an erasure or a page that it confirmed.
+    ///
+    /// This anchor knows what is meant from its secrets folder, or from the ledger if that has been recovered.
     pub fn awaits_enrolment(&self) -> bool {
-        self.settings.recorded_layout.is_some() && self.local.layout.borrow().is_none()
+        let is_enrolled = self.local.layout.borrow().is_some();
+        !is_enrolled
+            && (self.settings.recorded_layout.is_some() || self.replica.was_recovered_in_service())
     }
 
     /// The cell, with all that was committed before the call.

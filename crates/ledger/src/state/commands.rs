@@ -1,5 +1,7 @@
 //! Applies each command to the state.
 
+use std::collections::BTreeMap;
+
 use protocol::cells::Routing;
 use protocol::keys::KeyRefusal;
 use protocol::operating::AdminError;
@@ -9,7 +11,9 @@ use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};
 use super::{Event, Parts, State};
-use crate::command::{AnchorChange, Command, DirectoryCommand, Heartbeat, Intent, Join, Outcome};
+use crate::command::{
+    AnchorChange, Command, DirectoryCommand, Erasure, Heartbeat, Intent, Join, Outcome,
+};
 use crate::{StreamRequest, timelines};
 
 impl State {
@@ -92,6 +96,11 @@ impl Parts {
             }
             Command::Import(export) => {
                 self.settings.import(export);
+                Outcome::Recorded
+            }
+            Command::ImportAndErase(export, erasure) => {
+                self.settings.import(export);
+                self.erase_at_recovery(&erasure);
                 Outcome::Recorded
             }
             Command::ChangeKeys(_) | Command::ChangeKeysAsServer(_) if self.enrolment.is_some() => {
@@ -285,12 +294,27 @@ impl Parts {
             }
             StreamAction::Cancel => self.end(stream, End::Cancelled),
             StreamAction::Erase | StreamAction::Supersede => {
-                let is_a_chat = action == StreamAction::Erase;
-                stream.choices().for_each(|choice| self.end_as(choice, End::Cancelled, is_a_chat));
-                self.streams.erase(stream, account, self.clocks.expiry(), self.version());
+                self.erase(stream, account, action == StreamAction::Erase);
             }
         }
         self.streams.describe(stream, None)
+    }
+
+    fn erase(&mut self, stream: StreamId, asker: AccountId, is_a_chat: bool) {
+        stream.choices().for_each(|choice| self.end_as(choice, End::Cancelled, is_a_chat));
+        self.streams.erase(stream, asker, self.clocks.expiry(), self.version());
+    }
+
+    /// This counts as no write. It comes before the recovered ledger begins a timeline, so it would take the
+    /// number of a write that was lost, and hide that loss.
+    fn erase_at_recovery(&mut self, erasure: &Erasure) {
+        let is_doomed = |id: &StreamId| match erasure {
+            _ if self.streams.tombstones().get(*id).is_some() => false,
+            Erasure::All => true,
+            Erasure::Of(named) => named.contains(id),
+        };
+        let doomed = BTreeMap::from_iter(self.streams.completions().filter(|it| is_doomed(&it.0)));
+        doomed.into_iter().for_each(|(id, account)| self.erase(id, account, true));
     }
 
     /// Only a heartbeat that has a `time` adds to the summaries of its replies.

@@ -244,6 +244,10 @@ fn history() -> Vec<Command> {
     cluster.run(3 * SECOND, &[2, 1]);
     cluster.join_loaded(1, LoadedModel { is_changeable: false, ..loaded(OLD) });
 
+    for erasure in [crate::Erasure::Of([StreamId(11), StreamId(99)].into()), crate::Erasure::All] {
+        cluster.apply(Command::ImportAndErase(Export::of([operator("di")]), erasure));
+    }
+
     // Apply the whole log a second time, to cover entries that arrive late.
     let log = cluster.log.replace(Vec::new()).unwrap();
     cluster.act_as_cell_and_directory();

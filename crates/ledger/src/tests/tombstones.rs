@@ -103,3 +103,21 @@ fn keys_that_store_many_streams_leave_room_for_another_when_those_turn_into_tomb
     );
     assert_eq!(cluster.state.streams().tombstones_to_come().total(), 0);
 }
+
+#[test]
+fn a_recovery_erases_the_running_and_stored_replies_that_it_names_or_all_of_them() {
+    let named = crate::Erasure::Of([0, 1, 9].map(StreamId).into());
+    for (erasure, erased) in [(named, 0..2), (crate::Erasure::All, 0..4)] {
+        let mut cluster = small_cluster();
+        (0..4).for_each(|stream| _ = cluster.open_for(AccountId(1), stream).unwrap());
+        [0, 2].into_iter().for_each(|stream| cluster.finish(stream));
+        let writes = cluster.state.history().writes;
+        cluster.apply(Command::ImportAndErase(Default::default(), erasure));
+        for stream in 0..4 {
+            let refusal = cluster.state.streams().describe(StreamId(stream), None).err();
+            assert_eq!(refusal, erased.contains(&stream).then_some(Refusal::Erased), "{stream}");
+        }
+        assert!(!cluster.state.streams().has_record_of(StreamId(9)));
+        assert_eq!(cluster.state.history().writes, writes);
+    }
+}

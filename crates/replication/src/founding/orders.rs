@@ -142,7 +142,8 @@ async fn begin(node: &Node, founding: Founding) -> Result<(), Error> {
         Some(_) => versions::in_force(own.members.membership()).max(node.oldest_served),
         None => *node.machine_versions.end(),
     };
-    let members = versions::stamped(&members, version);
+    // A recovery may ask for a later version, which its command needs.
+    let members = versions::stamped(&members, version.max(versions::in_force(&members)));
     let payloads = [Some(EntryPayload::Membership(members)), command.map(EntryPayload::Normal)];
     let entries = (own.last.next_index()..).zip(payloads.into_iter().flatten());
     let entries =

@@ -9,6 +9,7 @@ use crate::applier::Raft;
 use crate::membership::controller::set_member;
 use crate::membership::policy::Member;
 use crate::membership::removals::{can_spare, is_barred, removed_at};
+use crate::membership::service_mark;
 use crate::node::Node;
 use crate::raft::{LogId, Members};
 use crate::rpc::messages::{Description, Registered, Registration, Removal};
@@ -52,7 +53,8 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
             tracing::info!(address, "{} joins the cluster", asker.id);
             let version = versions::in_force(members.membership());
             let Description { witness, site } = asker.description;
-            let member = Member { address, site, version, witness, ..Member::default() };
+            let mut member = Member { address, site, version, witness, ..Member::default() };
+            service_mark::set(&mut member, service_mark::is_marked(members.membership()));
             set_member(raft, &members, asker.id, member).await;
             None
         }

@@ -152,15 +152,21 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
     let mut plan = operator::plan_recovery(links, anchors).await?;
     println!("{}", describe(&plan));
     let mut agreed = select_withdrawals(&mut order, &plan).await?;
-    println!("{}", imports::add_to(&mut plan, links, secrets).await?);
+    let (import, notice) = imports::read_for(&plan, links, secrets).await?;
+    println!("{notice}");
     // No survivor can tell that its disk is an old copy, so any recovery may lose erasures. Reading a large
     // ledger lengthens the outage, and is not needed if the operator keeps the replies.
-    if order.replies != Some(Replies::Keep) {
+    let erases_all = order.replies != Some(Replies::Keep) && {
         let kept = order.read_logs(&plan.addresses[..1]).await?;
-        replies::settle(&order, &kept, true, &mut agreed)?;
+        replies::settle(&order, &kept, true, &mut agreed)?
+    };
+    if erases_all {
+        replies::prepare_to_erase_all(&mut plan)?;
     }
-    confirm_recovery(links, &plan.addresses, secrets, Answers { yes, never_a_cell }).await?;
+    let answers = Answers { yes, never_a_cell };
+    plan.is_in_service = confirm_recovery(links, &plan.addresses, secrets, answers).await?;
     order.save(plan.ledger.cluster, &mut agreed)?;
+    plan.command = Some(replies::first_command(&plan, import, erases_all, &agreed));
     let outcome = operator::recover(links, anchors, &plan, wait).await;
     // The source founds the new ledger as soon as every other survivor has answered it.
     let is_unfounded = async || {

@@ -2,7 +2,8 @@
 //!
 //! An anchor whose secrets folder has `layout.json` serves only as a cell, however old its ledger is. But an image
 //! of a whole server from before `cells init` lacks that file, and looks like any ordinary server. Only the
-//! operator can tell the two apart.
+//! operator can tell the two apart. The recovered ledger records the answer, which then binds any such image that
+//! rejoins it.
 
 use anyhow::{Result, ensure};
 use link::Links;
@@ -25,15 +26,18 @@ pub(super) struct Answers {
 }
 
 /// Asks whether to resume on the `survivors`, and fails if they might then serve apart from their service.
+/// Returns whether they belong to one.
 pub(super) async fn confirm_recovery(
     links: &Links,
     survivors: &[Address],
     secrets: &Folder,
     Answers { yes, never_a_cell }: Answers,
-) -> Result<()> {
+) -> Result<bool> {
     let sessions = Session::open_some(links, survivors).await;
     ensure!(sessions.len() == survivors.len(), "a survivor has stopped answering; run this again");
-    if secrets.service().is_some() || sessions.iter().any(|it| it.found.layout.is_some()) {
+    let is_in_service =
+        secrets.service().is_some() || sessions.iter().any(|it| it.found.layout.is_some());
+    if is_in_service {
         let unaware =
             sessions.iter().filter(|it| it.found.layout.is_none() && !it.found.is_witness);
         let unaware = Vec::from_iter(unaware.map(|it| it.address.as_str()));
@@ -49,7 +53,7 @@ pub(super) async fn confirm_recovery(
             "nothing was changed. If this cluster has never been a cell of a larger service, answer \
              yes, or pass --yes --never-a-cell. If it has, {REMEDY}"
         );
-        return Ok(());
+        return Ok(false);
     }
-    confirm("resume", yes)
+    confirm("resume", yes).map(|()| is_in_service)
 }

@@ -30,23 +30,27 @@ pub(crate) async fn found(
     operator::found(links, anchors, former, command, wait).await
 }
 
-/// Has a recovery import the survivors' folders and `own`. Returns what to tell the operator first.
-pub(crate) async fn add_to(plan: &mut Recovery, links: &Links, own: &Folder) -> Result<String> {
+/// What a recovery is to import from the survivors' folders and `own`, and what to tell the operator first.
+pub(crate) async fn read_for(
+    plan: &Recovery,
+    links: &Links,
+    own: &Folder,
+) -> Result<(Export, String)> {
     let exports = read_folders(links, &plan.addresses).await;
     let mut exports =
         exports.context("cannot read an anchor's secrets folder, so nothing was changed")?;
     exports.push(own.export_with_all_revocations().context("cannot use --secrets")?);
     let import = for_recovery(exports, &plan.replaced);
     let keys = Vec::from_iter(import.keys.in_force().iter().map(describe)).join("\n  ");
-    plan.command = Some(ledger::founding_command(import));
     let revocations =
         "Every revocation in the secrets folders of those anchors and of this command will hold.";
-    Ok(match keys.as_str() {
+    let notice = match keys.as_str() {
         "" => revocations.into(),
         _ => format!(
             "{revocations} They have these keys, which will work unless that log revokes them:\n  {keys}"
         ),
-    })
+    };
+    Ok((import, notice))
 }
 
 /// A folder adds nothing if no ledger has confirmed its keys, or if its ledger is of a generation that an

@@ -69,6 +69,18 @@ async fn a_recovery_of_one_old_image_or_of_two_revives_no_erased_reply_unasked()
 }
 
 #[tokio::test]
+async fn a_recovered_ledger_has_no_reply_although_the_command_ends_before_that_ledger_serves() {
+    let mut servers = cluster("--stand-in").await;
+    let (path, key) = lose_an_erasure(&mut servers, 1).await;
+    until_reachable(&servers[..1]).await;
+    until_an_answer_is_demanded(&servers[0], RECOVER).await;
+    // With no time to wait, the command gives the order and fails, so it commits nothing afterwards.
+    let order = format!("{RECOVER} --replies erase --wait 0s");
+    until(async || !servers[0].refusal(&order).await.contains("no ledger was founded")).await;
+    assert_eq!(fetch(&servers[0], &path, &key).await, 404);
+}
+
+#[tokio::test]
 async fn a_recovery_of_two_of_three_disks_keeps_every_reply_if_the_operator_says_so() {
     let mut servers = cluster("--stand-in").await;
     let key = servers[0].run("secrets add DIR api-key catalogue").await;

@@ -6,6 +6,10 @@ use super::restores::Safe;
 use super::rig::{Server, answer_to, cluster, copy, until};
 use super::service::{Service, ask, names, set_up};
 
+/// The folders in an image of a whole server.
+const FOLDERS: [&str; 2] = ["etc", "var"];
+const LAYOUT: &str = "/etc/draftmesh/secrets/layout.json";
+
 async fn stop(machines: &mut [Server]) {
     for machine in machines {
         machine.stop().await;
@@ -157,8 +161,6 @@ async fn a_cell_is_recovered_from_its_witness_by_a_command_in_another_cell() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_whole_image_from_before_the_service_is_recovered_only_as_a_cell() {
-    const FOLDERS: [&str; 2] = ["etc", "var"];
-    const LAYOUT: &str = "/etc/draftmesh/secrets/layout.json";
     let (mut first, image) = (cluster("--stand-in").await, tempfile::tempdir().unwrap());
     let key = first[0].run("secrets add DIR api-key app").await;
     let root = first[0].path("/");
@@ -180,6 +182,48 @@ async fn a_whole_image_from_before_the_service_is_recovered_only_as_a_cell() {
     first[0].start();
     until(async || first[0].try_run("anchors recover --yes").await.status.success()).await;
     assert_eq!(first[0].answers(&key).await, 503);
+    directory.iter_mut().for_each(Server::start);
+    until(async || first[0].answers(&key).await == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_image_that_rejoins_a_recovered_cell_serves_only_once_the_cell_is_enrolled() {
+    let mut first = cluster("--stand-in").await;
+    let key = first[0].run("secrets add DIR api-key app").await;
+    let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    for (server, image) in first.iter().zip(&images) {
+        until(async || server.answers(&key).await == 200).await;
+        server.while_paused(|| copy(&FOLDERS, &server.path("/"), image.path()));
+    }
+    let mut directory = set_up(&mut first[0], "cells init", [""; 3]).await;
+    until(async || first[0].path(LAYOUT).exists()).await;
+    stop(&mut directory).await;
+    stop(&mut first).await;
+    let layout = fs::read(first[0].path(LAYOUT)).unwrap();
+    for (server, image) in first.iter().zip(&images) {
+        copy(&FOLDERS, image.path(), &server.path("/"));
+    }
+    for survivor in &mut first[1..] {
+        fs::write(survivor.path(LAYOUT), &layout).unwrap();
+        survivor.start();
+    }
+    for survivor in &first[1..] {
+        until(async || first[1].is_accepted_by(survivor).await).await;
+    }
+    first[1].run("anchors recover --yes --replies keep").await;
+
+    let late = &mut first[0];
+    assert!(!late.path(LAYOUT).exists());
+    late.start();
+    until(async || late.metric("draftmesh_serving").await == 1.0).await;
+    // A gateway waits for an anchor that serves before it refuses a request.
+    let mut status = 0;
+    until(async || {
+        status = late.answers(&key).await;
+        status != 0
+    })
+    .await;
+    assert_eq!(status, 503);
     directory.iter_mut().for_each(Server::start);
     until(async || first[0].answers(&key).await == 200).await;
 }

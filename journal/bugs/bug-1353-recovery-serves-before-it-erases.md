@@ -1,0 +1,23 @@
+# Bug 1353: a recovered ledger served its replies before it erased them
+
+## How it showed
+In an independent check, a polling client read an erased response during 3 of 5 runs of `anchors recover --replies erase`.
+The command founded the ledger, waited for it to serve, and only then committed the erasures. If it died in between, the replies stayed readable.
+
+## Options
+- **Serve nothing until the operator's acceptance commits.** The list of erasures would still be only in the command's folder, so an acceptance from another machine would revive the replies.
+- **Found the ledger with one ordinary erasure for each reply.** That needs no new command, but the order must fit in one message of 16 MiB, which would limit the ledger's size.
+- **Found it with one command that erases them all.** This was built.
+
+## Fix
+A recovered ledger already began with a command that imports keys, which is applied before anything is served. `ImportAndErase` also erases every reply, or those that other copies had erased.
+
+The command belongs to ledger version 22. To erase every reply of an older ledger, the recovery begins at that version. It is refused if a survivor cannot run that version, and a missing anchor must be upgraded before it rejoins.
+
+The erasure is not counted as a write. It comes before the new ledger's first timeline, so it would take the number of a lost write and hide that loss.
+
+## What remains
+With `--replies keep`, the erasures that are read from other copies go into the founding only if the ledger is already at version 22, and only the first 200,000 do. The rest are committed once it serves, as in 0.3.
+
+## Test
+`a_recovered_ledger_has_no_reply_although_the_command_ends_before_that_ledger_serves` gives the order with `--wait 0s`, so that the command fails just after the founding.
