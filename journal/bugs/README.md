@@ -695,7 +695,9 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1224 to 1226](bug-1224-peer-works-while-it-is-needed.md): when a terminal counts as free.
 - [1310](bug-1310-users-can-spell-markers.md): a user's text could forge a tool's result.
 - [1330](bug-1330-wiped-terminal-forgets-a-revocation.md): a nightly wipe made a terminal forget that certificates were revoked.
+- [1331](bug-1331-old-decline-ends-a-later-revocation.md): a gateway that missed a decline applied it to the key's next revocation.
 - [1340](bug-1340-private-chat-opens-a-day-after-a-loss.md): a private chat whose record was lost opened to peers after a day.
+- [1343](bug-1343-missed-turns-are-lost-with-their-gateway.md): the turns that the directory missed were lost when their gateway restarted.
 - [1341](bug-1341-order-to-forget-is-no-write.md): a rollback that undid only `cells forget` went unnoticed.
 - [1350](bug-1350-restore-revives-revoked-keys.md): `restore` revived revoked keys by default.
 - [1351](bug-1351-rollback-revives-erased-replies.md): accepting a rollback revived erased replies.

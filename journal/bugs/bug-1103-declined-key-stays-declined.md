@@ -29,7 +29,7 @@ In a service, a decline stays unused while another part still has the revocation
 ## Cost
 There is one more small file, which exists only after a decline. If two gateways share a folder, and one was stopped while it alone carried the revocation, it may go on refusing the key. Its 401 says why, and another `anchors choose` settles it.
 
-Only the directory's anchors know of its declines. So a gateway that never once reached the directory between a decline and the loss of the next revocation would still apply the old decline.
+This left only the directory's anchors knowing of its declines, which was [bug 1331](bug-1331-old-decline-ends-a-later-revocation.md).
 
 ## Tests
 - `a_lost_revocation_holds_although_an_earlier_one_of_the_same_key_was_declined`

@@ -20,7 +20,7 @@ No command or message changed. Prolonging the record of the loss instead would h
 An open chat that is continued within a day of a loss stays private until it pauses for a day. So does an application whose first message never changes, and a caller's chats that all begin with a greeting. Those chats also take room among the records of private chats.
 
 ## What is left
-A gateway keeps the missed turns of 262,144 chats, and only in memory. If it restarts before the directory is back, or has more, such a chat's record lasts for a day of the directory's service after the last turn that it did hear of.
+A gateway keeps the missed turns of 262,144 chats, and only in memory. So from ledger version 22 [the cells keep them too](bug-1343-missed-turns-are-lost-with-their-gateway.md).
 An anchor or gateway of 0.3.0 still leaves no record.
 
 ## Test

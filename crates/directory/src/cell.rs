@@ -99,6 +99,7 @@ async fn answer(
         CellRequest::Ancestors => {
             CellReply::Ancestors(ledger.inventory(generation).await?.ancestors())
         }
+        CellRequest::MissedTurns => CellReply::MissedTurns(ledger.missed_turns(generation).await?),
         CellRequest::Sweep { floor, streams } => {
             CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)
         }

@@ -7,6 +7,7 @@ use protocol::CellId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
+use protocol::keys::Grants;
 
 use crate::cell_links::{CellLinks, Failure, promptly};
 
@@ -18,6 +19,7 @@ pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<Ce
     if cells.is_superseded() {
         return Err(CellsError::Importing.into());
     }
+    send_declines(cells, cell, &export.keys).await?;
     let copied = || cells.copied.lock().expect("no holder panics");
     let earlier = copied().get(&cell.cluster).cloned();
     let mut status = None;
@@ -38,6 +40,25 @@ pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<Ce
     };
     copied().insert(cell.cluster, export);
     Ok(status)
+}
+
+/// Tells a cell of the earlier declines of the keys that are revoked, before it has those revocations. A gateway
+/// that first heard of such a decline after a rollback would take it for the answer to the later revocation.
+async fn send_declines(
+    cells: &CellLinks,
+    cell: &CellDescription,
+    keys: &Grants,
+) -> Result<(), Failure> {
+    let history = cells.ledger.history();
+    let revoked = history.declines().iter().filter(|&&key| keys.is_revoked(key.into()));
+    let ids = BTreeSet::from_iter(revoked.flat_map(|&key| history.declines_of(key)));
+    if ids.is_empty() {
+        return Ok(());
+    }
+    match cells.commit(cell, CellUpdate::NoteDeclines(ids)).await {
+        Ok(_) | Err(Failure::Outdated) => Ok(()),
+        Err(failure) => Err(failure),
+    }
 }
 
 /// Sends a copy to each cell that is `wanted`, and returns those that have not committed it in time.

@@ -13,7 +13,7 @@ use protocol::usage::in_parts;
 use protocol::{AccountId, CellId};
 
 use crate::cell_links::{CellLinks, Failure, promptly};
-use crate::{copies, spare_copies, usage};
+use crate::{copies, missed_turns, spare_copies, usage};
 
 /// Forgets a cell that is leaving and has no replies left.
 pub(crate) async fn finish_removal(
@@ -21,6 +21,7 @@ pub(crate) async fn finish_removal(
     id: CellId,
     leaving: &CellDescription,
 ) -> Result<(), Failure> {
+    missed_turns::take_in(cells, id, leaving).await?;
     let (records, ..) = cells.inventory(leaving).await?;
     Takers::find(cells, id, &[Stage::Serving]).await?.give(records).await?;
     Ok(cells.change(DirectoryCommand::Change(id, CellChange::Forget)).await?)
@@ -52,6 +53,7 @@ pub(crate) async fn forget(
         }
         if view.layout.stage(id).is_some_and(|stage| stage != Stage::Joining) {
             usage::note_gap(cells, id, takers.chosen.values()).await?;
+            missed_turns::give_up_on(cells, id).await?;
         }
         // Clients are told that the cell's replies are erased as soon as the change is committed.
         takers.give_records_without(Some(id)).await?;

@@ -15,6 +15,7 @@
 //! | `usage`, `terminals` | keep copies of every cell's daily totals and list of terminals | the leader |
 //! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
 //! | `rollback` | asks the cells whether the directory has lost commits | the leader, and every node as it starts |
+//! | `missed_turns` | takes in the turns that cells have run without the directory | the leader |
 //! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
 //! | `leases` | divides each key's and join token's limit among the cells | the leader, and [`Borrower`] on every anchor |
 //! | `census` | tells every anchor how the service's peers are spread | the leader |
@@ -29,6 +30,7 @@ mod copies;
 mod hand_over;
 mod leases;
 mod metrics;
+mod missed_turns;
 mod model_names;
 mod node;
 mod operators;

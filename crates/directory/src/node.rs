@@ -18,7 +18,9 @@ use crate::leases::{Lender, Question};
 use crate::metrics::Metrics;
 use crate::routes::Routes;
 use crate::spare_copies::{self, SpareCopies};
-use crate::{census, copies, leases, operators, rollback, sweep, terminals, upkeep, usage};
+use crate::{
+    census, copies, leases, missed_turns, operators, rollback, sweep, terminals, upkeep, usage,
+};
 
 /// One node's share of the directory's work.
 #[derive(Clone)]
@@ -128,6 +130,7 @@ async fn lead(
             () = ledger.until_leading(false) => {}
             () = superseded => {}
             never = upkeep::run(cells) => return never,
+            never = missed_turns::run(cells) => return never,
             never = sweep::run(cells) => return never,
             never = leases::run(&lease_links, &mut shortages) => return never,
             never = usage::run(cells) => return never,

@@ -3,7 +3,7 @@
 //! It holds the record of [`LOST_CHATS`] for a day, which is as long as any lost record would have lasted. A chat
 //! that goes on in that time is recorded as private, and from then on is like any other private chat.
 
-use protocol::cells::RouteRequest;
+use protocol::cells::{RouteRequest, Routing};
 use protocol::holdings::{LOST_CHATS, lost_chats};
 use protocol::{Privacy, StreamId};
 
@@ -22,12 +22,14 @@ pub(crate) fn note() -> Command {
 }
 
 /// Makes a later turn private if its chat's record may have been lost. In a service, the directory decides this.
+/// So a first turn that the directory has missed is marked as a gateway would mark it, for when the directory hears of it.
 pub(crate) fn allow_for(state: &State, request: &mut StreamRequest) {
-    let is_in_doubt = std::mem::take(&mut request.is_later_turn)
-        && request.routing.is_none()
-        && (has_record(state) || has_tombstone(state));
-    if is_in_doubt {
-        request.privacy = Privacy::Private;
+    match (std::mem::take(&mut request.is_later_turn), request.routing) {
+        (true, None) if has_record(state) || has_tombstone(state) => {
+            request.privacy = Privacy::Private;
+        }
+        (false, Some(Routing { chat_privacy: None, .. })) => request.former_chat = LOST_CHATS,
+        _ => {}
     }
 }
 

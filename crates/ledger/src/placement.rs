@@ -54,7 +54,7 @@ use self::tpot_estimate::Gains;
 use self::waiting_for_room::Waits;
 use crate::decision::{Decision, Decisions};
 use crate::state::State;
-use crate::{Settings, StreamRequest};
+use crate::{Role, Settings, StreamRequest};
 
 /// How often the policies that look at every stream are run. Rounds are more frequent than this,
 /// since each new stream triggers one.
@@ -139,6 +139,8 @@ pub(crate) struct Planner {
     departures: Departures,
     waits: Waits,
     turns: Turns,
+    /// The ledger has heard of every chat's turns up to this time by the expiry clock. Only a directory misses any.
+    pub(crate) turns_heard_until: Duration,
 }
 
 /// One round while it is being planned. Each decision also updates `loads`, so that later decisions
@@ -171,6 +173,10 @@ impl Planner {
             departures: Departures::default(),
             waits: Waits::default(),
             turns: Turns::default(),
+            turns_heard_until: match settings.role {
+                Role::Directory => Duration::ZERO,
+                _ => Duration::MAX,
+            },
         }
     }
 
@@ -204,7 +210,12 @@ impl Planner {
             clocks.advance(elapsed, overrun);
             let expiry_now = clocks.expiry_at_least(self.settings.retention);
             decisions.extend(expiry::time_outs(state, expiry_now, &self.settings));
-            decisions.extend(expiry::expiries(state, expiry_now, &self.settings));
+            decisions.extend(expiry::expiries(
+                state,
+                expiry_now,
+                self.turns_heard_until,
+                &self.settings,
+            ));
             decisions.extend(self.model_change.due(state, round.can_all_restart));
         }
         state.verify_grounds(&decisions);

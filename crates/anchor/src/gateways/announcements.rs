@@ -110,6 +110,13 @@ impl Announcements {
         Some(ToGateway::History(self.history.insert(now).clone()))
     }
 
+    fn has_new_declines(&self) -> bool {
+        let now = self.ledger.history();
+        self.history
+            .as_ref()
+            .is_some_and(|said| said.timeline() == now.timeline() && !said.is_in_timeline_of(&now))
+    }
+
     fn next_witnesses(&mut self) -> Option<ToGateway> {
         let listings = self.listings.borrow();
         let now =
@@ -136,6 +143,10 @@ impl Announcements {
     fn next_setting(&mut self) -> Option<ToGateway> {
         fn take<T: Clone>(watched: &mut watch::Receiver<T>) -> Option<T> {
             watched.has_changed().unwrap_or(false).then(|| watched.borrow_and_update().clone())
+        }
+        // A gateway that heard of a revocation before an earlier decline could apply the one to the other.
+        if self.grants.has_changed().unwrap_or(false) && self.has_new_declines() {
+            return self.next_history(false);
         }
         let keys = self.key_news.rest();
         if let Some(keys) = keys.or_else(|| Some(self.key_news.tell(take(&mut self.grants)?))) {

@@ -58,3 +58,20 @@ fn a_chat_is_open_again_once_a_directory_that_has_lost_nothing_is_back() {
     service.restart(nodes(DIRECTORY));
     service.run(eventually(async || (privacy_of(turn(false)).await == "open").then_some(())));
 }
+
+/// Bug 1343.
+#[test]
+fn the_directory_hears_of_a_turn_that_it_missed_although_every_gateway_has_restarted() {
+    let mut service = with_gateways(Service::apart());
+    service.cut_power(nodes(DIRECTORY));
+    assert_eq!(service.run(privacy_of(turn(false))), "private");
+    assert_eq!(service.run(privacy_of(Request::chat(1))), "private");
+    (0..3).for_each(|group| service.sim.bounce(gateway(group)));
+    recover_directory(&mut service);
+    service.run(async {
+        eventually(async || level_of_first_turn().await.filter(|it| *it == Privacy::Private)).await;
+        // That chat had had no reply, so the directory cannot have lost a record of it.
+        eventually(async || (privacy_of(Request::chat(2)).await == "open").then_some(())).await;
+        assert_eq!(privacy_of(Request::chat(1)).await, "open");
+    });
+}

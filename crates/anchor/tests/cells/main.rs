@@ -2,6 +2,7 @@
 
 mod client;
 mod cut_off;
+mod declines;
 #[path = "../gateways/earlier_release.rs"]
 mod earlier_release;
 mod events;

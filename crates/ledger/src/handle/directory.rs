@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
-use protocol::cells::enrolment::{ModelReport, NamedModel, Records};
+use protocol::cells::enrolment::{MissedTurn, ModelReport, NamedModel, Records};
 use protocol::cells::operating::{CellsError, LostKeys};
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::holdings::{LOST_CELL, LOST_CHATS};
@@ -139,6 +139,35 @@ impl Ledger {
             .chain(private_chats(&state))
             .chain(terminals.map(|(_, rows)| Records::Terminals(rows.into())))
             .collect()
+    }
+
+    /// The records of private chats to write or prolong for these turns.
+    pub fn records_for(&self, missed: &[MissedTurn]) -> Vec<Records> {
+        let state = self.local.state().clone();
+        let is_any_turn = |it: &MissedTurn| it.turn.chat == LOST_CHATS;
+        let chats =
+            missed.iter().filter(|it| !is_any_turn(it)).filter_map(|it| state.record_for(it));
+        let mut records = Vec::from_iter(in_parts(chats).map(Records::PrivateChats));
+        if missed.iter().any(is_any_turn) {
+            records.extend(private_chats(&state));
+        }
+        records
+    }
+
+    /// The records of all private chats.
+    pub fn private_chats(&self) -> Vec<Records> {
+        let state = self.local.state().clone();
+        private_chats(&state).collect()
+    }
+
+    /// The time by the clock that records expire by.
+    pub fn expiry_time(&self) -> Duration {
+        self.local.state().clocks().expiry()
+    }
+
+    /// Lets the records of private chats age up to this [time](Self::expiry_time), while this node leads.
+    pub fn note_turns_heard_until(&self, time: Duration) {
+        self.local.planner().turns_heard_until = time;
     }
 
     /// Records that no one knows which chats were private in `cell`.

@@ -4,7 +4,7 @@ use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use protocol::cells::enrolment::{
-    CellStatus, CellUpdate, ClaimCopy, ModelReport, NamedModel, Permission, Records,
+    CellStatus, CellUpdate, ClaimCopy, MissedTurn, ModelReport, NamedModel, Permission, Records,
 };
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
@@ -243,6 +243,13 @@ impl Ledger {
     pub async fn inventory(&self, generation: u64) -> Result<Inventory, Refusal> {
         self.catch_up().await?;
         Ok(Inventory(self.state_under(generation)?.clone()))
+    }
+
+    /// The turns that the directory has yet to take in, with all that were committed before the call.
+    pub async fn missed_turns(&self, generation: u64) -> Result<Vec<MissedTurn>, Refusal> {
+        self.catch_up().await?;
+        let state = self.state_under(generation)?;
+        Ok(state.enrolment().map(|it| it.missed_turns.all()).unwrap_or_default())
     }
 
     /// The latest write that this generation of the directory has had the cell note.

@@ -40,18 +40,24 @@ pub(super) fn time_outs(state: &State, now: Duration, settings: &Settings) -> Ve
     overdue.map(|(&stream, it)| Decision::TimeOut { stream, last_token: it.last_token }).collect()
 }
 
-/// Forgets the records that are too old at `now`, which is a time by the expiry clock.
-pub(super) fn expiries(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
+/// Forgets the records that are too old at `now`, which is a time by the expiry clock. The age of a private
+/// chat's record counts only up to `turns_heard_until`, since the chat may have had a turn after that.
+pub(super) fn expiries(
+    state: &State,
+    now: Duration,
+    turns_heard_until: Duration,
+    settings: &Settings,
+) -> Vec<Decision> {
     let mut decisions = Vec::new();
     // Admission limits streams, tombstones and the records of private chats, none of which may be
     // dropped early. Refusals may take a quarter of `storage_bytes`. Beyond that, the account that
     // is charged most loses its oldest.
     let quarter = settings.storage_bytes / 4;
-    for (records, life, most_bytes) in [
-        (Records::EndedStreams, settings.retention, u64::MAX),
-        (Records::Tombstones, TOMBSTONE_LIFE, u64::MAX),
-        (Records::Refusals, REFUSAL_LIFE, quarter),
-        (Records::PrivateChats, PRIVACY_MEMORY, u64::MAX),
+    for (records, now, life, most_bytes) in [
+        (Records::EndedStreams, now, settings.retention, u64::MAX),
+        (Records::Tombstones, now, TOMBSTONE_LIFE, u64::MAX),
+        (Records::Refusals, now, REFUSAL_LIFE, quarter),
+        (Records::PrivateChats, now.min(turns_heard_until), PRIVACY_MEMORY, u64::MAX),
     ] {
         let (oldest, charges) = state.records(records);
         let old = now.checked_sub(life).filter(|&time| oldest.is_some_and(|it| it <= time));

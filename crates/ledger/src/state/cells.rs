@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::cells::enrolment::{CellUpdate, PrivateChat, Records};
+use protocol::cells::enrolment::{CellUpdate, MissedTurn, PrivateChat, Records};
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{Claim, ClaimRequest, Layout, RouteRequest, Routing, Stage};
 use protocol::export::Export;
@@ -15,6 +15,7 @@ use protocol::{AccountId, CellId, ChatTurn, Privacy, StreamId};
 
 use super::directory::merge_ancestors;
 use super::{Directory, Enrolment, Parts};
+use crate::StreamRequest;
 use crate::command::{DirectoryCommand, Outcome};
 
 impl Parts {
@@ -103,11 +104,36 @@ impl Parts {
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
             }
+            CellUpdate::ForgetMissedTurns(taken) => {
+                self.enrolment.as_mut().filter(is_own)?.missed_turns.forget(taken);
+            }
+            CellUpdate::NoteDeclines(ids) => {
+                self.enrolment.as_mut().filter(is_own)?;
+                self.history.decline_revocations(ids);
+            }
             CellUpdate::NoteWrite(write) => {
                 self.enrolment.as_mut().filter(is_own)?.note_write(write)
             }
         }
         Some(())
+    }
+
+    /// Keeps a note of a request that is being admitted, if the directory has given no level for its chat.
+    pub(super) fn note_if_missed(&mut self, request: &StreamRequest) {
+        if self.version() >= 22
+            && request.routing.is_some_and(|it| it.chat_privacy.is_none())
+            && let Some(enrolment) = &mut self.enrolment
+        {
+            enrolment.missed_turns.note(request.turn(), request.account, self.clocks.expiry());
+        }
+    }
+
+    /// The record that the directory would have written or prolonged, had it heard of this turn.
+    pub(crate) fn record_for(&self, missed: &MissedTurn) -> Option<PrivateChat> {
+        let privacy = self.known_level_of(missed.turn).unwrap_or(Privacy::Private);
+        let turn = ChatTurn { privacy, ..missed.turn };
+        let is_recorded = self.settings.is_stricter_than_its_key(turn, missed.account);
+        is_recorded.then_some((turn.chat, privacy, missed.account))
     }
 
     fn take_over(&mut self, records: Records) {

@@ -88,6 +88,7 @@ impl Parts {
         self.check_lease(self.streams.pending().find(|it| it.submission == submission)?).ok()?;
         let mut request = self.streams.take_pending(submission)?;
         self.settings.check_key(request.account).ok()?;
+        self.note_if_missed(&request);
         self.settings.apply_privacy(&mut request, self.clocks.expiry());
         let vocabulary = self.settings.target().served_vocabulary();
         let privacy = self.access_table().and_then(|it| it.choice().privacy).unwrap_or_default();

@@ -2,6 +2,7 @@
 
 mod claim_copies;
 mod leases;
+mod missed_turns;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::claim_copies::ClaimCopies;
 pub(super) use self::leases::HeldLeases;
+use self::missed_turns::MissedTurns;
 use super::checksums::{CheckedMap, Checksummed};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,7 @@ pub(crate) struct Enrolment {
     /// The generations that this cell's directories have replaced. A new directory takes them over, since
     /// another cell may go back to an image in which it obeys one of them.
     pub(crate) ancestors: Since<21, Vec<u64>>,
+    pub(crate) missed_turns: Since<22, MissedTurns>,
 }
 
 impl Enrolment {
@@ -73,13 +76,15 @@ impl Enrolment {
         let layouts = former.former_layout.iter().chain(latest);
         let former_layout =
             layouts.max_by_key(|it| (it.verified().next_cell, it.revision)).cloned();
-        let Self { permitted_model, rivals, is_withheld, claim_copies, .. } = former.clone();
+        let Self { permitted_model, rivals, is_withheld, claim_copies, missed_turns, .. } =
+            former.clone();
         let new = Self {
             former_layout,
             permitted_model,
             rivals,
             is_withheld,
             claim_copies,
+            missed_turns,
             ..Self::renewed(None, cell, ancestors, layout)?
         };
         ancestors.contains(&former.generation).then_some(new)
@@ -195,6 +200,7 @@ impl Checksummed for Enrolment {
             layout: _,
             former_layout: _,
             fences: _,
+            missed_turns: _,
             leases,
             obeys_former_layout,
             last_write,

@@ -1,6 +1,7 @@
 //! A cell's fences, and a directory's claims and layout.
 
 mod leases;
+mod missed_turns;
 mod models;
 mod orders;
 

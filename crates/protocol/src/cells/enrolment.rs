@@ -15,7 +15,8 @@ use crate::history::WriteId;
 use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
 use crate::{
-    AccountId, AnchorId, CellChoices, CellId, ChatId, ClusterId, PeerAccess, Privacy, StreamId,
+    AccountId, AnchorId, CallerId, CellChoices, CellId, ChatId, ChatTurn, ClusterId, PeerAccess,
+    Privacy, StreamId,
 };
 
 /// A message from the directory to any anchor of a cell.
@@ -73,6 +74,8 @@ pub enum CellRequest {
     Claims(u64),
     /// From link version 15. Answered by [`CellReply::Ancestors`].
     Ancestors,
+    /// From link version 16. Answered by [`CellReply::MissedTurns`].
+    MissedTurns,
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -109,6 +112,11 @@ pub enum CellUpdate {
     /// A `Copy` with only the changes between two [revisions](Export::revision) of the keys and the page. A cell
     /// ignores it if it has not reached the first.
     CopyChanges(Layout, Box<Export>, Range<u64>),
+    /// Drops the cell's notes of these turns, since the directory has taken them in.
+    ForgetMissedTurns(Vec<MissedTurn>),
+    /// Records the ids of declines whose keys have been revoked again. A gateway that hears of such a revocation
+    /// from the cell then knows that those declines were not about it.
+    NoteDeclines(BTreeSet<CallerId>),
 }
 
 impl CellRequest {
@@ -116,6 +124,7 @@ impl CellRequest {
     pub fn first_link_version(&self) -> u8 {
         match self {
             Self::Commit(update) if update.first_ledger_version() > 21 => 16,
+            Self::MissedTurns => 16,
             _ => 15,
         }
     }
@@ -125,7 +134,7 @@ impl CellUpdate {
     /// The ledger version from which a cell can commit this.
     pub fn first_ledger_version(&self) -> u32 {
         match self {
-            Self::CopyChanges(..) => 22,
+            Self::CopyChanges(..) | Self::ForgetMissedTurns(_) | Self::NoteDeclines(_) => 22,
             _ => 21,
         }
     }
@@ -162,6 +171,19 @@ pub enum CellReply {
     Claims(Vec<(u64, ClaimCopy)>),
     /// The generations that the cell's directories have replaced, oldest first.
     Ancestors(Vec<u64>),
+    /// All the turns that the directory has yet to take in.
+    MissedTurns(Vec<MissedTurn>),
+}
+
+/// A turn that a cell has run without hearing its chat's level from the directory.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MissedTurn {
+    /// The turn. If its chat is [`LOST_CHATS`](crate::holdings::LOST_CHATS), it stands for turns of any chats.
+    pub turn: ChatTurn,
+    /// The account that would be charged for the chat's record.
+    pub account: AccountId,
+    /// When it ran, by the cell's clock. This tells it from the same chat's next turn.
+    pub at: Duration,
 }
 
 /// A model, and what clients call it.
