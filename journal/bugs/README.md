@@ -701,4 +701,5 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1351](bug-1351-rollback-revives-erased-replies.md): accepting a rollback revived erased replies.
 - [1352](bug-1352-recovery-of-two-old-images.md): a recovery of two old images revived erased replies without asking.
 - [1360](bug-1360-a-misnamed-request-for-privacy-ran-as-open.md): a misnamed request for privacy ran as open.
-- [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text.
+- [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text, and the first fix could erase the last copy of a write (1371).
+- [1372](bug-679-damaged-files-keep-text.md#an-anchor-that-hears-the-others-but-cannot-follow-bug-1372) (open): an anchor whose port is blocked keeps erased text in its log.

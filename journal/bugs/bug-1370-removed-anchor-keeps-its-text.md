@@ -6,32 +6,43 @@
 ## Options
 - **Erase whenever a leader says "removed".** A leader that was rolled back says the same to an anchor whose disk is the only copy of later writes.
 - **Erase if the leader has all that the anchor has applied.** A disk records a commit only with its next write, so its last entries may have been confirmed without its knowing.
-- **Erase if a replica that serves the same ledger has every write in the whole log.** This was built.
+- **Erase if a replica that serves the same ledger has every write in the whole log.** This was built first, and had bug 1371 (below).
+- **Erase only on proof that a replica which serves the same ledger has committed every entry on the disk.** This is the rule now.
 
 ## Fix
-The anchor replays the end of its log into a twin of its state, which gives the history that it would have if every entry were committed. It erases its log, snapshot, `former-*` and `damaged-*` files if a replica that serves has all those writes, or if an operator has accepted their loss.
+The anchor replays the end of its log into a twin of its state, which gives the record that it would have if every entry were committed. `Commits::includes` is the proof: the other replica remembers an entry of the same leader at or after
+this log's last one, it still remembers this log's last timeline, and nothing in the two records conflicts. With no proof the anchor keeps its files, and its last message says so.
 
 | the anchor's disk | what happens |
 |---|---|
-| has writes that a rollback lost | It waits for the operator's choice, as a member would. |
-| holds a rival ledger | The same. The other ledger's leader does not answer it. |
-| holds a ledger that a recovery replaced | It gives way to the new ledger by the usual rule, and is then erased. |
-| ends in a write that the others lack, and shows no sign of a rollback | It is kept, and the anchor's last message says so. |
+| has writes that a rollback lost | It waits for the operator's choice, as a member would. If a loss is accepted, its files are renamed to `damaged-*` and kept. |
+| has other entries that a rollback lost | Its files are renamed to `damaged-*` and kept. |
+| has `damaged-*` files | It is kept, since those are never read. Their timer runs only while the ledger that serves lists the anchor. |
+| holds a rival ledger | It waits for the operator's choice. The other ledger's leader does not answer it. |
+| holds a ledger that a recovery replaced | It gives way to the new ledger by the usual rule, under which the operator's order names the ledger that is given up. It is then erased. |
+| ends in an entry that the others lack or have forgotten | It is kept. |
 
 A file named `removed` is made before anything is deleted. A later start finds it, finishes the erasure and stops, so an erased disk is never taken for a new anchor's.
 
 ## Cost
 - A removal can no longer be undone by a forced recovery on the removed machine. The other anchors have all that it had.
-- A leader that was cut off or killed under load, and was then removed, may end in writes that were never committed. It cannot tell those from lost ones, so the operator must wipe that disk.
+- A removed anchor with a corrupt disk keeps its text although no rollback took place, and so does one that the others' records no longer reach back to (256 leaders or 1,024 timelines). The operator must wipe those disks, as every removed one in 0.3.
+- A leader that was cut off or killed, and was then removed, may end in entries that were never committed. It cannot tell those from lost ones, so the operator must wipe that disk.
 - An anchor that never runs again erases nothing ([bug 166](bug-166-stopped-anchor-keeps-text.md)).
 
 ## Tests
 `replication/tests/scenarios/removed_disks.rs`, and `a_removed_server_is_told_to_give_up_its_ledger_before_it_joins_again` with real processes.
 
-## What is left (bug 1371)
-An independent reading found four cases in which a removed anchor erases the last copy of a write that a rollback has lost. A member gives way by the same rules, but a removed anchor used to keep its files.
+## The first rule erased last copies (bug 1371)
+An independent reading found four cases in which a removed anchor erased the last copy of a write that a rollback had lost. In each, a lack of evidence for a loss was taken as evidence of none.
 
-- Its disk is corrupt, so its log is in quarantine and is not compared. A quarantine does not record whether it holds a corrupt disk or one that was given up.
-- The history has forgotten its timelines, and "cannot tell" counts as complete.
-- Any later acceptance of a loss counts, although that `choose` could not list a removed anchor.
-- `ChangeModel`, `KeepUsage` and `ForgetTerminals` are not counted as writes.
+- Its disk was corrupt, so its log was in quarantine and was not compared.
+- The history had forgotten its timelines, and "cannot tell" counted as complete.
+- Any later acceptance of a loss counted, although that `choose` could not list a removed anchor.
+- `ChangeModel`, `KeepUsage` and `ForgetTerminals` are not counted as writes. Counting them would have changed when gateways give 503, and left the same trap for the next command. Comparing entries needs no such list.
+
+Each case has a test that failed under the first rule. A fifth test covers the timer of the quarantine, which ran while a removed anchor heard followers but not the leader.
+Three earlier tests expected a removed anchor to erase files in quarantine, and now expect it to keep them.
+
+The proof takes one leader's term and index, within one timeline, to name one entry. A rollback can repeat all three only if the same anchor wins the same election at the same index, and the removed anchor stopped before that leader began a timeline, which takes
+about 250 ms. The count of writes is still compared then. Anchors that are restored with their memory can also repeat them, until the next election or start.

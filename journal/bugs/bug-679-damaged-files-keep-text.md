@@ -26,4 +26,23 @@ Someone who had not written this argument tried three ways around it, and it sta
 - **Encrypt them under a key that the others hold.** The files matter only if the others are gone, and the key would be gone with them.
 - **Take a gateway's word that the others serve.** Gateways face the public and are not trusted to order a deletion. An anchor that is cut off need not hear one either.
 
-One case did have the evidence and left it unused: an anchor that learns of its removal now [deletes these files too](bug-1370-removed-anchor-keeps-its-text.md). The rest is listed in [the promises](../../docs/promises.md#what-no-system-could-tell).
+A removed anchor [keeps these files and says so](bug-1370-removed-anchor-keeps-its-text.md), since it cannot prove that the others have what they hold.
+
+## The wording of the promise
+Release 0.3 excused an anchor that "is stopped or waits for an operator", and an outage, and listed this bug as open. The row in [the promises](../../docs/promises.md#what-no-system-could-tell) was then widened in two ways, and each was reviewed.
+
+**The mention of `damaged-*` files was taken out again.** "The text stays on that disk" already covers every file there.
+
+**"Hears no other" stays. It is wider than 0.3's text, and no cure exists.** Take two runs in which an anchor with a sound disk hears no one for an hour. In the first it is cut off, and the others erase a reply. In the second the others have lost power,
+nothing is erased, and one of them returns with an empty disk, so this anchor may hold the only copy of committed tokens. The anchor receives the same input in both runs, and so does the same. If it deletes text, it breaks promise 2 in the second run.
+
+Splitting each reply's key among the anchors, so that one disk alone is useless, does not escape this. With one of three anchors down, a commit is on two disks, and must survive the loss of either. So each disk alone must yield the text.
+
+A timer could delete just the `damaged-*` files, which the product never reads. That would not restore the row, since a sound log needs the same exception. It would also destroy, in any long outage, the copy that
+[the runbook](../../docs/runbooks.md#a-disk-or-a-server-is-lost) of 0.3 tells an operator to salvage.
+
+## An anchor that hears the others but cannot follow (bug 1372)
+The review found one case that the argument does not cover, so the promise does not excuse it. An anchor whose own port is blocked hears the others serve, but is sent no entries, and its sound log keeps text that they have erased.
+`erased_text_leaves_the_log_of_a_replica_that_cannot_follow_but_hears_the_others_serve` is expected to fail.
+
+Two cures are possible, and neither is built. The anchor could fetch entries and snapshots over connections that it opens. Or it could empty its disk once the others have proved that they hold all of it, which would turn a blocked port into a lost disk.

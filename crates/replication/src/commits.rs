@@ -1,7 +1,7 @@
 //! What a replica knows to be committed, and what two such records prove about each other. No I/O.
 //!
 //! Raft assumes that every leader has every commit, and never checks. That is false once a quorum has been
-//! rolled back. Each test here passes for any two replicas of a ledger that was never rolled back, however far
+//! rolled back. Each test for that passes for any two replicas of a ledger that was never rolled back, however far
 //! one lags and however old its record is, so none of them can stop a healthy replica.
 
 #[cfg(test)]
@@ -48,6 +48,11 @@ impl Outline {
         let after = self.0.get(self.0.partition_point(|it| it.index < entry.index));
         before.is_some_and(|it| it.leader_id > entry.leader_id)
             || after.is_some_and(|it| it.leader_id < entry.leader_id)
+    }
+
+    /// Whether this log is known to have `entry` or a later one of the same leader.
+    fn reaches(&self, entry: LogId) -> bool {
+        self.0.iter().any(|it| it.leader_id == entry.leader_id && it.index >= entry.index)
     }
 
     /// Whether this log reaches as far as `other`, and agrees with it.
@@ -145,6 +150,13 @@ impl Commits {
     /// Whether the two cannot both be records of one log.
     pub(crate) fn has_parted_from(&self, other: &Self) -> bool {
         self.excludes(other) || other.excludes(self)
+    }
+
+    /// Whether this record proves that its log has every entry of `other`. What it has forgotten proves nothing.
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        other.entries.last().is_some_and(|last| self.entries.reaches(last))
+            && !self.history.has_forgotten(&other.history)
+            && !self.has_parted_from(other)
     }
 
     /// Terms and indexes are used again after a rollback, so the histories are compared too.

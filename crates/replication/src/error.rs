@@ -38,8 +38,8 @@ pub enum Error {
     Removed,
     /// The operator has removed this replica. Its disk is kept, since it may have the last copy of a write.
     #[error(
-        "this anchor has been removed, but keeps its ledger, since the other anchors may lack some of its \
-         last writes; unless they were restored from old copies, erase its --data folder"
+        "this anchor has been removed, but keeps its ledger, since it has no proof that the other anchors \
+         have all of it; unless they were restored from old copies, erase its --data folder"
     )]
     RemovedWithWrites,
     /// A replica at another address has this one's id.

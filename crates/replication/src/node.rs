@@ -85,7 +85,8 @@ pub(crate) struct Node {
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
-    /// Whether the latest survey found a replica that serves. One is made whenever there is no leader.
+    /// Whether the latest survey found a ledger that serves and lists this replica. One is made whenever there is
+    /// no leader.
     pub(crate) served_elsewhere: watch::Sender<bool>,
     /// The log that was set aside in this run, until its files have been deleted.
     pub(crate) former: Mutex<Option<LogSummary>>,

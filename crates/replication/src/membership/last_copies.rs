@@ -1,7 +1,7 @@
 //! Whether a replica that is about to give up its disk may hold the last copy of a write.
 //!
 //! A disk learns that an entry was committed only with its next write, so its last entries may have been confirmed
-//! although it never applied them. Each decision here therefore counts the writes of the whole log.
+//! although it never applied them. Each decision here therefore looks at the whole log.
 
 use std::time::Duration;
 
@@ -12,10 +12,11 @@ use tokio::time::sleep;
 
 use crate::Error;
 use crate::commits::Commits;
-use crate::membership::rollbacks::compare;
 use crate::membership::survey::Survey;
 use crate::node::Node;
 use crate::rpc::messages::Report;
+use crate::storage::disk::on_disk;
+use crate::storage::quarantine;
 
 /// A removed replica asks this often, since those that answer may have yet to apply its last entries.
 const ASKS: usize = 5;
@@ -45,23 +46,22 @@ pub(super) async fn presume_all_committed(node: &Node) -> Result<bool, Error> {
     Ok(is_news)
 }
 
-/// The error with which a removed replica stops. It erases its disk only if a replica that serves has all of that
-/// disk's writes, or an operator has given them up.
+/// The error with which a removed replica stops. It erases its disk only on proof that a replica which serves has
+/// committed every entry on it.
 pub(super) async fn after_removal(node: &Node) -> Result<Error, Error> {
+    // Files in quarantine are never read, so nothing can be proved of them.
+    if on_disk(&node.disk, quarantine::exists).await? {
+        return Ok(Error::RemovedWithWrites);
+    }
     // Such a log has nothing but what its ledger was founded with, and any before it has given way to that.
     if !node.log.summary().is_whole() {
         return Ok(Error::Removed);
     }
-    let (whole, mut own, mut survey) = (whole_log(node).await?, node.report(), Survey::new(node));
-    whole.add_to(&mut own.extensions);
-    let has_all = |other: &Report| match compare(other, &own) {
-        _ if other.summary.ledger() != own.summary.ledger() => false,
-        Comparison::Complete => {
-            let its = Commits::read(&other.extensions).unwrap_or_default();
-            whole.is_counted() || its.entries.covers(&whole.entries)
-        }
-        Comparison::Accepted => true,
-        Comparison::Behind | Comparison::Lost => false,
+    let (whole, ledger, mut survey) =
+        (whole_log(node).await?, node.log.ledger(), Survey::new(node));
+    let has_all = |other: &Report| {
+        other.summary.ledger() == ledger
+            && Commits::read(&other.extensions).is_some_and(|its| its.includes(&whole))
     };
     for _ in 0..ASKS {
         survey.round().await?;

@@ -22,7 +22,7 @@ pub(super) fn have_parted(other: &Report, own: &Report) -> bool {
 }
 
 /// Whether `other` has the writes of `own`, which holds the same ledger.
-pub(crate) fn compare(other: &Report, own: &Report) -> Comparison {
+fn compare(other: &Report, own: &Report) -> Comparison {
     compare_beside(other, own, other.serving)
 }
 

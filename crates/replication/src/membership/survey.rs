@@ -239,7 +239,8 @@ impl<'a> Survey<'a> {
         self.serving = answers.iter().copied().filter(|it| it.serving).cloned().collect();
         self.is_served = self.serving.iter().any(|it| it.summary.ledger() == self.best.ledger());
         self.writes = Writes::of(&own, answers);
-        node.served_elsewhere.send_replace(self.is_served);
+        let is_listed = self.best.members.get_node(&own.id).is_some();
+        node.served_elsewhere.send_replace(self.is_served && is_listed);
         node.log.change_rivalry(|rivalry| {
             for answer in answers {
                 rivalry.copy_choices(own.summary.ledger().or(ours), answer);

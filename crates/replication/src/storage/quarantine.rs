@@ -3,7 +3,7 @@
 //! The replica goes on as if it had lost its disk. But the others may fail before it has caught up,
 //! and these files may then hold the only copy of some commits. So they are only renamed, for an
 //! operator to salvage, and are deleted once the replica serves beside another voter again, or their
-//! text is due to leave the disk.
+//! text is due to leave the disk. A replica that has been removed never deletes them.
 
 use std::io;
 
@@ -16,7 +16,7 @@ fn names(disk: &dyn Disk) -> io::Result<Vec<String>> {
     Ok(disk.list()?.into_iter().filter(|name| name.starts_with(PREFIX)).collect())
 }
 
-pub(super) fn exists(disk: &dyn Disk) -> io::Result<bool> {
+pub(crate) fn exists(disk: &dyn Disk) -> io::Result<bool> {
     Ok(!names(disk)?.is_empty())
 }
 

@@ -7,7 +7,7 @@
 use std::io;
 
 use super::disk::Disk;
-use super::{former, incoming, quarantine};
+use super::{former, incoming};
 
 const MARK: &str = "removed";
 
@@ -17,10 +17,9 @@ pub(super) fn is_marked(disk: &dyn Disk) -> io::Result<bool> {
 
 /// A newcomer that was refused before it stored anything keeps its disk, on which it can try another id.
 pub(crate) fn erase(disk: &dyn Disk, has_entries: bool) -> io::Result<()> {
-    if has_entries || former::exists(disk)? || quarantine::exists(disk)? {
+    if has_entries || former::exists(disk)? {
         disk.open(MARK)?;
         former::delete(disk)?;
-        quarantine::delete(disk)?;
         former::present_files(disk)?.iter().try_for_each(|name| disk.remove(name))?;
     }
     incoming::remove_all(disk)

@@ -102,6 +102,23 @@ fn erased_text_leaves_the_damaged_files_of_a_replica_that_cannot_follow_but_hear
     assert!(!cluster.disk(damaged).contains(TEXT.as_bytes()));
 }
 
+/// Bug 1372.
+#[test]
+#[should_panic(expected = "its log still has the text")]
+fn erased_text_leaves_the_log_of_a_replica_that_cannot_follow_but_hears_the_others_serve() {
+    let mut cluster = Cluster::serving(3, 0);
+    let [leader, blocked] = cluster.roles();
+    keep(&mut cluster, blocked, TEXT);
+    cluster.run(COMPACT_EVERY);
+    cluster.restart_after(blocked, |_| {});
+    cluster.run(ms(2));
+    cluster.set_firewall(blocked, Firewall::InboundPort);
+    cluster.tell(leader, Action::Propose(Command::EraseKept));
+    cluster.run(4 * COMPACT_EVERY);
+    assert!(!cluster.disk(leader).contains(TEXT.as_bytes()));
+    assert!(!cluster.disk(blocked).contains(TEXT.as_bytes()), "its log still has the text");
+}
+
 /// It hears just what it would if the others had been destroyed, and its files were the last copy.
 #[test]
 fn a_replica_that_is_cut_off_keeps_its_damaged_files_until_it_hears_the_others_again() {

@@ -1,4 +1,4 @@
-//! A removed replica erases its disk, unless that may hold the last copy of a write.
+//! A removed replica erases its disk only on proof that the others have all that it holds.
 
 use draftmesh_replication::{Disk, Error, MemoryDisk};
 use protocol::cluster::Awaited;
@@ -39,6 +39,33 @@ fn erases_its_disk(cluster: &mut Cluster, anchor: usize) {
     assert_eq!(cluster.disk(anchor).list().unwrap(), ["removed"]);
 }
 
+#[track_caller]
+fn keeps_its_disk(cluster: &mut Cluster, anchor: usize, text: &str) {
+    for _ in 0..2 {
+        cluster.until(|cluster| cluster.failure(anchor).is_some());
+        assert_eq!(cluster.failure(anchor), Some(Error::RemovedWithWrites));
+        assert!(has(cluster, anchor, text));
+        cluster.restart_after(anchor, |_| {});
+    }
+    cluster.take_restarts();
+}
+
+/// The voters lose `command` in a rollback, and remove the learner, which is off and has the last copy.
+fn removed_after_a_rollback(seed: u64, command: Command) -> Cluster {
+    let mut cluster = keeping_a_text(seed);
+    cluster.allow_splits();
+    let images = [0, 1, 2].map(|voter| cluster.disk(voter).copy());
+    cluster.tell(LEARNER, Action::Propose(command));
+    cluster.until(|cluster| has(cluster, LEARNER, LATER));
+    cluster.run(ms(300));
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
+    cluster.commits_through(&[0, 1, 2]);
+    begin_timeline(&mut cluster, 2, false);
+    remove(&mut cluster, LEARNER, 1);
+    cluster
+}
+
 #[test]
 fn a_leader_a_follower_or_a_learner_erases_its_disk_when_it_is_removed() {
     for role in 0..4 {
@@ -53,15 +80,12 @@ fn a_leader_a_follower_or_a_learner_erases_its_disk_when_it_is_removed() {
 }
 
 #[test]
-fn one_that_was_removed_while_it_was_off_erases_its_disk_at_its_next_start_even_if_that_is_corrupt()
-{
-    for harm in [|_: &MemoryDisk| {}, spoil_snapshot] {
-        let mut cluster = keeping_a_text(4);
-        cluster.cut_power(2);
-        remove(&mut cluster, 2, 1);
-        cluster.restart_after(2, harm);
-        erases_its_disk(&mut cluster, 2);
-    }
+fn one_that_was_removed_while_it_was_off_erases_its_disk_at_its_next_start() {
+    let mut cluster = keeping_a_text(4);
+    cluster.cut_power(2);
+    remove(&mut cluster, 2, 1);
+    cluster.start(2);
+    erases_its_disk(&mut cluster, 2);
 }
 
 #[test]
@@ -98,24 +122,53 @@ fn an_erasure_that_is_interrupted_is_finished_at_the_next_start_and_the_replica_
 }
 
 #[test]
-fn a_removed_replica_keeps_what_the_voters_lost_in_a_rollback_until_the_loss_is_accepted() {
-    let mut cluster = keeping_a_text(7);
-    cluster.allow_splits();
-    let images = [0, 1, 2].map(|voter| cluster.disk(voter).copy());
-    keep(&mut cluster, LEARNER, LATER);
-    cluster.run(ms(300));
-    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
-    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
-    cluster.commits_through(&[0, 1, 2]);
-    begin_timeline(&mut cluster, 2, false);
-    remove(&mut cluster, LEARNER, 1);
+fn a_removed_replica_keeps_what_the_voters_lost_in_a_rollback_even_if_a_loss_is_accepted() {
+    let mut cluster = removed_after_a_rollback(7, Command::Keep(LATER.into()));
     cluster.start(LEARNER);
     cluster.always(ms(5_000), |cluster| cluster.failure(LEARNER).is_none());
     assert_eq!(cluster.stored(LEARNER).kept, [TEXT, LATER]);
 
     begin_timeline(&mut cluster, 3, true);
-    erases_its_disk(&mut cluster, LEARNER);
-    assert_eq!(cluster.take_restarts(), [(LEARNER, Error::GivenUp)]);
+    keeps_its_disk(&mut cluster, LEARNER, LATER);
+}
+
+#[test]
+fn a_removed_replica_keeps_a_corrupt_disk() {
+    let mut cluster = removed_after_a_rollback(10, Command::Keep(LATER.into()));
+    cluster.restart_after(LEARNER, spoil_snapshot);
+    keeps_its_disk(&mut cluster, LEARNER, LATER);
+}
+
+#[test]
+fn a_removed_replica_keeps_a_corrupt_disk_while_it_hears_only_followers() {
+    let mut cluster = removed_after_a_rollback(11, Command::Keep(LATER.into()));
+    let leader = cluster.status(1).leader.unwrap().0 as usize;
+    cluster.cut(LEARNER, leader);
+    cluster.restart_after(LEARNER, spoil_snapshot);
+    cluster.run(4 * COMPACT_EVERY);
+    cluster.heal();
+    keeps_its_disk(&mut cluster, LEARNER, LATER);
+}
+
+#[test]
+fn a_removed_replica_keeps_its_disk_if_the_others_have_forgotten_its_timelines() {
+    let mut cluster = removed_after_a_rollback(12, Command::Keep(LATER.into()));
+    keep(&mut cluster, 1, "another write with the same number");
+    for id in 3..1_100 {
+        cluster.tell(1, Action::Propose(Command::BeginTimeline { id, accepts_loss: false }));
+        cluster.run(ms(5));
+    }
+    let forgotten = cluster.stored(LEARNER).history.unwrap();
+    cluster.until(|cluster| cluster.state(1).history.unwrap().has_forgotten(&forgotten));
+    cluster.start(LEARNER);
+    keeps_its_disk(&mut cluster, LEARNER, LATER);
+}
+
+#[test]
+fn a_removed_replica_keeps_a_lost_command_that_does_not_count_as_a_write() {
+    let mut cluster = removed_after_a_rollback(13, Command::Ignore(LATER.into()));
+    cluster.start(LEARNER);
+    keeps_its_disk(&mut cluster, LEARNER, LATER);
 }
 
 /// The learner stores a write and stops, so its disk does not show that the write was committed.
