@@ -552,7 +552,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [945](bug-945-greeted-chat-opens-after-an-outage.md): a private chat that began with a greeting became open after an outage of the directory.
 - [946](bug-946-rollback-to-before-the-upgrade.md): a rollback to before the upgrade went unnoticed.
 - [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocks every restart while a site is down.
-- [948](bug-948-later-disks-are-overwritten.md) (open): later disks that were put back one at a time were overwritten.
+- [948](bug-948-later-disks-are-overwritten.md): later disks that were put back one at a time were overwritten.
 - [949](bug-949-removed-founder-joins-again.md): a removed and erased founder joined again.
 - [950](bug-950-doctor-misses-a-full-secrets-disk.md): `doctor` passed although the secrets folder's disk was full.
 - [951](bug-951-advice-to-move-a-restore-fails.md): the advice to move a restore led to another refusal.

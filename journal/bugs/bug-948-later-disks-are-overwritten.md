@@ -69,6 +69,28 @@ and the generated cases in `random_rollbacks.rs`. A later disk that the real 0.2
 For disks of release 0.2: `a_later_disk_of_release_0_2_is_kept_although_that_release_had_not_recorded_the_commit`, `a_later_disk_of_release_0_2_is_kept_although_the_voters_went_on_under_that_release`
 and `a_disk_of_release_0_2_that_has_missed_the_raise_waits_for_a_choice_even_while_the_voters_restart`.
 
-## Still open for disks of 0.2
-An independent reading found that the tests for 0.2's disks had been reordered, so that the voters counted a write before the later disk started. If all servers are upgraded and started together, the leader is still at version 20, and overwrites
-a write whose commit 0.2 had not recorded. No program of 0.2 runs in that case, so refusing those does not close it. The two earlier tests are back, and the second is expected to fail.
+## Disks of 0.2 that are upgraded together with the voters
+An independent reading found that the tests for 0.2's disks had been reordered, so that the voters counted a write before the later disk started. If all servers are upgraded and started together, the leader is still at version 20, and overwrote
+a write whose commit 0.2 had not recorded. No program of 0.2 runs in that case, so refusing those did not close it.
+
+**The disks cannot tell this from a power cut.** A leader sends entries before its own disk has them, so a learner with a fast disk can store any number that no voter has when the power fails. The voters' logs then end at one entry, and the
+learner's goes on under the same ballot. A rollback leaves just the same. The only difference is whether the learner heard of a commit, and 0.2 stored that for one entry in 256. Even a clean stop can leave such entries, on a leader that was stopped first.
+
+| option | verdict |
+|---|---|
+| the replica waits for `anchors choose` | not built: an ordinary upgrade would sometimes need an operator |
+| the voters adopt the longest log, even a learner's | not built: it does nothing for a learner that starts after the election, or for entries of an earlier term |
+| keep a copy of the whole disk | not built: after an ordinary upgrade, every stored reply would outlast its erasure |
+| **the replica rejoins, and keeps the entries in a file** | chosen |
+
+The rule is that an entry which 0.2 logged, and which has not been applied, leaves the log only after `storage/dropped.rs` has synced it to a `dropped-*` file. That covers a truncation and a leader's snapshot. A replica whose state is found to differ in its
+first run does the same, since reused ids hide a conflict from Raft. A start appends such a file to a log of 0.2 that it continues, so the images and the file together give the later disk back.
+
+One case does show the rollback: the leader has the very ballot of the disk's last entry, and lacks that entry. Raft would have spliced the two logs. The gate now refuses that leader, and the replica waits for a choice.
+
+**The price** is a file of entries, with their text, that an operator must delete. The anchor warns of it at every start. A member that needs a snapshot also leaves one, since a snapshot does not show which entries it had.
+
+**What is left.** If the voters ran 0.2 again from their images, and reused the later disk's ballot, that disk looks like one that only lags or has a flipped bit. What it had recorded as committed is then not saved if it is sent a snapshot, and
+its own snapshot is never saved. Nor is anything if it restarts between applying those entries and its first comparison of digests. [The promises](../../docs/promises.md#what-no-system-could-tell) list the fault.
+
+The tests are in `dropped_entries.rs`. The one that was expected to fail required the write to stay in the learner's log, which the same disks after a power cut must not do. It now requires that the write is served again once the file is put back.

@@ -275,6 +275,7 @@ impl RaftStateMachine<Types> for Applier {
         let SnapshotData::Received(file, digest) = snapshot else {
             unreachable!("a replica's own snapshot is never ahead of its machine");
         };
+        self.log.prepare_for_snapshot(meta.last_log_id);
         self.install(meta.clone(), file, digest).await.map_err(|error| self.fatal.raise(error))
     }
 

@@ -12,7 +12,7 @@ use protocol::history::History;
 use serde::{Deserialize, Serialize};
 
 use crate::Extensions;
-use crate::raft::LogId;
+use crate::raft::{Ballot, LogId};
 
 /// The number of a [`Commits`] among the extensions of a report, and of the log's header.
 const EXTENSION: u32 = 22;
@@ -118,7 +118,18 @@ impl Commits {
         if is_affected {
             self.entries.0.retain(|entry| entry.index < index);
         }
-        self.unrecorded_end.take_if(|end| end.index >= index).is_some() || is_affected
+        is_affected
+    }
+
+    /// Forgets and returns the last entry that release 0.2 logged, if it is unapplied and at `index` or later.
+    pub(crate) fn take_unrecorded_end(&mut self, index: u64) -> Option<LogId> {
+        self.unrecorded_end.take_if(|end| end.index >= index)
+    }
+
+    /// Whether release 0.2 logged entries here under `ballot` that are missing from the `log` of the leader which
+    /// now has that ballot. A leader loses none of its own entries, so the voters have been rolled back.
+    pub(crate) fn shows_reuse_of(&self, ballot: Ballot, log: &Outline) -> bool {
+        self.unrecorded_end.is_some_and(|end| end.leader_id == ballot && Some(end) > log.last())
     }
 
     pub(crate) fn progress(&self) -> Option<Progress> {
@@ -134,6 +145,10 @@ impl Commits {
 
     pub(crate) fn is_counted(&self) -> bool {
         self.counted_by.is_some()
+    }
+
+    pub(crate) fn unrecorded_end(&self) -> Option<LogId> {
+        self.unrecorded_end
     }
 
     /// Whether the log has entries from release 0.2 that have been neither applied nor replaced. If such

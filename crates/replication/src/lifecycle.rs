@@ -1,6 +1,7 @@
 //! The task that runs a replica: it reads the disk, rejoins, and takes part until it is stopped.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -156,7 +157,7 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
         let has_entries = node.log.last().is_some();
         let discarded = match error {
             Error::Removed => on_disk(&node.disk, move |it| removed::erase(it, has_entries)).await,
-            _ if error.voids_disk() => on_disk(&node.disk, quarantine::replace).await,
+            _ if error.voids_disk() => void_disk(&node, &error).await,
             _ => Ok(()),
         };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
@@ -164,6 +165,15 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
     if let Some(raft) = node.raft.get() {
         _ = raft.shutdown().await;
     }
+}
+
+async fn void_disk(node: &Node, cause: &Error) -> io::Result<()> {
+    let dropped = node.log.old_entries().filter(|_| matches!(cause, Error::Diverged { .. }));
+    on_disk(&node.disk, move |disk| {
+        dropped.iter().try_for_each(|dropped| dropped.write(disk))?;
+        quarantine::replace(disk)
+    })
+    .await
 }
 
 async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {

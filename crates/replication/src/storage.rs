@@ -6,6 +6,7 @@
 
 mod descriptors;
 pub(crate) mod disk;
+mod dropped;
 mod former;
 mod incoming;
 pub(crate) mod inheritance;
@@ -76,7 +77,8 @@ pub(crate) async fn recover(
                 (Contents { header, ..Contents::default() }, inherited.state.clone());
             return Ok((LogFile::in_memory()?, contents, Some(data), Some(inherited)));
         }
-        let (file, contents, data) = read_or_empty(disk, is_lone)?;
+        let (mut file, mut contents, data) = read_or_empty(disk, is_lone)?;
+        dropped::put_back(disk, &mut file, &mut contents)?;
         Ok::<_, Error>((file, contents, data.map(Bytes::from), None))
     })
     .await?;

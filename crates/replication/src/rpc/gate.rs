@@ -87,7 +87,7 @@ impl<'a> Gate<'a> {
         let may_be_reused =
             *followed != run && own.entries.last().is_some_and(|it| it.leader_id == ballot);
         let proven = if may_be_reused { &leader.commits.entries } else { &leader.log };
-        let has_all = proven.covers(&own.entries);
+        let has_all = proven.covers(&own.entries) && !own.shows_reuse_of(ballot, &leader.log);
         if has_all {
             *followed = run;
         }

@@ -24,6 +24,7 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::cluster::LedgerId;
 use tokio::sync::{Notify, oneshot, watch};
 
+use super::dropped::Dropped;
 use super::inheritance::Inherited;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
@@ -47,6 +48,8 @@ struct Shared {
 struct Memory {
     header: Header,
     commits: Commits,
+    /// The unrecorded end of `commits` as this run began.
+    old_end: Option<LogId>,
     /// Present while the log is one of an earlier format, whose header exists only in memory.
     inherited: Option<Inherited>,
     /// The id of the last entry before `entries`. It can be earlier than the snapshot, while a
@@ -66,6 +69,8 @@ struct Memory {
 struct Unwritten {
     header: bool,
     entries_from: Option<u64>,
+    /// It is written ahead of the other changes.
+    dropped: Option<Dropped>,
     /// The callback that tells Raft that the latest append is durable. Reporting that one covers
     /// all earlier appends.
     flushed: Option<IOFlushed<Types>>,
@@ -96,6 +101,7 @@ impl Memory {
 
     fn finish_truncation(&mut self) {
         if let Some(index) = self.truncate_from.take() {
+            self.keep_unrecorded(index);
             self.entries.truncate(self.place(index));
             self.rewrite_from(index);
             self.unwritten.header |= self.commits.note_truncation(index);
@@ -136,6 +142,7 @@ impl Log {
         let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
         let memory = Mutex::new(Memory {
+            old_end: commits.unrecorded_end(),
             commits,
             header,
             inherited,

@@ -78,10 +78,13 @@ pub(super) struct Contents {
 }
 
 impl Contents {
+    pub(super) fn last(&self) -> Option<LogId> {
+        self.entries.last().map(|entry| entry.log_id).or(self.header.snapshot_end())
+    }
+
     /// Whether the log has all that its ledger was founded with.
     pub(super) fn is_whole(&self) -> bool {
-        let last = self.entries.last().map(|entry| entry.log_id).or(self.header.snapshot_end());
-        self.header.ancestry.as_ref().is_some_and(|ancestry| last >= Some(ancestry.start))
+        self.header.ancestry.as_ref().is_some_and(|ancestry| self.last() >= Some(ancestry.start))
     }
 }
 

@@ -6,6 +6,7 @@ mod copying;
 mod dead_voters;
 mod disks;
 mod divergence;
+mod dropped_entries;
 mod elections;
 mod erasure;
 mod founding;

@@ -313,10 +313,3 @@ fn a_later_disk_is_kept_during_the_upgrade_until_an_operator_accepts_the_loss() 
     cluster.commits_through(&[3]);
     assert_eq!(cluster.take_restarts(), [(3, Error::GivenUp)]);
 }
-
-/// Release 0.2 recorded only one commit in 256.
-#[test]
-#[should_panic(expected = "the later disk was overwritten")]
-fn a_later_disk_is_kept_during_the_upgrade_although_its_release_had_not_recorded_the_commit() {
-    upgrade_a_later_learner(write_and_go_on);
-}

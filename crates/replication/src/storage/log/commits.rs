@@ -6,15 +6,16 @@
 use openraft::{EntryPayload, LogIdOptionExt};
 use protocol::history::History;
 
-use super::Log;
+use super::{Log, Memory};
 use crate::commits::{Commits, Outline};
 use crate::raft::LogId;
+use crate::storage::dropped::Dropped;
 use crate::storage::log_file::Contents;
 use crate::{lock, versions};
 
 impl Contents {
     /// `None` if the log is new, or release 0.2 wrote it.
-    pub(super) fn recorded_commits(&self) -> Option<Commits> {
+    pub(in crate::storage) fn recorded_commits(&self) -> Option<Commits> {
         let mut commits = Commits::read(&self.header.extensions)?;
         self.progress.into_iter().for_each(|progress| commits.advance_to(progress));
         Some(commits)
@@ -53,7 +54,41 @@ impl Contents {
     }
 }
 
+impl Memory {
+    /// Must be called before the entries from `index` on leave the log, other than for a snapshot that was made
+    /// from them. Has the writer keep those of release 0.2: see [`dropped`](crate::storage::dropped).
+    pub(super) fn keep_unrecorded(&mut self, index: u64) {
+        let Some(end) = self.commits.take_unrecorded_end(index) else { return };
+        (self.unwritten.header, self.unwritten.dropped) = (true, self.to_keep(index, end));
+    }
+
+    /// The entries from `index` up to `end`. `None` if none of them is a command.
+    fn to_keep(&self, index: u64, end: LogId) -> Option<Dropped> {
+        let held = self.between(index, end.index + 1).take_while(|entry| entry.log_id <= end);
+        let entries = Vec::from_iter(held.cloned());
+        let has_command = entries.iter().any(|it| matches!(it.payload, EntryPayload::Normal(_)));
+        let after = self.between(0, index).last().map(|entry| entry.log_id).or(self.purged);
+        has_command.then(|| Dropped { ancestry: self.header.ancestry.clone(), after, entries })
+    }
+}
+
 impl Log {
+    /// Must be called before a leader's snapshot, which ends with `end`, takes the place of this log.
+    pub(crate) fn prepare_for_snapshot(&self, end: Option<LogId>) {
+        self.change(|memory| {
+            if !memory.entries.iter().any(|entry| Some(entry.log_id) == end) {
+                memory.keep_unrecorded(memory.commits.entries.last().next_index());
+            }
+        });
+    }
+
+    /// What to keep if this replica's state is found to differ from the others'. After a rollback, release 0.2
+    /// may have given other commands the same ids, so that Raft saw no conflict.
+    pub(crate) fn old_entries(&self) -> Option<Dropped> {
+        let memory = lock(&self.0.memory);
+        memory.to_keep(memory.header.snapshot_end().next_index(), memory.old_end?)
+    }
+
     pub(crate) fn commits(&self) -> Commits {
         lock(&self.0.memory).commits.clone()
     }

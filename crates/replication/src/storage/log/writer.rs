@@ -61,8 +61,9 @@ impl Writer {
             unwritten.fresh.map(|(fresh, moved)| (std::mem::replace(&mut file, fresh), moved));
         let ballot = changes.header.as_ref().map(|header| header.ballot);
         if changes.header.is_some() || changes.tail.is_some() {
-            let started = Instant::now();
+            let (started, dropped) = (Instant::now(), unwritten.dropped);
             file = on_disk(&disk, move |disk| {
+                dropped.iter().try_for_each(|dropped| dropped.write(disk))?;
                 file.commit(disk, &changes)?;
                 if is_repeated {
                     file.repeat_commit()?;
