@@ -552,7 +552,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [945](bug-945-greeted-chat-opens-after-an-outage.md): a private chat that began with a greeting became open after an outage of the directory.
 - [946](bug-946-rollback-to-before-the-upgrade.md): a rollback to before the upgrade went unnoticed.
 - [947](bug-947-dead-voter-while-a-site-is-down.md): a dead voter blocks every restart while a site is down.
-- [948](bug-948-later-disks-are-overwritten.md) (open): later disks that were put back one at a time were overwritten.
+- [948](bug-948-later-disks-are-overwritten.md): later disks that were put back one at a time were overwritten.
 - [949](bug-949-removed-founder-joins-again.md): a removed and erased founder joined again.
 - [950](bug-950-doctor-misses-a-full-secrets-disk.md): `doctor` passed although the secrets folder's disk was full.
 - [951](bug-951-advice-to-move-a-restore-fails.md): the advice to move a restore led to another refusal.
@@ -697,11 +697,16 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1311](bug-1311-chain-loses-its-reasoning.md): a chain of responses lost its earlier reasoning.
 - [1312](bug-1312-template-joins-a-plain-marker.md): a template could join a user's text into a plain marker.
 - [1330](bug-1330-wiped-terminal-forgets-a-revocation.md): a nightly wipe made a terminal forget that certificates were revoked.
+- [1331](bug-1331-old-decline-ends-a-later-revocation.md): a gateway that missed a decline applied it to the key's next revocation.
 - [1340](bug-1340-private-chat-opens-a-day-after-a-loss.md): a private chat whose record was lost opened to peers after a day.
+- [1343](bug-1343-missed-turns-are-lost-with-their-gateway.md): the turns that the directory missed were lost when their gateway restarted.
 - [1341](bug-1341-order-to-forget-is-no-write.md): a rollback that undid only `cells forget` went unnoticed.
+- [1342](bug-1342-late-image-serves-on-its-own.md): an old image that rejoined a recovered cell served on its own.
 - [1350](bug-1350-restore-revives-revoked-keys.md): `restore` revived revoked keys by default.
 - [1351](bug-1351-rollback-revives-erased-replies.md): accepting a rollback revived erased replies.
 - [1352](bug-1352-recovery-of-two-old-images.md): a recovery of two old images revived erased replies without asking.
+- [1353](bug-1353-recovery-serves-before-it-erases.md): a recovered ledger served its replies before it erased them.
 - [1360](bug-1360-a-misnamed-request-for-privacy-ran-as-open.md): a misnamed request for privacy ran as open.
-- [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text.
+- [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text, and the first fix could erase the last copy of a write (1371).
+- [1372](bug-679-damaged-files-keep-text.md#an-anchor-that-hears-the-others-but-cannot-follow-bug-1372) (open): an anchor whose port is blocked keeps erased text in its log.
 - [1380](bug-1380-gateways-differ-during-an-upgrade.md): a response read differently through two gateways during an upgrade.

@@ -85,7 +85,8 @@ pub(crate) struct Node {
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
-    /// Whether the latest survey found a replica that serves. One is made whenever there is no leader.
+    /// Whether the latest survey found a ledger that serves and lists this replica. One is made whenever there is
+    /// no leader.
     pub(crate) served_elsewhere: watch::Sender<bool>,
     /// The log that was set aside in this run, until its files have been deleted.
     pub(crate) former: Mutex<Option<LogSummary>>,
@@ -117,7 +118,7 @@ impl Node {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
         self.log.commits().add_to(&mut extensions);
-        versions::report_oldest_served(self, &mut extensions);
+        versions::report(self, &mut extensions);
         if self.is_sound() {
             extensions.0.insert(Report::SOUND, Vec::new());
         }
