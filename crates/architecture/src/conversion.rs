@@ -138,16 +138,19 @@ impl Conversion {
             .chain(divisors)
     }
 
-    /// About the size of the converted weights, which have a byte each unless they are in MXFP4. An output
-    /// matrix is counted only if the checkpoint must have one.
+    /// The tensors that the file has if the checkpoint saves only what it must, under the usual names.
+    pub fn least_weights(&self) -> impl Iterator<Item = Weight> {
+        let embeddings = if self.ties_embeddings { 1 } else { 2 };
+        self.embeddings().into_iter().take(embeddings).chain(self.weights(|_| false))
+    }
+
+    /// About the size of those, whose values have a byte each unless they are in MXFP4.
     pub fn least_bytes(&self) -> u64 {
-        let embeddings =
-            self.embeddings().into_iter().take(if self.ties_embeddings { 1 } else { 2 });
         let bytes = |Weight { shape, origin, .. }| {
             let count = shape.iter().map(|&size| size as u64).fold(1, u64::saturating_mul);
             if matches!(origin, Origin::Mxfp4 { .. }) { count / 32 * 17 } else { count }
         };
-        embeddings.chain(self.weights(|_| false)).map(bytes).fold(0, u64::saturating_add)
+        self.least_weights().map(bytes).fold(0, u64::saturating_add)
     }
 
     fn weight(&self, source: Source, layer: Option<usize>, shape: Vec<usize>) -> Weight {

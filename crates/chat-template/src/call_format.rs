@@ -8,7 +8,7 @@ use model::{
     Role, THINK_CLOSE, Tool, ToolCall, gemma, harmony,
 };
 
-use crate::{ChatTemplate, Error, Piece, spell};
+use crate::{ChatTemplate, Error, Piece, described_calls, spell};
 
 const NAMES: [&str; 2] = ["probe_first", "probe_second"];
 const DESCRIPTION: &str = "probe description";
@@ -42,7 +42,8 @@ impl ChatTemplate {
     /// Works out the model's format for calls, or why it has none. The outer error means that the
     /// template failed on a sample.
     pub(crate) fn learn_call_format(&mut self) -> Result<Result<CallFormat, NoCallFormat>, Error> {
-        if !self.render_sample(None)?.is_some_and(|prompt| spell(&prompt).contains(DESCRIPTION)) {
+        let offer = spell(&self.render_sample(None)?.unwrap_or_default());
+        if !offer.contains(DESCRIPTION) {
             return Ok(Err(NoCallFormat::ToolsIgnored));
         }
         match self.dialect {
@@ -58,7 +59,15 @@ impl ChatTemplate {
             Ok(self.render_sample(Some(calls(names, ID)))?.map(|chat| reply_text(&chat, header)))
         };
         let (one, two) = (reply(&NAMES[..1])?, reply(&NAMES)?);
+        if one.as_ref().is_some_and(|reply| !reply.contains(NAMES[0])) && self.shows_results()? {
+            self.described_format = described_calls::format(&offer);
+        }
         Ok(one.and_then(|one| infer(&one, two.as_deref())).ok_or(NoCallFormat::Unreadable))
+    }
+
+    fn shows_results(&self) -> Result<bool, Error> {
+        let prompt = self.render_sample(Some(Message::new(Role::Tool, ANSWER)))?;
+        Ok(prompt.is_some_and(|prompt| spell(&prompt).contains(ANSWER)))
     }
 
     /// A chat that offers tools, and has a question and perhaps a reply. `None` if it is refused.

@@ -35,6 +35,15 @@ pub struct ControlTokens {
     pub added: Vec<String>,
     /// The dialect whose tokens it has.
     pub dialect: Dialect,
+    /// The tokens that stand for a usual marker in a reply: each one's spelling, and that marker.
+    pub synonyms: &'static [(&'static str, &'static str)],
+}
+
+impl ControlTokens {
+    /// A marker, and its synonyms.
+    pub(crate) fn spellings_of(&self, marker: &'static str) -> impl Iterator<Item = &str> {
+        self.synonyms.iter().filter(move |it| it.1 == marker).map(|it| it.0).chain([marker])
+    }
 }
 
 /// A part of a rendered prompt.

@@ -3,6 +3,7 @@
 mod call_format;
 mod continuation;
 mod control_tokens;
+mod described_calls;
 mod dialects;
 mod jinja;
 mod long_numbers;
@@ -65,6 +66,8 @@ pub struct ChatTemplate {
     named_tokens: Vec<(String, String)>,
     named_in_samples: Vec<(String, String)>,
     call_format: Result<CallFormat, NoCallFormat>,
+    /// The format that it only [describes](described_calls), if it writes no calls.
+    described_format: Option<CallFormat>,
     needs_short_ids: bool,
     dialect: Dialect,
     /// The model may reason before it answers.
@@ -109,9 +112,12 @@ impl ChatTemplate {
             marks,
             markers: Markers::new(source, controls),
             call_format: Err(NoCallFormat::ToolsIgnored),
+            described_format: None,
             needs_short_ids: false,
             dialect: controls.dialect,
-            thinks: source.contains(THINK_OPEN) || source.contains(THINK_CLOSE),
+            thinks: [THINK_OPEN, THINK_CLOSE]
+                .into_iter()
+                .any(|tag| controls.spellings_of(tag).any(|it| source.contains(it))),
             warning: Once::new(),
         })
     }
@@ -136,7 +142,7 @@ impl ChatTemplate {
 
     /// Why chats with tools do not get the model's own format, unless they do.
     pub fn no_call_format(&self) -> Option<NoCallFormat> {
-        self.call_format.as_ref().err().cloned()
+        self.call_format.as_ref().err().filter(|_| self.described_format.is_none()).cloned()
     }
 
     /// The chat as the model expects it, up to where the reply begins, and the format of that reply.
@@ -204,7 +210,11 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<Option<(Vec<Piece>, CallFormat)>, Error> {
-        let own = match &self.call_format {
+        let described =
+            self.described_format.as_ref().filter(|_| options.version >= PromptVersion::V2);
+        let written = described.map(|format| described_calls::write(messages, format));
+        let messages = written.as_deref().unwrap_or(messages);
+        let own = match described.map_or(self.call_format.as_ref(), Ok) {
             Ok(own) => own,
             Err(NoCallFormat::Broken(reason)) if !options.tools.is_empty() => {
                 return Err(Error::Broken(reason.clone()));

@@ -107,10 +107,7 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
 /// The keys and the tensors that the conversion of a checkpoint would have. Its `folder` needs no weights.
 pub fn outline(folder: &Path) -> Result<(Metadata, Vec<Weight>), Error> {
     let checkpoint = Checkpoint::read(folder, true)?;
-    let conversion = &checkpoint.conversion;
-    let embeddings = if conversion.ties_embeddings { 1 } else { 2 };
-    let weights =
-        conversion.embeddings().into_iter().take(embeddings).chain(conversion.weights(|_| false));
+    let weights = checkpoint.conversion.least_weights();
     Ok((metadata::describe(&checkpoint).map_err(too_large)?, weights.collect()))
 }
 

@@ -12,7 +12,7 @@ pub const RESERVED_PREFIX: &str = "$serde_json::";
 /// `json` with a space after each comma and colon and nowhere else, and with each string and number in
 /// its usual spelling. Clients that parse a call and write it again differ in just these ways. A number
 /// that parsing would round keeps its digits, and a text that is not JSON is left as it is.
-pub(crate) fn respell(json: &str) -> Cow<'_, str> {
+pub fn respell(json: &str) -> Cow<'_, str> {
     if serde_json::from_str::<IgnoredAny>(json).is_err() {
         return json.into();
     }

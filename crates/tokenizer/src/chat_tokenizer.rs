@@ -251,6 +251,7 @@ pub fn read_template(
         all: all.collect(),
         added,
         dialect: vocabulary.dialect,
+        synonyms: vocabulary.synonyms,
     };
     let own = |name| file.get(&format!("tokenizer.chat_template{name}"), MetadataValue::as_str);
     let source = match (replacement, own(""), own(".tool_use")) {

@@ -61,6 +61,8 @@ pub(crate) struct Entry {
 pub struct Vocabulary {
     pub(crate) scheme: Scheme,
     pub(crate) dialect: Dialect,
+    /// See [`synonyms`].
+    pub(crate) synonyms: &'static [(&'static str, &'static str)],
     pub(crate) entries: Vec<Entry>,
     /// One for each entry.
     checksums: Vec<u64>,
@@ -145,6 +147,7 @@ impl Vocabulary {
         Ok(Self {
             scheme,
             dialect,
+            synonyms: synonyms(file),
             suppressed: Checked::new(suppressed),
             checksums: entries.iter().map(Entry::checksum).collect(),
             entries,
@@ -209,7 +212,11 @@ impl model::Vocabulary for Vocabulary {
         verify(entry.map(Entry::checksum).as_ref() == self.checksums.get(token.0 as usize));
         match entry {
             Some(Entry { kind: Kind::Control, bytes }) if is_marker(bytes, self.dialect) => bytes,
-            None | Some(Entry { kind: Kind::Control | Kind::Unused, .. }) => &[],
+            Some(Entry { kind: Kind::Control, bytes }) => {
+                let synonym = self.synonyms.iter().find(|it| it.0.as_bytes() == bytes);
+                synonym.map_or(&[], |it| it.1.as_bytes())
+            }
+            None | Some(Entry { kind: Kind::Unused, .. }) => &[],
             Some(entry) => &entry.bytes,
         }
     }
@@ -256,6 +263,17 @@ fn find_dialect(file: &Gguf, has: impl Fn(&'static str) -> bool) -> Dialect {
     };
     let has_all = dialect.markers().iter().chain(dialect.endings()).copied().all(has);
     if has_all { dialect } else { Dialect::Usual }
+}
+
+/// The control tokens whose text in a reply is the usual marker that they stand for, so that replies are
+/// read and constrained as any other model's. Only these architectures have any, so that the models which
+/// earlier releases could load keep their fingerprints.
+fn synonyms(file: &Gguf) -> &'static [(&'static str, &'static str)] {
+    match file.get(gguf::ARCHITECTURE, MetadataValue::as_str) {
+        Some("mistral3") => &[("[THINK]", model::THINK_OPEN), ("[/THINK]", model::THINK_CLOSE)],
+        Some("granite" | "granitemoe") => &[("<|tool_call|>", "<tool_call>")],
+        _ => &[],
+    }
 }
 
 /// Whether a control token has its spelling as its text in a reply.

@@ -1,6 +1,7 @@
 //! Templates in the styles of several families of models. They are rendered in the sandbox.
 
 mod calls;
+mod described_calls;
 mod dialects;
 mod forgery;
 mod limits;
@@ -43,6 +44,7 @@ fn controls() -> ControlTokens {
         all,
         added: Vec::new(),
         dialect: Default::default(),
+        synonyms: &[],
     }
 }
 

@@ -4,6 +4,7 @@
 use gguf_rs_lib::format::GGUFTensorType::{I8, Q4_0, Q4_K, Q8_0};
 
 use crate::files::{FAMILIES, Recipe};
+use crate::llama_like_files::{LIKE_LLAMA, like_llama};
 use crate::load;
 
 /// For each of the [`FAMILIES`], those of a standard file and of a rotated one.
@@ -23,4 +24,21 @@ fn every_family_keeps_its_model_ids() {
             .map(|recipe| model::model_id(&mut load(recipe.write().path())).to_string())
     });
     assert_eq!(found, IDS);
+}
+
+#[test]
+fn the_families_that_have_llamas_tensors_keep_their_model_ids() {
+    let found = LIKE_LLAMA.map(|family| {
+        let file = like_llama(family, &[Q4_0, Q8_0, Q4_K]).write();
+        model::model_id(&mut load(file.path())).to_string()
+    });
+    assert_eq!(
+        found,
+        [
+            "4766fec72547e52e7696535d478823ac",
+            "8acc6def37843c5d575ea08fd595f0d3",
+            "a755910f97ff435f8666a9fc4327e89e",
+            "46832f0875082fddf84a966ee2decd59"
+        ]
+    );
 }

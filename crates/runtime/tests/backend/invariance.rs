@@ -10,6 +10,7 @@ use tempfile::NamedTempFile;
 use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
 use crate::gpt_oss_and_gemma4::{MODELS, recipe};
 use crate::hybrid_files::hybrid;
+use crate::llama_like_files::like_llama;
 use crate::{load, logits_after, random_text};
 
 /// The most tokens that a stream reaches here.
@@ -96,7 +97,14 @@ fn every_model() -> impl Iterator<Item = (String, NamedTempFile)> {
         let rotated = (format!("{model}, int8"), recipe(model, &[I8]).with_int8_cache());
         [(model.into(), recipe(model, &FORMATS)), rotated]
     });
-    recipes.chain([mixed]).chain(hybrids).chain(own).map(|(name, recipe)| (name, recipe.write()))
+    // Only these depend on a token's position in a way of their own.
+    let positional = ["smollm3", "mistral3"].map(|it| (it.into(), like_llama(it, &FORMATS)));
+    recipes
+        .chain([mixed])
+        .chain(positional)
+        .chain(hybrids)
+        .chain(own)
+        .map(|(name, recipe)| (name, recipe.write()))
 }
 
 /// A model that asks for a KV cache of 8 bits, in which one entry of `tensor` is very large.

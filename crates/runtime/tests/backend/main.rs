@@ -7,6 +7,7 @@ mod gpt_oss_and_gemma4;
 mod hostile_files;
 mod hybrid_files;
 mod invariance;
+mod llama_like_files;
 mod loading;
 mod recurrent;
 mod reference;

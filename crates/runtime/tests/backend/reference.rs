@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 
 use crate::files::{FAMILIES, FORMATS, Recipe};
 use crate::gpt_oss_and_gemma4::{MODELS, using_all_experts};
+use crate::llama_like_files::{LIKE_LLAMA, like_llama};
 use crate::small_model::FILE;
 use crate::{load, logits_after, random_text};
 
@@ -85,6 +86,16 @@ fn gpt_oss_and_gemma_4_have_llama_cpps_logits() {
             .extend(truncates.map(|it| ("gpt-oss.rope.scaling.yarn_truncate".into(), it)));
         assert_same_logits(model, &recipe);
     }
+}
+
+#[test]
+fn the_families_that_have_llamas_tensors_have_llama_cpps_logits() {
+    for family in LIKE_LLAMA {
+        assert_same_logits(family, &like_llama(family, &FORMATS));
+    }
+    let mut stretched = like_llama("mistral3", &FORMATS);
+    stretched.metadata.retain(|key, _| !key.contains("yarn_log") && !key.contains("temperature"));
+    assert_same_logits("yarn", &stretched);
 }
 
 #[test]
