@@ -67,6 +67,9 @@ since changed; [a table below](#old-words) translates them.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 - [runtime-split.md](runtime-split.md): one file for each family, and a runtime that walks its layers.
+- [dense-families.md](dense-families.md): SmolLM3, Granite 3, Ministral 3 and the kinds of RoPE, with the comparisons and failovers of trained weights.
+- [thinking-limit.md](thinking-limit.md): the default limit of a reply that may reason, and `chat_template_kwargs`.
+- [choosing-for-a-model.md](choosing-for-a-model.md): how a new cluster gets its draft model and its context.
 - [recorded-settings.md](recorded-settings.md): a fingerprint of arithmetic alone, and the settings that a cluster records.
 
 ## Serving clients
