@@ -1,4 +1,5 @@
-//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 bits.
+//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 bits. Experts that are in
+//! MXFP4 stay so, and the other matrices of such a model are in Q8_0, which multiplies the same inputs.
 //!
 //! The bytes depend on the checkpoint's contents alone, since anchors serve together only if their
 //! files have one digest. So the file holds no name, path or date, its keys are sorted, and every
@@ -6,6 +7,7 @@
 
 mod layout;
 mod metadata;
+mod mxfp4;
 mod rounding;
 mod smaller;
 mod writer;
@@ -14,7 +16,8 @@ use std::path::{Path, PathBuf};
 
 use architecture::{Origin, Weight};
 use cpu::WeightFormat;
-use gguf_rs_lib::format::Metadata;
+use gguf::Entry;
+use gguf_rs_lib::format::{GGUFTensorType, Metadata};
 use rayon::prelude::*;
 
 pub use self::rounding::Rounding;
@@ -61,8 +64,15 @@ pub(crate) fn convert_once(
 pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let weights = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
     let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let entries =
-        Vec::from_iter(weights.iter().map(|(it, _)| format(it).entry(&it.name, &it.shape)));
+    let format =
+        |weight: &Weight| match Rounding::EightBits.format(&weight.name, &weight.shape, false) {
+            WeightFormat::EightBits if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
+            format => format,
+        };
+    let entries = Vec::from_iter(weights.iter().map(|(it, _)| match it.origin {
+        Origin::Mxfp4 { .. } => Entry::new(&it.name, it.shape.clone(), GGUFTensorType::MXFP4),
+        _ => format(it).entry(&it.name, &it.shape),
+    }));
     let mut writer = Writer::create(path, "converting the model to 8 bits", &metadata, &entries)?;
 
     // Rayon's global pool would keep its threads for as long as the process runs.
@@ -72,6 +82,10 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
         match &weight.origin {
             Origin::Computed(values) => {
                 writer.put(&format(weight).encode(values, &weight.shape))?
+            }
+            &Origin::Mxfp4 { is_interleaved, .. } => {
+                let tensors = [&tensors[0], &tensors[1]];
+                mxfp4::write(&mut writer, tensors, &weight.shape, is_interleaved)?;
             }
             &Origin::Saved { change, rows: each, .. } => {
                 let runs = tensors.iter().flat_map(|it| it.runs(each).map(move |rows| (it, rows)));
@@ -95,16 +109,13 @@ pub fn outline(folder: &Path) -> Result<(Metadata, Vec<Weight>), Error> {
     let checkpoint = Checkpoint::read(folder, true)?;
     let conversion = &checkpoint.conversion;
     let embeddings = if conversion.ties_embeddings { 1 } else { 2 };
-    let weights = conversion.embeddings().into_iter().take(embeddings).chain(conversion.weights());
+    let weights =
+        conversion.embeddings().into_iter().take(embeddings).chain(conversion.weights(|_| false));
     Ok((metadata::describe(&checkpoint).map_err(too_large)?, weights.collect()))
 }
 
 fn too_large(error: impl std::fmt::Display) -> Error {
     Error::Unsupported(format!("so large a tokenizer ({error})"))
-}
-
-fn format(weight: &Weight) -> WeightFormat {
-    Rounding::EightBits.format(&weight.name, &weight.shape, false)
 }
 
 /// Refuses a GGUF file whose first bytes show that it cannot be run.

@@ -16,7 +16,8 @@ use gguf::{Error, Gguf, count};
 
 /// The pre-tokenizers of the families that take a word whole if it is a token, whatever the pairs say.
 /// A standard GGUF file has no key for that.
-const WHOLE_WORDS_FIRST: [&str; 4] = ["llama3", "llama-v3", "llama-bpe", "tekken"];
+const WHOLE_WORDS_FIRST: [&str; 6] =
+    ["llama3", "llama-v3", "llama-bpe", "smaug-bpe", "tekken", "gpt-4o"];
 
 pub(crate) enum Merges {
     /// For a file that lists no pairs. Any two neighbours that make a token are merged, beginning with
@@ -63,8 +64,13 @@ impl Merges {
                 side("draftmesh.merges.left")?.into_iter().zip(side("draftmesh.merges.right")?);
             return Ok((listed(pairs.collect(), ignores_merges)?, None));
         }
+        // Gemma 4's file lists its pairs, and its scores mean nothing.
+        let pairs = || file.array("tokenizer.ggml.merges", |pair| pair.as_str()?.split_once(' '));
+        if file.get("tokenizer.ggml.model", MetadataValue::as_str) == Some("gemma4") {
+            return Ok((listed(pairs()?, false)?, None));
+        }
         let unlisted = Self::ByToken(by_token(file, vocabulary, steps.clone())?.into());
-        match file.array("tokenizer.ggml.merges", |pair| pair.as_str()?.split_once(' ')) {
+        match pairs() {
             Ok(pairs) if is_byte_level && !pairs.is_empty() => {
                 Ok((listed(pairs, WHOLE_WORDS_FIRST.contains(&pre))?, Some(unlisted)))
             }
@@ -166,11 +172,17 @@ fn word_splits(pre: &str) -> Result<Vec<Split>, Error> {
     };
     let patterns = match pre {
         "gpt-2" => vec![gpt2],
-        "smollm" => vec![r"\p{N}".into(), gpt2],
-        "llama3" | "llama-v3" | "llama-bpe" => vec![gpt4(3)],
+        "smollm" | "refact" => vec![r"\p{N}".into(), gpt2],
+        "llama3" | "llama-v3" | "llama-bpe" | "smaug-bpe" => vec![gpt4(3)],
         "qwen2" | "deepseek-r1-qwen" => vec![gpt4(1)],
+        "qwen35" => vec![format!(
+            r"(?i:{SUFFIX})|{LEAD}[\p{{L}}\p{{M}}]+|\p{{N}}| ?[^\s\p{{L}}\p{{M}}\p{{N}}]+[\r\n]*|\s*[\r\n]+|{SPACES}"
+        )],
         "tekken" => vec![format!(
             r"{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*|\p{{N}}|{SIGNS}[\r\n/]*|\s*[\r\n]+|{SPACES}"
+        )],
+        "gpt-4o" => vec![format!(
+            r"{LEAD}{UPPER}*{LOWER}+(?i:{SUFFIX})?|{LEAD}{UPPER}+{LOWER}*(?i:{SUFFIX})?|\p{{N}}{{1,3}}|{SIGNS}[\r\n/]*|\s*[\r\n]+|{SPACES}"
         )],
         other => return Err(Error::Unsupported(format!("the pre-tokenizer {other}"))),
     };

@@ -22,6 +22,23 @@ pub struct Attention {
     pub rope: usize,
     /// Multiplies each query.
     pub query_scale: f32,
+    /// Whether `attn_q` makes a gate after each query. Its logistic function multiplies that head's result.
+    pub is_gated: bool,
+    /// Whether each value goes through an RMSNorm that has no weights.
+    pub normalizes_values: bool,
+    /// Where its keys and values come from.
+    pub kv_source: KvSource,
+}
+
+/// What makes a layer's keys and values.
+#[derive(Clone, Copy, PartialEq)]
+pub enum KvSource {
+    /// A projection for each.
+    TwoProjections,
+    /// The keys' projection makes the values too.
+    OneProjection,
+    /// It attends to those of this earlier layer, whose heads and window are like its own.
+    Layer(usize),
 }
 
 impl Attention {
@@ -38,6 +55,9 @@ impl Attention {
             window: None,
             rope: 0,
             query_scale: 1.0 / (head_width as f32).sqrt(),
+            is_gated: false,
+            normalizes_values: false,
+            kv_source: KvSource::TwoProjections,
         })
     }
 
@@ -60,18 +80,24 @@ impl Attention {
     pub(super) fn shape(&self, part: &str, width: usize) -> Option<Vec<usize>> {
         let (queries, keys) = (self.heads * self.head_width, self.kv_heads * self.head_width);
         Some(match part {
+            "attn_q.weight" if self.is_gated => vec![width, queries.saturating_mul(2)],
             "attn_q.weight" => vec![width, queries],
             "attn_k.weight" | "attn_v.weight" => vec![width, keys],
             "attn_q.bias" => vec![queries],
             "attn_k.bias" | "attn_v.bias" => vec![keys],
             "attn_q_norm.weight" | "attn_k_norm.weight" => vec![self.head_width],
             "attn_output.weight" => vec![queries, width],
+            "attn_sinks.weight" => vec![self.heads],
+            "attn_output.bias" => vec![width],
             _ => return None,
         })
     }
 
     /// A key and a value, of two bytes for each dimension.
     pub(super) fn bytes_per_token(&self) -> usize {
-        self.kv_heads.saturating_mul(self.head_width).saturating_mul(2 * 2)
+        match self.kv_source {
+            KvSource::Layer(_) => 0,
+            _ => self.kv_heads.saturating_mul(self.head_width).saturating_mul(2 * 2),
+        }
     }
 }

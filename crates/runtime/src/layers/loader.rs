@@ -10,6 +10,8 @@ pub(crate) struct LayerLoader<'a> {
     pub(crate) architecture: &'a Architecture,
     pub(crate) arithmetic: Arithmetic,
     pub(crate) index: usize,
+    /// The layers before this one.
+    pub(crate) earlier: &'a [super::Layer],
 }
 
 impl LayerLoader<'_> {
@@ -32,20 +34,41 @@ impl LayerLoader<'_> {
         Ok(Norm { weights, epsilon: self.architecture.norm_epsilon })
     }
 
-    /// It has a `norm` only if the file has that part.
+    pub(super) fn optional_norm(&mut self, part: &str) -> Result<Option<Norm>, Error> {
+        self.has(part).then(|| self.norm(part)).transpose()
+    }
+
+    /// It has a `norm`, and a bias, only if the file has those parts.
     pub(super) fn projection(&mut self, part: &str, norm: &str) -> Result<Projection, Error> {
-        let norm = self.has(norm).then(|| self.norm(norm)).transpose()?;
-        Ok(Projection { slices: self.read(part, Loader::slices)?, norm })
+        let norm = self.optional_norm(norm)?;
+        let bias =
+            Some("attn_output.bias").filter(|it| self.has(it) && part == "attn_output.weight");
+        let bias = bias.map(|bias| self.read(bias, Loader::vector)).transpose()?;
+        Ok(Projection { slices: self.read(part, Loader::slices)?, bias, norm })
     }
 
     /// A part that is kept in floats, if the file has it.
     pub(super) fn optional(&mut self, part: &str) -> Result<Option<Vec<f32>>, Error> {
-        self.has(part)
-            .then(|| self.read(part, |it, name, shape| it.file.floats(name, shape)))
-            .transpose()
+        self.has(part).then(|| self.floats(part)).transpose()
     }
 
-    fn has(&self, part: &str) -> bool {
+    pub(super) fn floats(&mut self, part: &str) -> Result<Vec<f32>, Error> {
+        self.read(part, |it, name, shape| it.file.floats(name, shape))
+    }
+
+    /// The KV cache numbers each kind of mixer on its own.
+    pub(super) fn earlier_mixers_of_its_kind(&self) -> usize {
+        let kind = |layer: &architecture::Layer| std::mem::discriminant(&layer.mixer);
+        let earlier = self.architecture.layers[..self.index].iter();
+        earlier.filter(|it| kind(it) == kind(self.layer())).count()
+    }
+
+    /// Drops a part that the file may have, and that the model does not use.
+    pub(super) fn ignore(&mut self, part: &str) {
+        self.loader.file.tensors.remove(&name_in_layer(self.index, part));
+    }
+
+    pub(super) fn has(&self, part: &str) -> bool {
         self.loader.file.has_tensor(&name_in_layer(self.index, part))
     }
 }

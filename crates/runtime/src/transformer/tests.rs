@@ -21,7 +21,9 @@ fn layers_with_different_numbers_of_kv_heads_share_a_block() {
     let [mut whole, mut resumed] = [(); 2].map(|()| {
         let mut file = Gguf::open(written.path()).unwrap();
         let mut architecture = Architecture::read(&mut file).unwrap();
-        let architecture::Mixer::Attention(first) = &mut architecture.layers[0].mixer;
+        let architecture::Mixer::Attention(first) = &mut architecture.layers[0].mixer else {
+            unreachable!()
+        };
         first.kv_heads *= 2;
         let hardware = Hardware::new(NonZero::new(2).unwrap());
         let (weights, mut backend) =
@@ -36,6 +38,6 @@ fn layers_with_different_numbers_of_kv_heads_share_a_block() {
         model.logits(0).0.to_vec()
     };
     let expected = logits(&mut whole, 0);
-    resumed.cache.import(table[0], &whole.cache.export(table[0])).unwrap();
+    resumed.cache.import(&table[..1], 32, &whole.cache.export(&table[..1], 32)).unwrap();
     assert_eq!(logits(&mut resumed, 32), expected);
 }
