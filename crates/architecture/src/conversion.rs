@@ -46,6 +46,8 @@ pub enum Origin {
         names: Vec<String>,
         /// The shape of each, in the checkpoint's order, with the number of columns last.
         shape: Vec<usize>,
+        /// Which half of each matrix's rows is taken, if two matrices are fused in it.
+        half: Option<usize>,
         /// What is done to their values.
         change: Change,
         /// How many rows `change` must be given at a time.
@@ -97,7 +99,14 @@ impl Conversion {
             name = rest;
         }
         let is_unused = self.family.unused_prefixes().iter().any(|it| name.starts_with(it));
+        let is_unused = is_unused || self.is_unused_in_layer(name) == Some(true);
         (!is_unused && !name.ends_with("rotary_emb.inv_freq")).then_some(name)
+    }
+
+    fn is_unused_in_layer(&self, name: &str) -> Option<bool> {
+        let (index, part) = name.strip_prefix("layers.")?.split_once('.')?;
+        let layer = self.architecture.layers.get(index.parse::<usize>().ok()?)?;
+        Some(self.family.unused_tensors(layer).contains(&part))
     }
 
     /// The embedding and the output matrix, with which the file begins.
@@ -122,13 +131,15 @@ impl Conversion {
             shape: vec![values.len()],
             origin: Origin::Computed(values),
         });
+        let others = self.family.other_tensors(&self.architecture, self.vocabulary_size);
         in_layers
+            .chain(others.into_iter().map(|(source, shape)| self.weight(source, None, shape)))
             .chain([self.weight(self.family.output_norm(), None, vec![*width])])
             .chain(divisors)
     }
 
     fn weight(&self, source: Source, layer: Option<usize>, shape: Vec<usize>) -> Weight {
-        let Source { part, from, change, is_transposed } = source;
+        let Source { part, from, change, half, is_transposed } = source;
         let (name, from) = match layer {
             Some(index) => (name_in_layer(index, part), format!("layers.{index}.{from}")),
             None => (part.into(), from.into()),
@@ -146,11 +157,14 @@ impl Conversion {
         if part.contains("conv1d") {
             saved.insert(1, 1);
         }
+        if half.is_some() {
+            *saved.iter_mut().nth_back(1).expect("only matrices are fused") *= 2;
+        }
         let mut rows = self.architecture.layers[layer.unwrap_or(0)].mixer.head_width();
         if is_transposed {
             saved.swap(1, 2);
             rows = saved[1];
         }
-        Weight { name, shape, origin: Origin::Saved { names, shape: saved, change, rows } }
+        Weight { name, shape, origin: Origin::Saved { names, shape: saved, half, change, rows } }
     }
 }

@@ -21,15 +21,22 @@ pub(crate) struct Source {
     /// Whether it holds all the experts, each with its columns as rows. `change` is then given one expert
     /// at a time. Only such a tensor may be in MXFP4 instead.
     pub(crate) is_transposed: bool,
+    /// Which half of each matrix's rows is taken, if the checkpoint fuses two matrices.
+    pub(crate) half: Option<usize>,
 }
 
 impl Source {
     pub(crate) const fn new(part: &'static str, from: &'static str) -> Self {
-        Self { part, from, change: |values, _| values, is_transposed: false }
+        Self { part, from, change: |values, _| values, half: None, is_transposed: false }
     }
 
     pub(crate) const fn transposed(part: &'static str, from: &'static str) -> Self {
         Self { is_transposed: true, ..Self::new(part, from) }
+    }
+
+    /// Takes the first half (0) or the second (1) of the rows of each matrix, or of each expert's.
+    pub(crate) const fn half(self, index: usize) -> Self {
+        Self { half: Some(index), ..self }
     }
 
     pub(crate) const fn with(self, change: Change) -> Self {

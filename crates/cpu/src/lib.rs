@@ -37,6 +37,7 @@ pub use ops::delta_net::{DeltaNet, DeltaShape};
 pub use ops::experts::{Expert, ExpertOutputs, Mixture};
 pub use ops::grid::Grid;
 pub use ops::inputs::Inputs;
+pub use ops::layer_embeddings::LayerEmbeddings;
 pub use ops::{Norm, Projection};
 pub use rope::{Pairing, Rope, Rotations};
 pub use stored::{StoredTensor, WeightFormat};

@@ -28,8 +28,8 @@ pub(super) fn weights(
 
 fn take(tensors: &mut Tensors, weight: Weight) -> Result<(Weight, Vec<Tensor>), Error> {
     let saved = match &weight.origin {
-        Origin::Saved { names, shape, .. } => {
-            names.iter().map(|name| tensors.take(name, shape)).collect::<Result<_, _>>()?
+        Origin::Saved { names, shape, half, .. } => {
+            names.iter().map(|name| tensors.take(name, shape, *half)).collect::<Result<_, _>>()?
         }
         Origin::Mxfp4 { name, .. } => super::mxfp4::take(tensors, name, &weight.shape)?,
         Origin::Computed(_) => Vec::new(),
