@@ -123,6 +123,16 @@ impl KvTransfer {
         self.flush(cache);
     }
 
+    /// Has `run` export the tails that are due. No pass may be running.
+    pub(crate) fn export_tails<F>(&mut self, cache: &mut KvCache, run: impl FnOnce(Offload) -> F)
+    where
+        F: Future<Output = (Offloaded, Duration)> + Send + 'static,
+    {
+        if let Some(exports) = self.mirror.take_tails(cache) {
+            self.exports.push_back(Box::pin(run(exports)));
+        }
+    }
+
     /// The next event. Cancelling this loses none.
     pub(crate) async fn next(&mut self) -> Event {
         tokio::select! {

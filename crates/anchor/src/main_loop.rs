@@ -201,6 +201,7 @@ impl MainLoop {
             self.uncommitted.add(&progress.verified, progress.suppliers);
             // Clients see these tokens only once a standby has them. The next pass does not wait.
             self.ledger.append(progress.verified);
+            self.kv_transfer.export_tails(self.engine.kv_cache(), |it| self.runner.offload(it));
             if time > SLOW_PASS {
                 self.export_blocks();
             }

@@ -125,6 +125,21 @@ impl Model for Charged {
         self.model.import(block, bytes)
     }
 
+    fn export_part(&mut self, block: BlockId, tokens: usize) -> Option<Vec<u8>> {
+        self.charge(self.transfer_cost.copy(self.block_tokens(), 0));
+        self.model.export_part(block, tokens)
+    }
+
+    fn import_part(
+        &mut self,
+        block: BlockId,
+        tokens: usize,
+        bytes: &[u8],
+    ) -> Result<(), NotABlock> {
+        self.charge(self.transfer_cost.copy(0, self.block_tokens()));
+        self.model.import_part(block, tokens, bytes)
+    }
+
     fn synchronize(&mut self) {
         self.model.synchronize();
         if let Some(since) = self.sampling_since.take() {

@@ -7,13 +7,14 @@
 //! long as some table holds it, so erasing a stream erases exactly the blocks that only it used.
 //!
 //! Blocks are also [offloaded](Offload) to host memory, from which the [`Mirror`] copies them to
-//! other anchors.
+//! other anchors. If they are long, it also copies each stream's [tail](tails).
 
 mod eviction;
 mod host;
 mod mirror;
 mod offload;
 mod pool;
+mod tails;
 #[cfg(test)]
 mod tests;
 mod work;
@@ -24,6 +25,7 @@ use std::time::Instant;
 
 use model::{BlockId, Fingerprint, Token};
 use protocol::integrity::{Checked, verify};
+use protocol::kv_transfer::Tail;
 use protocol::{BlockDigest, CacheScope, StreamId};
 use serde::Serialize;
 
@@ -62,6 +64,8 @@ pub struct KvCache {
     retained: VecDeque<Retained>,
     admissions: u64,
     ended: Vec<TableId>,
+    /// Tails that the [`Mirror`] has yet to send. The owner keeps none.
+    exported_tails: Vec<Tail>,
 }
 
 struct Table {
@@ -77,6 +81,10 @@ struct Table {
     cached: Checked<usize>,
     /// This many leading blocks have gone to host memory.
     exported: usize,
+    /// The digest of all the cached tokens, if they end in a tail.
+    tail: Option<BlockDigest>,
+    /// A tail of its text, from the anchor that had the stream before.
+    inherited_tail: Option<Tail>,
 }
 
 /// Which of its missing blocks a table claims.
@@ -108,6 +116,7 @@ impl KvCache {
             retained: VecDeque::new(),
             admissions: 0,
             ended: Vec::new(),
+            exported_tails: Vec::new(),
         }
     }
 
@@ -140,8 +149,9 @@ impl KvCache {
     /// Gives a stream its table, if there is room.
     pub(crate) fn admit(&mut self, admission: Admission) -> Option<TableId> {
         let Admission { stream, scope, text, reservation } = admission;
-        let (blocks, digests, cached) = Default::default();
-        let mut table = Table { stream, scope, blocks, digests, named: 0, cached, exported: 0 };
+        let (blocks, digests, named, cached, exported, tail, inherited_tail) = Default::default();
+        let mut table =
+            Table { stream, scope, blocks, digests, named, cached, exported, tail, inherited_tail };
         table.digest(text, self.root, self.block_tokens);
         let mut blocks: Vec<_> =
             table.digests.iter().map_while(|digest| self.pool.find(digest)).collect();
@@ -161,6 +171,7 @@ impl KvCache {
             self.pool.name(table.blocks[index], table.digests[index]);
         }
         table.named = table.digests.len();
+        self.inherit_tail(&mut table, text);
         self.running.insert(id, table);
         self.by_stream.insert(stream, id);
         Some(id)
@@ -205,6 +216,9 @@ impl KvCache {
         let table = self.running.get_mut(&id).expect("the stream is admitted");
         table.digest(text, self.root, self.block_tokens);
         table.fill(cached, self.block_tokens, &mut self.pool);
+        let in_last_block = cached.saturating_sub(table.digests.len() * self.block_tokens);
+        table.tail = table.digest_of_tail(text, in_last_block, self.root, self.block_tokens);
+        table.inherited_tail.take_if(|_| in_last_block > 0);
         while table.named < cached / self.block_tokens {
             let (block, digest) = (table.blocks[table.named], table.digests[table.named]);
             match self.pool.find(&digest) {
@@ -280,6 +294,6 @@ impl Table {
         for &block in &blocks[filled] {
             pool.set_state(block, State::Computed);
         }
-        self.cached = Checked::new(cached);
+        (self.cached, self.tail) = (Checked::new(cached), None);
     }
 }

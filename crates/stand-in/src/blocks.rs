@@ -10,11 +10,19 @@ use crate::weights::Entry;
 
 pub(crate) const BLOCK_TOKENS: usize = 16;
 
-/// The size of an exported block: the digest that precedes it, its entries, and a hash of both.
-pub(crate) const EXPORTED_BYTES: usize = 8 + BLOCK_TOKENS * Entry::BYTES + 8;
+/// The tokens in a block of a stand-in for a recurrent model.
+pub(crate) const RECURRENT_BLOCK_TOKENS: usize = 320;
 
-#[derive(Default)]
-pub(crate) struct Blocks(Vec<Block>);
+/// The size of an exported block: the digest that precedes it, its entries, and a hash of both.
+pub(crate) const fn exported_bytes(tokens: usize) -> usize {
+    8 + tokens * Entry::BYTES + 8
+}
+
+pub(crate) struct Blocks {
+    blocks: Vec<Block>,
+    /// The tokens in each.
+    pub(crate) tokens: usize,
+}
 
 #[derive(Default)]
 struct Block {
@@ -26,15 +34,26 @@ struct Block {
 }
 
 impl Blocks {
+    pub(crate) fn new(tokens: usize) -> Self {
+        Self { blocks: Vec::new(), tokens }
+    }
+
+    /// Whether a recurrent model could have the state after a block's first `tokens`.
+    fn is_in_reach(&self, block: &Block, tokens: usize) -> bool {
+        self.tokens != RECURRENT_BLOCK_TOKENS || block.entries.len() <= tokens + 1
+    }
+
     /// The last of the first `cached` entries in `table`, once all of them have been checked.
     pub(crate) fn attend(&self, table: &[BlockId], cached: usize, start: Entry) -> Entry {
-        let starts = (0..cached).step_by(BLOCK_TOKENS);
+        let starts = (0..cached).step_by(self.tokens);
         starts.zip(table).fold(start, |before, (position, &id)| {
-            let wanted = BLOCK_TOKENS.min(cached - position);
-            let block = self.0.get(id.0 as usize).filter(|block| block.entries.len() >= wanted);
+            let wanted = self.tokens.min(cached - position);
+            let block =
+                self.blocks.get(id.0 as usize).filter(|block| block.entries.len() >= wanted);
             let block = block.unwrap_or_else(|| panic!("{id:?} lacks the {wanted} tokens cached"));
             assert!(block.follows == before.digest, "{id:?} was computed after another prefix");
             assert!(!block.damaged, "{id:?} was imported from damaged bytes");
+            assert!(self.is_in_reach(block, wanted), "{id:?} is rewound");
             block.entries[wanted - 1]
         })
     }
@@ -47,8 +66,9 @@ impl Blocks {
         before: Entry,
         entry: Entry,
     ) {
-        let block = self.get(table[position / BLOCK_TOKENS]);
-        block.entries.truncate(position % BLOCK_TOKENS);
+        let offset = position % self.tokens;
+        let block = self.get(table[position / self.tokens]);
+        block.entries.truncate(offset);
         if block.entries.is_empty() {
             (block.follows, block.damaged) = (before.digest, false);
         }
@@ -59,19 +79,25 @@ impl Blocks {
         *self.get(id) = Block::default();
     }
 
-    pub(crate) fn export(&mut self, id: BlockId) -> Vec<u8> {
-        let block = self.get(id);
-        assert!(block.entries.len() == BLOCK_TOKENS, "{id:?} is exported before it is full");
+    pub(crate) fn export(&self, id: BlockId, tokens: usize) -> Vec<u8> {
+        let block = self.blocks.get(id.0 as usize).filter(|block| block.entries.len() >= tokens);
+        let block = block.unwrap_or_else(|| panic!("{id:?} is exported before it is full"));
+        assert!(self.is_in_reach(block, tokens), "{id:?} is rewound");
         let mut bytes = block.follows.to_le_bytes().to_vec();
-        block.entries.iter().for_each(|entry| entry.encode(&mut bytes));
+        block.entries[..tokens].iter().for_each(|entry| entry.encode(&mut bytes));
         bytes.extend(hash(&bytes));
         bytes
     }
 
     /// Imports a block. Damaged bytes are accepted without an error, as a real model would accept
     /// them.
-    pub(crate) fn import(&mut self, id: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
-        let bytes = (bytes.len() == EXPORTED_BYTES).then_some(bytes).ok_or(NotABlock)?;
+    pub(crate) fn import(
+        &mut self,
+        id: BlockId,
+        tokens: usize,
+        bytes: &[u8],
+    ) -> Result<(), NotABlock> {
+        let bytes = (bytes.len() == exported_bytes(tokens)).then_some(bytes).ok_or(NotABlock)?;
         let (contents, their_hash) = bytes.split_last_chunk().ok_or(NotABlock)?;
         let (follows, entries) = contents.split_first_chunk().ok_or(NotABlock)?;
         *self.get(id) = Block {
@@ -84,10 +110,10 @@ impl Blocks {
 
     fn get(&mut self, id: BlockId) -> &mut Block {
         let index = id.0 as usize;
-        if index >= self.0.len() {
-            self.0.resize_with(index + 1, Block::default);
+        if index >= self.blocks.len() {
+            self.blocks.resize_with(index + 1, Block::default);
         }
-        &mut self.0[index]
+        &mut self.blocks[index]
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Scores, Segment, Tokenizer};
 
-use crate::blocks::{BLOCK_TOKENS, Blocks, EXPORTED_BYTES};
+use crate::blocks::{BLOCK_TOKENS, Blocks, RECURRENT_BLOCK_TOKENS, exported_bytes};
 use crate::weights::{Entry, Weights};
 
 const CONTEXT_TOKENS: usize = 8192;
@@ -33,11 +33,22 @@ struct Tree {
 
 impl Target {
     /// The size of its KV cache, when that is exported.
-    pub const BYTES_PER_TOKEN: usize = EXPORTED_BYTES / BLOCK_TOKENS;
+    pub const BYTES_PER_TOKEN: usize = exported_bytes(BLOCK_TOKENS) / BLOCK_TOKENS;
 
     /// A model with an empty cache.
     pub fn new(weights: Arc<Weights>) -> Self {
-        Self { weights, blocks: Blocks::default(), trees: Vec::new(), logits: Scores::new() }
+        Self {
+            weights,
+            blocks: Blocks::new(BLOCK_TOKENS),
+            trees: Vec::new(),
+            logits: Scores::new(),
+        }
+    }
+
+    /// A model with the same logits that stands in for a recurrent one. Its blocks are long, and it panics
+    /// if it is rewound by more than a token.
+    pub fn recurrent(weights: Arc<Weights>) -> Self {
+        Self { blocks: Blocks::new(RECURRENT_BLOCK_TOKENS), ..Self::new(weights) }
     }
 
     fn run(&mut self, segment: &Segment) -> Tree {
@@ -58,7 +69,7 @@ impl Target {
 
     fn check(&self, batch: &[Segment]) {
         let vocabulary_size = self.tokenizer().vocabulary_size();
-        let mut written = Vec::new();
+        let (mut written, block_tokens) = (Vec::new(), self.block_tokens());
         for segment in batch {
             let drafts = segment.drafts.iter().map(|node| &node.token);
             assert!(!segment.tokens.is_empty(), "a segment has at least one token");
@@ -69,11 +80,11 @@ impl Target {
             let end = segment.cached + segment.tokens.len() + depth(segment);
             assert!(end <= CONTEXT_TOKENS, "the context overflows");
             let blocks =
-                segment.blocks.get(segment.cached / BLOCK_TOKENS..end.div_ceil(BLOCK_TOKENS));
+                segment.blocks.get(segment.cached / block_tokens..end.div_ceil(block_tokens));
             written.extend(blocks.expect("the block table covers the segment"));
         }
         written.sort_unstable();
-        let mut read = batch.iter().flat_map(|it| &it.blocks[..it.cached / BLOCK_TOKENS]);
+        let mut read = batch.iter().flat_map(|it| &it.blocks[..it.cached / block_tokens]);
         assert!(
             written.array_windows().all(|[a, b]: &[BlockId; 2]| a != b)
                 && read.all(|block| written.binary_search(block).is_err()),
@@ -102,7 +113,7 @@ impl Model for Target {
     }
 
     fn block_tokens(&self) -> usize {
-        BLOCK_TOKENS
+        self.blocks.tokens
     }
 
     fn weights_fingerprint(&self) -> Fingerprint {
@@ -141,10 +152,23 @@ impl Model for Target {
     }
 
     fn export(&mut self, block: BlockId) -> Vec<u8> {
-        self.blocks.export(block)
+        self.blocks.export(block, self.blocks.tokens)
     }
 
     fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
-        self.blocks.import(block, bytes)
+        self.blocks.import(block, self.blocks.tokens, bytes)
+    }
+
+    fn export_part(&mut self, block: BlockId, tokens: usize) -> Option<Vec<u8>> {
+        Some(self.blocks.export(block, tokens))
+    }
+
+    fn import_part(
+        &mut self,
+        block: BlockId,
+        tokens: usize,
+        bytes: &[u8],
+    ) -> Result<(), NotABlock> {
+        self.blocks.import(block, tokens, bytes)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use link::{Error, Link, Links, Purpose};
+use link::{Error, Link, Links, MAX_MESSAGE_BYTES, Purpose};
 use prometheus_client::metrics::counter::Counter;
 use protocol::kv_transfer::{Request, Response};
 use protocol::{Address, AnchorId};
@@ -14,6 +14,8 @@ use super::Event;
 
 /// Between a link's failure and the next attempt.
 const REDIAL: Duration = Duration::from_millis(200);
+/// The most bytes of copies in one message, which leaves room for their names.
+const MOST_COPIED_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
 
 /// Requests, each with the time at which it may leave. The mirror's window bounds their number.
 pub(super) type Outbox = mpsc::UnboundedSender<(Instant, Request)>;
@@ -49,8 +51,10 @@ impl Pacer {
     }
 
     fn pace(&self, request: &Request, end: fn(Instant, Instant, Duration) -> Instant) -> Instant {
-        let Request::Store(blocks) = request else { return Instant::now() };
-        let tokens = blocks.len() * self.block_tokens;
+        if !matches!(request, Request::Store(_) | Request::StoreTail(_)) {
+            return Instant::now();
+        }
+        let tokens = request.blocks().len() * self.block_tokens;
         let time = Duration::from_secs_f64(tokens as f64 / self.tokens_per_s);
         self.tokens.inc_by(tokens as u64);
         let mut busy_until = self.busy_until.lock().expect("no holder panics");
@@ -73,7 +77,9 @@ pub(super) async fn dial(
         let sending = async {
             while let Some((due, request)) = queue.recv().await {
                 until(due).await;
-                sender.send(&request).await?;
+                for message in request.into_messages(MOST_COPIED_BYTES) {
+                    sender.send(&message).await?;
+                }
             }
             Ok::<_, Error>(())
         };
@@ -103,9 +109,11 @@ impl Receiving {
     /// Returns when the link fails.
     pub(crate) async fn serve(self, link: Link) {
         let (mut sender, mut receiver) = link.split::<Response, Request>();
+        let mut pieces = Vec::new();
         while self.is_enabled
-            && let Ok(request) = receiver.recv().await
+            && let Ok(message) = receiver.recv().await
         {
+            let Some(request) = message.join(&mut pieces) else { continue };
             until(self.ingress.receive(&request)).await;
             let (reply, response) = oneshot::channel();
             _ = self.events.send(Event::Request(request, reply)).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
 use protocol::StreamId;
 use protocol::serving::{FromGateway, StreamAction};
-use stand_in::{Target, Weights};
+use stand_in::Target;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, RETENTION, act, opening};
@@ -24,10 +24,10 @@ impl Caches {
     pub(crate) fn model(
         &self,
         anchor: u32,
-        weights: Arc<Weights>,
+        model: Target,
         on_pass: impl Fn(&[Segment]) + Send + 'static,
     ) -> Box<dyn Model> {
-        Box::new(Watched { model: Target::new(weights), anchor, caches: self.clone(), on_pass })
+        Box::new(Watched { model, anchor, caches: self.clone(), on_pass })
     }
 
     pub(crate) fn held(&self) -> usize {
@@ -62,6 +62,20 @@ impl<F: Fn(&[Segment]) + Send> Model for Watched<F> {
     fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
         self.caches.0.lock().unwrap().insert((self.anchor, block));
         self.model.import(block, bytes)
+    }
+
+    fn export_part(&mut self, block: BlockId, tokens: usize) -> Option<Vec<u8>> {
+        self.model.export_part(block, tokens)
+    }
+
+    fn import_part(
+        &mut self,
+        block: BlockId,
+        tokens: usize,
+        bytes: &[u8],
+    ) -> Result<(), NotABlock> {
+        self.caches.0.lock().unwrap().insert((self.anchor, block));
+        self.model.import_part(block, tokens, bytes)
     }
 
     fn tokenizer(&self) -> Arc<dyn Tokenizer> {

@@ -72,6 +72,14 @@ impl Cluster {
 
     /// The same, where `adjust` also says what that anchor's passes cost.
     pub(crate) fn start_charging(adjust: impl Fn(&mut Settings) -> Cost + Clone + 'static) -> Self {
+        Self::start_running(Target::new, adjust)
+    }
+
+    /// The same, with this kind of stand-in.
+    pub(crate) fn start_running(
+        target: fn(Arc<Weights>) -> Target,
+        adjust: impl Fn(&mut Settings) -> Cost + Clone + 'static,
+    ) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(1)
             .simulation_duration(Duration::from_secs(120))
@@ -99,8 +107,10 @@ impl Cluster {
                         slowed.advance(Cost::reference().times(factor).pass(batch.len(), 0));
                     }
                 };
-                let (model, metrics) =
-                    (caches.model(id, weights.borrow().clone(), slow_down), metrics.clone());
+                let (model, metrics) = (
+                    caches.model(id, target(weights.borrow().clone()), slow_down),
+                    metrics.clone(),
+                );
                 let is_hung = hung.get() == Some(id);
                 async move {
                     if is_hung {

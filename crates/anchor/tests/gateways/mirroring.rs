@@ -4,10 +4,11 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
+use cost::Cost;
 use model::Token;
 use protocol::serving::{OpenStream, StreamAction};
 use protocol::{AnchorId, StreamId};
-use stand_in::Weights;
+use stand_in::{Target, Weights};
 use tokio::time::sleep;
 
 use crate::Replies;
@@ -72,6 +73,15 @@ fn after_a_crash_or_a_stop_the_survivors_compute_only_the_tails() {
         let [computed, imported] = finish_after(&mut cluster, begun, |it| fault(it, 0));
         assert!(computed <= 3.0 * TAIL_TOKENS && imported > 2500.0, "{computed} {imported}");
     }
+}
+
+/// The texts then end about 200 tokens into a block of 320.
+#[test]
+fn with_a_recurrent_model_they_also_import_most_of_each_streams_last_block() {
+    let mut cluster = Cluster::start_running(Target::recurrent, |_| Cost::reference());
+    let begun = begin(&mut cluster, 140);
+    let [computed, imported] = finish_after(&mut cluster, begun, |it| it.cut_power(0));
+    assert!((1.0..=3.0 * 140.0).contains(&computed) && imported > 2500.0, "{computed} {imported}");
 }
 
 #[test]

@@ -145,8 +145,8 @@ async fn kill_in_mid_reply(cluster: &Cluster) -> u32 {
     }
 }
 
-async fn serve_through_lies_and_a_kill(file: &str) {
-    let model_flags = ["--threads", "1", "--context-tokens", "512"];
+async fn serve_through_lies_and_a_kill(file: &str, context_tokens: &str) {
+    let model_flags = ["--threads", "1", "--context-tokens", context_tokens];
     let folder = tempfile::tempdir().unwrap();
     let cost = folder.path().join("cost.json");
     std::fs::write(&cost, COST).unwrap();
@@ -217,5 +217,20 @@ async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_kille
     let hardware = Hardware::new(NonZero::<u16>::MIN);
     let model = CpuTarget::load(file.trim().as_ref(), &Default::default(), hardware).unwrap();
     assert!(model.tokenizer().encode_chat(&request(0, 0).chat.messages).len() > LONG);
-    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.trim())).await.unwrap();
+    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.trim(), "512")).await.unwrap();
+}
+
+/// Its tokens are bytes, so the prompts fill two blocks of 512 and a tail.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_model_with_recurrent_state_does_so_too() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (script, folder) = (
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-hybrid"),
+        scratch.path().join("hybrid"),
+    );
+    assert!(Command::new(script).arg(&folder).status().await.unwrap().success());
+    let settings =
+        hub::Settings { assets: Some(scratch.path().into()), ..hub::Settings::from_env() };
+    let file = hub::resolve(&folder, &settings).unwrap();
+    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.to_str().unwrap(), "2048")).await.unwrap();
 }

@@ -17,7 +17,7 @@ use crate::checkpoints::{Files, random};
 pub(crate) fn write_exact_copy(converted: &Path, checkpoint: &Files, copy: &Path) {
     let mut originals = HashMap::new();
     for shard in checkpoint.values().filter_map(|bytes| SafeTensors::deserialize(bytes).ok()) {
-        for (name, tensor) in shard.iter() {
+        for (name, tensor) in shard.iter().filter(|(name, _)| !name.contains("conv1d")) {
             let &[.., _, columns] = tensor.shape() else { continue };
             for row in random(name, tensor.shape(), 0.0).chunks(columns) {
                 let bytes = Vec::from_iter(row.iter().flat_map(|value| value.to_le_bytes()));

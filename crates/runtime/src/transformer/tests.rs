@@ -21,7 +21,9 @@ fn layers_with_different_numbers_of_kv_heads_share_a_block() {
     let [mut whole, mut resumed] = [(); 2].map(|()| {
         let mut file = Gguf::open(written.path()).unwrap();
         let mut architecture = Architecture::read(&mut file).unwrap();
-        let architecture::Mixer::Attention(first) = &mut architecture.layers[0].mixer;
+        let architecture::Mixer::Attention(first) = &mut architecture.layers[0].mixer else {
+            unreachable!()
+        };
         first.kv_heads *= 2;
         let hardware = Hardware::new(NonZero::new(2).unwrap());
         let (weights, mut backend) =

@@ -160,5 +160,5 @@ fn it_keeps_its_model_ids() {
     let recipes =
         [hybrid("qwen35", &[Q4_0, Q8_0, Q4_K]), hybrid("qwen35moe", &[I8]).with_int8_cache()];
     let ids = recipes.map(|recipe| model::model_id(&mut load(recipe.write().path())).to_string());
-    assert_eq!(ids, ["", ""]);
+    assert_eq!(ids, ["23e3e7c07fa9dab689190634b7ee0bd3", "f701cc23e01111c9d4d23ed33b504a27"]);
 }

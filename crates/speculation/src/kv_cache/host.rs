@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use protocol::kv_transfer::{Block, BlockCopy};
+use protocol::kv_transfer::{Block, BlockCopy, Tail};
 use protocol::{BlockDigest, StreamId};
 
 use super::eviction::{RETENTION, remembered};
@@ -51,6 +51,8 @@ pub(super) struct HostCache {
     /// How many streams hold each copy.
     holders: HashMap<BlockDigest, u32>,
     prefixes: BTreeMap<StreamId, Prefix>,
+    /// Each follows its stream's prefix. They are replaced too often to be worth writing to the store.
+    tails: BTreeMap<StreamId, Tail>,
 }
 
 struct Prefix {
@@ -63,7 +65,8 @@ struct Prefix {
 impl HostCache {
     pub(super) fn new(capacity: usize) -> Self {
         let store = Box::new(HashMap::new());
-        Self { capacity, store, holders: HashMap::new(), prefixes: BTreeMap::new() }
+        let (holders, prefixes, tails) = Default::default();
+        Self { capacity, store, holders, prefixes, tails }
     }
 
     /// Replaces the contents with `store`, which has exactly the blocks of `prefixes`.
@@ -81,7 +84,7 @@ impl HostCache {
     }
 
     pub(super) fn blocks(&self) -> usize {
-        self.holders.len()
+        self.holders.len() + self.tails.len()
     }
 
     pub(super) fn streams(&self) -> impl Iterator<Item = StreamId> {
@@ -128,6 +131,9 @@ impl HostCache {
     /// Keeps a block, if it is the next one that its stream needs and room can be made for it.
     pub(super) fn store(&mut self, block: Block, now: Instant) {
         let Block { stream, index, digest, .. } = block;
+        if self.tails.get(&stream).is_some_and(|tail| tail.block.index <= index) {
+            self.tails.remove(&stream);
+        }
         if index != self.prefix(stream).len() || !self.make_room(stream, &digest) {
             return;
         }
@@ -138,6 +144,20 @@ impl HostCache {
         let prefix = self.prefixes.entry(stream).or_insert_with(|| Prefix::new(now));
         prefix.digests.push(digest);
         prefix.used = now;
+    }
+
+    /// Keeps a tail in place of its stream's last one, if it follows the prefix and room can be made for it.
+    pub(super) fn store_tail(&mut self, tail: Tail, now: Instant) {
+        let Block { stream, index, digest, .. } = tail.block;
+        self.tails.remove(&stream);
+        if index == self.prefix(stream).len() && self.make_room(stream, &digest) {
+            self.prefixes.entry(stream).or_insert_with(|| Prefix::new(now)).used = now;
+            self.tails.insert(stream, tail);
+        }
+    }
+
+    pub(super) fn take_tail(&mut self, stream: StreamId) -> Option<Tail> {
+        self.tails.remove(&stream)
     }
 
     /// Makes room by evicting whole streams, least recently used first. Streams that have ended get
@@ -194,6 +214,7 @@ impl HostCache {
     }
 
     fn truncate(&mut self, stream: StreamId, length: usize) {
+        self.tails.remove(&stream);
         let Some(prefix) = self.prefixes.get_mut(&stream) else { return };
         for digest in prefix.digests.drain(length..) {
             let Entry::Occupied(mut holders) = self.holders.entry(digest) else {

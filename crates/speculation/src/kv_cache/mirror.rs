@@ -14,6 +14,7 @@ use std::time::Instant;
 use protocol::kv_transfer::{Block, Request, Response};
 use protocol::{AnchorId, StreamId};
 
+use super::tails::{TAIL_TOKENS, TailExport};
 use super::{KvCache, Offload};
 
 /// The most batches on one link that may await their response. That is enough to keep the link busy
@@ -56,6 +57,8 @@ enum Feed {
         /// At some time every full block had been sent, except perhaps the newest. It stays true if
         /// the standby falls behind again.
         caught_up: bool,
+        /// How much of the text its last tail reached.
+        tail_end: usize,
     },
 }
 
@@ -94,6 +97,17 @@ impl Mirror {
         cache.take_exports(self.standbys.keys().copied(), now)
     }
 
+    /// For each link that is idle, the export of the tail that would save its standby most prefill. No pass
+    /// may be running, since that would take the model's state beyond the tail.
+    pub fn take_tails(&mut self, cache: &mut KvCache) -> Option<Offload> {
+        if cache.block_tokens <= TAIL_TOKENS {
+            return None;
+        }
+        let idle = self.links.values_mut().filter(|link| link.in_flight.is_empty());
+        let tail_exports = Vec::from_iter(idle.filter_map(|link| link.next_tail(cache)));
+        (!tail_exports.is_empty()).then(|| cache.offload_tails(tail_exports))
+    }
+
     /// The streams whose standbys have caught up since this was last asked.
     pub fn take_mirrored(&mut self) -> Vec<(StreamId, AnchorId)> {
         std::mem::take(&mut self.mirrored)
@@ -109,6 +123,11 @@ impl Mirror {
                 blocks.into_iter().for_each(|block| cache.host.store(block, now));
                 Response::Stored
             }
+            Request::StoreTail(tail) => {
+                cache.host.store_tail(tail, now);
+                Response::Stored
+            }
+            Request::Piece(_) => unreachable!("a link joins the pieces of a request"),
             Request::Fetch { anchor, stream, digests, skip } => {
                 if cache.host.hold(stream, &digests, now) > skip {
                     self.links.entry(anchor).or_default().fetched.push_front((stream, skip));
@@ -124,7 +143,7 @@ impl Mirror {
         match response {
             Response::Holding { stream, blocks } => {
                 if let Some(feed @ Feed::Offered) = link.mirroring.get_mut(&stream) {
-                    *feed = Feed::Sending { next: blocks, caught_up: false };
+                    *feed = Feed::Sending { next: blocks, caught_up: false, tail_end: 0 };
                 }
             }
             Response::Stored => {
@@ -144,6 +163,12 @@ impl Mirror {
             if skip < digests.len() {
                 requests
                     .push((from, Request::Fetch { anchor: self.anchor, stream, digests, skip }));
+            }
+        }
+        for tail in cache.exported_tails.drain(..) {
+            if let Some(&standby) = self.standbys.get(&tail.block.stream) {
+                self.links.entry(standby).or_default().in_flight.push_back(Vec::new());
+                requests.push((standby, Request::StoreTail(tail)));
             }
         }
         for (&anchor, link) in &mut self.links {
@@ -168,6 +193,20 @@ impl Link {
         })
     }
 
+    /// A tail is of use only once the blocks before it have been sent.
+    fn next_tail(&mut self, cache: &KvCache) -> Option<TailExport> {
+        let due = self.mirroring.iter_mut().filter_map(|(&stream, feed)| {
+            let Feed::Sending { next, tail_end, .. } = feed else { return None };
+            let (end, export) = cache.tail_export(stream)?;
+            let gain = end.saturating_sub((*tail_end).max(*next * cache.block_tokens));
+            (gain >= TAIL_TOKENS && *next == end / cache.block_tokens)
+                .then_some((gain, end, tail_end, export))
+        });
+        let (_, end, tail_end, export) = due.max_by_key(|&(gain, ..)| gain)?;
+        *tail_end = end;
+        Some(export)
+    }
+
     /// The next batch to send. Blocks that the other anchor has asked for go first, since their
     /// stream is waiting for them. Of the rest, the newest streams' go first, since they are the
     /// likeliest to be still running at a failover.
@@ -176,14 +215,14 @@ impl Link {
         self.fetched.retain_mut(|(stream, next)| !batch.add(cache, *stream, next));
 
         let is_due = |&(&stream, &mut feed): &(&StreamId, &mut Feed)| {
-            matches!(feed, Feed::Sending { next, caught_up }
+            matches!(feed, Feed::Sending { next, caught_up, .. }
                 if !caught_up || next < cache.host.prefix(stream).len())
         };
         let mut due: Vec<_> = self.mirroring.iter_mut().filter(is_due).collect();
         due.sort_by_cached_key(|(stream, _)| Reverse(cache.by_stream.get(stream)));
         let mut brought_up_to_date = Vec::new();
         for (&stream, feed) in due {
-            let Feed::Sending { next, caught_up } = feed else { continue };
+            let Feed::Sending { next, caught_up, .. } = feed else { continue };
             batch.add(cache, stream, next);
             // Count the standby as caught up even if it lacks the newest block, which is usually
             // still being exported.

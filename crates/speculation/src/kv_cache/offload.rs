@@ -5,10 +5,11 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use model::{BlockId, Model};
-use protocol::kv_transfer::{Block, BlockCopy};
+use protocol::kv_transfer::{Block, BlockCopy, Tail};
 use protocol::{BlockDigest, StreamId};
 
 use super::pool::State;
+use super::tails::{TailExport, TailImport};
 use super::{CacheWork, Claim, KvCache, Table, TableId};
 
 /// The most tokens that are copied in one step. Steps are short so that copying never delays a pass
@@ -27,6 +28,8 @@ pub struct Offload {
     pub work: CacheWork,
     exports: Vec<Export>,
     imports: Vec<Import>,
+    tail_exports: Vec<TailExport>,
+    tail_imports: Vec<TailImport>,
     block_tokens: usize,
 }
 
@@ -50,6 +53,7 @@ struct Import {
 #[derive(Debug, Default)]
 pub struct Offloaded {
     exported: Vec<Block>,
+    tails: Vec<Tail>,
     /// For each table, the tokens that it now holds.
     imported: Vec<(TableId, usize)>,
     rejected: Vec<BlockDigest>,
@@ -57,7 +61,7 @@ pub struct Offloaded {
     pub tokens: CopiedTokens,
 }
 
-/// Counts of the tokens in blocks.
+/// Counts of the tokens in blocks. A tail counts as a block, since it is as large.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CopiedTokens {
     /// Copied out of the model's cache.
@@ -95,8 +99,17 @@ impl Offload {
             done.imported.push((table, (first + count) * self.block_tokens));
             done.tokens.imported += count * self.block_tokens;
         }
-        done.tokens.exported = done.exported.len() * self.block_tokens;
+        done.tails.extend(self.tail_exports.into_iter().filter_map(|export| export.run(model)));
+        done.tokens.exported = (done.exported.len() + done.tails.len()) * self.block_tokens;
         done.tokens.rejected = done.rejected.len() * self.block_tokens;
+        for import in self.tail_imports {
+            if import.run(model) {
+                done.imported.push((import.table, import.cached));
+                done.tokens.imported += self.block_tokens;
+            } else {
+                done.tokens.rejected += self.block_tokens;
+            }
+        }
         done
     }
 }
@@ -120,14 +133,21 @@ impl KvCache {
     /// The next step of importing blocks from host memory for streams in prefill, oldest stream
     /// first. Take it between passes, and do not plan a pass until it has finished.
     pub fn take_imports(&mut self) -> Option<Offload> {
-        let lacks_blocks = |table: &Table| *table.cached / self.block_tokens < table.digests.len();
+        let lacks_blocks = |table: &Table| {
+            *table.cached / self.block_tokens < table.digests.len()
+                || table.inherited_tail.is_some()
+        };
         let due = self.running.iter().filter(|(_, table)| lacks_blocks(table));
         let due: Vec<TableId> = due.map(|(&id, _)| id).collect();
         let mut room = STEP_TOKENS.div_ceil(self.block_tokens);
-        let mut imports = Vec::new();
+        let (mut imports, mut tail_imports) = (Vec::new(), Vec::new());
         for id in due {
             if room == 0 || !self.claim(id, Claim::Copies) {
                 continue;
+            }
+            if let Some(import) = self.take_tail_import(id) {
+                tail_imports.push(import);
+                room -= 1;
             }
             let table = &self.running[&id];
             let first = table.cached.verified() / self.block_tokens;
@@ -137,13 +157,14 @@ impl KvCache {
             room -= blocks.len();
             imports.extend((!blocks.is_empty()).then_some(Import { table: id, first, blocks }));
         }
-        (!imports.is_empty()).then(|| Offload { imports, ..self.offload() })
+        let has_work = !imports.is_empty() || !tail_imports.is_empty();
+        has_work.then(|| Offload { imports, tail_imports, ..self.offload() })
     }
 
     /// Whether host memory has the table's next block. Importing it costs far less than computing it.
     pub(super) fn can_import(&self, table: &Table) -> bool {
         let next = table.digests.get(*table.cached / self.block_tokens);
-        next.is_some_and(|digest| self.host.has(digest))
+        next.is_some_and(|digest| self.host.has(digest)) || table.can_import_tail(self.block_tokens)
     }
 
     /// How many leading tokens of a table need no prefill, because the model holds them or host
@@ -155,7 +176,9 @@ impl KvCache {
             self.pool.state(block) == State::Computed || self.host.has(digest)
         };
         let blocks = table.blocks.iter().zip(&table.digests).skip(first).take_while(is_available);
-        (*table.cached).max((first + blocks.count()) * self.block_tokens)
+        let full = first + blocks.count();
+        let tail = table.inherited_tail.as_ref().filter(|tail| tail.block.index == full);
+        (*table.cached).max(full * self.block_tokens + tail.map_or(0, |tail| tail.tokens))
     }
 
     /// The next step of exporting the full blocks of `streams` that host memory does not have yet.
@@ -191,6 +214,10 @@ impl KvCache {
         (!exports.is_empty()).then(|| Offload { exports, ..self.offload() })
     }
 
+    pub(super) fn offload_tails(&mut self, tail_exports: Vec<TailExport>) -> Offload {
+        Offload { tail_exports, ..self.offload() }
+    }
+
     fn offload(&mut self) -> Offload {
         Offload { work: self.take_work(), block_tokens: self.block_tokens, ..Offload::default() }
     }
@@ -198,6 +225,7 @@ impl KvCache {
     /// Takes the outcome of an [`Offload`].
     pub fn finish(&mut self, done: Offloaded, now: Instant) {
         done.exported.into_iter().for_each(|block| self.host.store(block, now));
+        self.exported_tails.extend(done.tails);
         done.rejected.into_iter().for_each(|digest| self.host.discard(digest));
         for (id, cached) in done.imported {
             if let Some(table) = self.running.get_mut(&id).filter(|table| *table.cached < cached) {

@@ -27,8 +27,12 @@ pub(super) fn text(parts: &[(u32, usize)]) -> Vec<Token> {
 
 impl Rig {
     pub(super) fn new(blocks: usize) -> Self {
-        let (model, now) = (Target::new(Weights::built_in()), Instant::now());
-        let cache = KvCache::new(model.weights_fingerprint(), BLOCK, blocks * BLOCK);
+        Self::of(Target::new(Weights::built_in()), blocks)
+    }
+
+    pub(super) fn of(model: Target, blocks: usize) -> Self {
+        let (block, now) = (model.block_tokens(), Instant::now());
+        let cache = KvCache::new(model.weights_fingerprint(), block, blocks * block);
         Self { cache, model, streams: BTreeMap::new(), computed: 0, now }
     }
 
@@ -45,7 +49,7 @@ impl Rig {
         let mut members = Vec::new();
         for (&stream, (table, text)) in &mut self.streams {
             let blocks = self.cache.blocks(*table, StreamId(stream)).to_vec();
-            let has_room = text.len() < blocks.len() * BLOCK;
+            let has_room = text.len() < blocks.len() * self.model.block_tokens();
             if let Some(cached) = self.cache.resume(*table).filter(|_| has_room) {
                 let tokens = text[cached..].iter().copied().take(chunk).collect();
                 batch.push(Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true });

@@ -97,7 +97,11 @@ struct Anchor {
 
 impl Anchor {
     fn new(policy: Policy, cache_tokens: usize, peers: u64) -> Self {
-        let mut model: Box<dyn Model> = Box::new(Target::new(Weights::built_in()));
+        Self::of(Target::new(Weights::built_in()), policy, cache_tokens, peers)
+    }
+
+    fn of(model: Target, policy: Policy, cache_tokens: usize, peers: u64) -> Self {
+        let mut model: Box<dyn Model> = Box::new(model);
         let probe_text = ProbeText::new(&mut *model, 0);
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
         let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
@@ -314,6 +318,19 @@ proptest! {
         }
         let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &seed);
         prop_assert_eq!(serve(&requests, &mut anchor, rng, lies).0, oracle(&requests));
+    }
+
+    #[test]
+    fn a_recurrent_model_is_never_rewound_and_gives_that_output_too(
+        requests in prop::collection::vec(varied_requests(), 1..10),
+        prefill_tokens in 8_usize..1000,
+        peers in 0_u64..16,
+        seed in any::<[u8; 32]>(),
+    ) {
+        let policy = Policy { prefill_tokens, ..Policy::default() };
+        let mut anchor = Anchor::of(Target::recurrent(Weights::built_in()), policy, 3_200, peers);
+        let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &seed);
+        prop_assert_eq!(serve(&requests, &mut anchor, rng, 0.25).0, oracle(&requests));
     }
 }
 

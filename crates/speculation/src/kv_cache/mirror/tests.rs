@@ -1,10 +1,12 @@
 //! Two anchors, and a link between them that can do anything to a copy.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use model::Fingerprint;
 use proptest::prelude::*;
 use protocol::CacheScope;
+use stand_in::{Target, Weights};
 
 use super::*;
 use crate::kv_cache::CopiedTokens;
@@ -25,25 +27,42 @@ struct Pair {
     anchors: [Anchor; 2],
     tamper: Tamper,
     blocks_sent: usize,
+    tails_sent: usize,
 }
 
 impl Pair {
     fn new(host_blocks: usize) -> Self {
+        Self::of(Target::new, 16 * host_blocks)
+    }
+
+    fn of(model: fn(Arc<Weights>) -> Target, host_tokens: usize) -> Self {
         let anchor = |id| {
-            let rig = Rig::new(200);
-            let rig = Rig { cache: rig.cache.with_host_memory(16 * host_blocks), ..rig };
+            let rig = Rig::of(model(Weights::built_in()), 200);
+            let rig = Rig { cache: rig.cache.with_host_memory(host_tokens), ..rig };
             Anchor { rig, mirror: Mirror::new(id, 4) }
         };
-        Self { anchors: [OWNER, STANDBY].map(anchor), tamper: Box::new(|_| {}), blocks_sent: 0 }
+        Self {
+            anchors: [OWNER, STANDBY].map(anchor),
+            tamper: Box::new(|_| {}),
+            blocks_sent: 0,
+            tails_sent: 0,
+        }
     }
 
     /// Starts a mirrored stream on the owner, and runs it for a few tokens.
     fn start(&mut self, stream: u128, text: Vec<model::Token>) {
         assert!(self.anchors[0].rig.admit(stream, KEY, text));
         self.anchors[0].mirror.set_standby(StreamId(stream), Some(STANDBY));
-        for _ in 0..4 {
+        self.run(4);
+    }
+
+    fn run(&mut self, passes: usize) {
+        for _ in 0..passes {
             let Anchor { rig, mirror } = &mut self.anchors[0];
             rig.pass(usize::MAX);
+            if let Some(exports) = mirror.take_tails(&mut rig.cache) {
+                rig.cache.finish(exports.run(&mut rig.model), rig.now);
+            }
             if let Some(exports) = mirror.take_exports(&mut rig.cache, rig.now) {
                 rig.cache.finish(exports.run(&mut rig.model), rig.now);
             }
@@ -64,6 +83,11 @@ impl Pair {
             if let Request::Store(blocks) = &mut request {
                 self.blocks_sent += blocks.len();
                 (self.tamper)(blocks);
+            }
+            if let Request::StoreTail(tail) = &mut request {
+                let mut blocks = vec![tail.block.clone()];
+                (self.tamper)(&mut blocks);
+                (tail.block, self.tails_sent) = (blocks.remove(0), self.tails_sent + 1);
             }
             let Anchor { rig, mirror } = &mut self.anchors[to.0 as usize];
             let response = mirror.on_request(request, &mut rig.cache, rig.now);
@@ -237,6 +261,48 @@ fn copies_that_come_before_the_ledger_shows_their_stream_are_kept_only_for_a_mom
         assert_eq!(rig.cache.host_tokens(), tokens);
         rig.now += Duration::from_secs(2);
     }
+}
+
+/// A stream of a recurrent model, whose blocks have 320 tokens, after a prompt of 450 and so many passes.
+fn recurrent(passes: usize, tamper: fn(&mut Vec<Block>)) -> Pair {
+    let mut pair = Pair { tamper: Box::new(tamper), ..Pair::of(Target::recurrent, 3200) };
+    pair.start(0, text(&[(1, 450)]));
+    pair.run(passes - 4);
+    pair
+}
+
+#[test]
+fn a_standby_keeps_the_newest_tail_of_a_long_block_and_computes_only_what_follows_it() {
+    // The first tail leaves after the second pass, once the block before it has.
+    for (passes, tails, computed) in [(4, 1, 3), (129, 1, 128), (130, 2, 1), (150, 2, 21)] {
+        let mut pair = recurrent(passes, |_| {});
+        assert_eq!((pair.tails_sent, pair.anchors[1].rig.cache.host_tokens()), (tails, 640));
+        assert_eq!(pair.fail_over(0), [640, 0, computed], "{passes}");
+    }
+}
+
+#[test]
+fn a_damaged_tail_is_rejected_and_one_of_another_text_is_ignored() {
+    let damage_tails = |blocks: &mut Vec<Block>| {
+        blocks.iter_mut().filter(|block| block.index == 1).for_each(|block| damage(block, 100));
+    };
+    assert_eq!(recurrent(4, damage_tails).fail_over(0), [320, 320, 134]);
+    let changes: [fn(&mut Vec<model::Token>); 2] =
+        [|text| text[400] = model::Token(2), |text| text.truncate(451)];
+    for change in changes {
+        let mut pair = recurrent(4, |_| {});
+        change(&mut pair.anchors[0].rig.streams.get_mut(&0).unwrap().1);
+        assert_eq!(pair.fail_over(0)[..2], [320, 0]);
+    }
+}
+
+#[test]
+fn a_tail_is_erased_with_its_stream() {
+    let mut pair = recurrent(4, |_| {});
+    let rig = &mut pair.anchors[1].rig;
+    rig.now += Duration::from_secs(2);
+    rig.erase(0);
+    assert_eq!(rig.cache.host_tokens(), 0);
 }
 
 proptest! {
