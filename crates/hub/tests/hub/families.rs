@@ -11,8 +11,9 @@ use safetensors::tensor::Dtype;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::checkpoints::{checkpoint, save};
+use crate::checkpoints::{Files, checkpoint, save, with};
 use crate::exact::write_exact_copy;
+use crate::folders::assert_refused;
 use crate::tokenizers::{FIRST_ADDED, Style, TEXT};
 use crate::{load, logits_after, offline, relative_error};
 
@@ -25,6 +26,10 @@ const MOST_CONVERTED_ERROR: f32 = 0.09;
 /// A ledger is tied to its model's id, which digests every byte of the converted file, and its logits.
 const IDS: &[(&str, &str)] = &[
     ("gemma3", "73f75e59dec3153fd15e4fa38b6318c2"),
+    ("gemma4", "c95dab0010d84ad4a2998228c5a8523f"),
+    ("gemma4_experts", "5e42f4a6ef12b60766aa189dc3de6aab"),
+    ("gpt_oss", "79d915839b6297c2b0638befccaaa460"),
+    ("gpt_oss_mxfp4", "927a60c8667856bcb00d49f86d62d32f"),
     ("granite", "1922cc3b774434964fa15b16fb5c9113"),
     ("granitemoe", "4eb7b05a7110ed91465301abaf4483a9"),
     ("llama2", "21bbd02342dc5eac22df6aa0e002d0b5"),
@@ -54,9 +59,12 @@ struct Recorded {
 }
 
 pub(crate) fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
+    compare_files(name, checkpoint(keys, style, kind));
+}
+
+pub(crate) fn compare_files(name: &str, files: Files) {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path().join(name);
-    let files = checkpoint(keys, style, kind);
     save(&files, &folder);
     let reference = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/reference");
     let record = reference.join(format!("{name}.json"));
@@ -152,6 +160,17 @@ fn a_ministral_3_that_sees_images_gives_the_file_of_its_language_model() {
     });
     let [alone, seeing] = files.map(Result::unwrap);
     assert!(alone == seeing);
+}
+
+#[test]
+fn other_layers_without_rope_and_other_language_models_in_mistral_3_are_refused() {
+    let smollm = json!({"model_type": "smollm3", "no_rope_layers": [0, 1]});
+    assert_refused(&checkpoint(smollm, Style::Llama3, Dtype::BF16), "no_rope_layers");
+    let seeing = checkpoint(ministral("mistral3"), Style::Tekken, Dtype::BF16);
+    let mut config: Value = serde_json::from_slice(&seeing["config.json"]).unwrap();
+    config["text_config"]["model_type"] = "mistral".into();
+    let other = with(seeing, "config.json", "text_config", config["text_config"].take());
+    assert_refused(&other, "not ministral3");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod downloads;
 mod exact;
 mod families;
 mod folders;
+mod gpt_oss_and_gemma4;
 mod mock;
 mod qwen35;
 mod smaller;
@@ -32,6 +33,7 @@ fn offline(folder: &Path) -> Settings {
         timeout: Duration::from_secs(120),
         metadata_timeout: Duration::from_secs(120),
         longest_wait: Duration::from_secs(120),
+        memory: None,
     }
 }
 
