@@ -24,17 +24,19 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 SMALL = "HuggingFaceTB/SmolLM2-360M-Instruct"
 TRAINED = "ibm-granite/granite-3.1-1b-a400m-instruct"
 EXPERTS, ACTIVE = 128, 8
+CHATS = 40
 
 
 def read_texts(folder: Path) -> list[str]:
     tokenizer = AutoTokenizer.from_pretrained(SMALL)
-    return [tokenizer.decode(tokens, skip_special_tokens=True) for tokens, _ in read_chats(folder)]
+    chats = read_chats(folder)[:CHATS]
+    return [tokenizer.decode(tokens, skip_special_tokens=True) for tokens, _ in chats]
 
 
 def router_inputs(name: str, chats: list[str]) -> tuple[Any, list[list[Any]]]:
     """The model, and what each layer's feed-forward step reads for each chat."""
     tokenizer = AutoTokenizer.from_pretrained(name)
-    model = AutoModelForCausalLM.from_pretrained(name, dtype=torch.float32)
+    model = AutoModelForCausalLM.from_pretrained(name, dtype=torch.bfloat16)
     inputs: list[list[Any]] = [[] for _ in model.model.layers]
     for layer, seen in zip(model.model.layers, inputs, strict=True):
         # A text's first token is unlike all others, and is a tiny part of a real load.
@@ -48,7 +50,7 @@ def router_inputs(name: str, chats: list[str]) -> tuple[Any, list[list[Any]]]:
 
 def choose(router: Any, inputs: list[Any]) -> Any:
     """For each token, 1 for each expert that it uses and 0 for the others."""
-    scores = torch.cat(inputs) @ router.T
+    scores = torch.cat(inputs).float() @ router.float().T
     return torch.zeros_like(scores).scatter(1, scores.topk(ACTIVE).indices, 1)
 
 
@@ -66,7 +68,7 @@ def shared_with_neighbour(chosen: Any) -> float:
 
 
 def fit(inputs: list[Any], wanted: float) -> Any:
-    rows = torch.cat(inputs)
+    rows = torch.cat(inputs).float()
     mean, deviation = rows.mean(0), rows.std(0)
     # A router has no bias, so it reads a preference from the direction in which the inputs vary least
     # in proportion to their mean.
@@ -80,7 +82,7 @@ def fit(inputs: list[Any], wanted: float) -> Any:
     low, high = 0.0, 2.0
     for _ in range(12):
         middle = (low + high) / 2
-        is_too_even = unevenness(choose(even + middle * preferences, inputs)) < wanted
+        is_too_even = unevenness(choose(even + middle * preferences, [rows])) < wanted
         low, high = (middle, high) if is_too_even else (low, middle)
     return even + low * preferences
 
@@ -103,7 +105,7 @@ def main() -> None:
     torch.manual_seed(0)
     torch.set_grad_enabled(False)
     chats = read_texts(flags.folder)
-    fitted, held_out = slice(len(chats) // 2), slice(len(chats) // 2, None)
+    fitted, held_out = slice(CHATS // 2), slice(CHATS // 2, None)
 
     model, inputs = router_inputs(TRAINED, chats)
     weights = [it for name, it in model.named_parameters() if "router" in name]
@@ -111,6 +113,7 @@ def main() -> None:
     wanted = [unevenness(choose(router, seen[fitted])) for router, seen in trained]
     describe(TRAINED, [choose(router, seen[held_out]) for router, seen in trained])
 
+    del model, inputs, trained
     _, inputs = router_inputs(SMALL, chats)
     writer, chosen = gguf.GGUFWriter(flags.output, "routers"), []
     for index, seen in enumerate(inputs):
