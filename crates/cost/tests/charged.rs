@@ -81,3 +81,17 @@ fn spinning_and_sleeping_take_real_time() {
         assert!(micros(&Clock::Real, &mut model, |model| pass(model, 0, 1, 0)) >= 21_000);
     }
 }
+
+#[test]
+fn calibration_gives_every_size_its_cost_without_running_those_that_only_arithmetic_limits() {
+    for (pass_ms, most_seconds) in [(2.0, 0.2), (200.0, 5.0)] {
+        let cost = Cost { pass_ms, ..COST };
+        let (mut model, clock) = simulated(cost);
+        let (times, took) = clock.time(&mut model, |model| model::time_passes(model, &clock));
+        assert_eq!(times.len(), 9);
+        for (tokens, time) in times {
+            assert!(time.abs_diff(cost.pass(tokens, 0)) < Duration::from_micros(100), "{tokens}");
+        }
+        assert!(took.as_secs_f64() < most_seconds, "{took:?}");
+    }
+}

@@ -7,6 +7,11 @@ use crate::{Clock, DraftNode, Model, Segment, Token, block_table, noise};
 /// The sizes of pass to time, in tokens. The range is wide enough to show where a dense model's
 /// cost turns upwards, and where that of a mixture of experts flattens.
 const SIZES: [usize; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
+/// If twice the tokens take this many times as long, arithmetic is the limit. The larger passes then lie on
+/// the same line, and timing them would only delay the start.
+const PROPORTIONAL_GROWTH: f64 = 1.8;
+/// A mixture's cost also grows like that at first, while each token brings new experts to be read.
+const LEAST_PROPORTIONAL: usize = 32;
 
 /// For each of several sizes, the time of a pass that computes logits for that many tokens, with an
 /// empty cache. Uses the first blocks, and leaves them empty.
@@ -23,11 +28,19 @@ pub fn time_passes(model: &mut dyn Model, clock: &Clock) -> Vec<(usize, Duration
         model.forward(&[Segment { blocks, cached: 0, tokens, drafts, samples: true }]);
         clock.now() - began
     };
-    // Time each size twice and keep the quicker: the first pass of a size also allocates its
-    // buffers, and any pass may be disturbed.
-    let first = SIZES.map(&mut time);
-    let best = SIZES.into_iter().zip(first).map(|(size, first)| (size, first.min(time(size))));
-    let times = best.collect();
+    let mut times: Vec<(usize, Duration)> = Vec::new();
+    for size in SIZES {
+        let time = match times[..] {
+            [.., (_, earlier), (tokens, last)]
+                if tokens >= LEAST_PROPORTIONAL && last >= earlier.mul_f64(PROPORTIONAL_GROWTH) =>
+            {
+                last + (last - earlier) * 2
+            }
+            // The first pass of a size also allocates its buffers, and any pass may be disturbed.
+            _ => time(size).min(time(size)),
+        };
+        times.push((size, time));
+    }
     blocks.into_iter().for_each(|block| model.free(block));
     times
 }

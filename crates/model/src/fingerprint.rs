@@ -1,7 +1,9 @@
 //! The digest by which anchors learn whether they compute alike.
 
-use crate::oracle::generate_watching;
-use crate::{Chat, Fingerprint, LogitProcessors, Logits, Model, PromptForm, Request, Token};
+use crate::oracle::Decoding;
+use crate::{
+    Chat, Fingerprint, LogitProcessors, Model, PromptForm, Request, Segment, Token, block_table,
+};
 
 /// The fixed prompt is longer than a block of the KV cache, so that attention crosses from one to another.
 const PROMPT_TOKENS: u32 = 40;
@@ -21,9 +23,8 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let ids = (1..=PROMPT_TOKENS).map(|index| Token(index * STRIDE % tokenizer.vocabulary_size()));
     let form = PromptForm::Tokens(ids.collect());
     let plain = LogitProcessors::default;
-    for (temperature, top_k, top_p, processors) in
-        [(0.0, 0, 1.0, plain()), (0.7, 0, 1.0, plain()), (1.5, 8, 0.9, processors())]
-    {
+    let samplings = [(0.0, 0, 1.0, plain()), (0.7, 0, 1.0, plain()), (1.5, 8, 0.9, processors())];
+    let requests = samplings.map(|(temperature, top_k, top_p, processors)| {
         let chat = Chat {
             form: form.clone(),
             temperature,
@@ -35,8 +36,9 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
             ..Chat::new(Vec::new())
         };
         let request = chat.prepare(&*tokenizer, (PROMPT_TOKENS + REPLY_TOKENS) as usize, 1);
-        digest_reply(&mut digest, model, &request.expect("the request is a valid one"));
-    }
+        request.expect("the request is a valid one")
+    });
+    digest_replies(&mut digest, model, &requests);
     digest.finalize().into()
 }
 
@@ -52,17 +54,67 @@ pub(crate) fn processors() -> LogitProcessors {
     }
 }
 
-/// Generates a reply, and adds its logits, its prompt and its tokens to a digest.
-pub(crate) fn digest_reply(digest: &mut blake3::Hasher, model: &mut dyn Model, request: &Request) {
-    let reply = generate_watching(model, request, |logits| digest_logits(digest, logits));
-    for token in request.prompt.iter().chain(&reply.tokens) {
-        digest.update(&token.0.to_le_bytes());
+/// Generates some replies, and adds each one's logits, prompt and tokens to a digest. The replies share
+/// their passes, which changes no logit and makes an anchor's start much shorter.
+pub(crate) fn digest_replies(
+    digest: &mut blake3::Hasher,
+    model: &mut dyn Model,
+    requests: &[Request],
+) {
+    let (mut replies, mut logits) = (begin(model, requests), vec![Vec::new(); requests.len()]);
+    loop {
+        let segments = replies.iter_mut().map(Decoding::next_segment).enumerate();
+        let (running, batch): (Vec<_>, Vec<_>) =
+            segments.filter_map(|(index, segment)| Some((index, segment?))).unzip();
+        if batch.is_empty() {
+            break;
+        }
+        model.forward(&batch);
+        for (segment, index) in running.into_iter().enumerate() {
+            let row = model.logits(segment, None);
+            let bytes = |(token, logit): (Token, f32)| [token.0.to_le_bytes(), logit.to_le_bytes()];
+            logits[index].extend(row.by_token().into_iter().map(bytes));
+            replies[index].sample(&row);
+        }
+    }
+    for ((request, reply), logits) in requests.iter().zip(replies).zip(logits) {
+        digest.update(logits.as_flattened().as_flattened());
+        for token in request.prompt.iter().chain(&reply.end(model).0) {
+            digest.update(&token.0.to_le_bytes());
+        }
     }
 }
 
-/// Adds every bit of `logits` to a digest, in whatever order they were listed.
-fn digest_logits(digest: &mut blake3::Hasher, logits: &Logits) {
-    for (token, logit) in logits.by_token() {
-        digest.update(&token.0.to_le_bytes()).update(&logit.to_le_bytes());
+/// Gives each request its blocks, and prefills what all their prompts have in common only once.
+fn begin<'a>(model: &mut dyn Model, requests: &'a [Request]) -> Vec<Decoding<'a>> {
+    let lengths = requests.iter().map(|it| it.prompt.len() + it.max_tokens as usize);
+    let (tokenizer, longest) = (model.tokenizer(), lengths.max().unwrap_or(0));
+    let mut replies = Vec::from_iter(requests.iter().enumerate().map(|(index, request)| {
+        Decoding::new(request, &tokenizer, block_table(model, index, longest))
+    }));
+    // A prompt's last token is left for the pass that gives its logits.
+    let is_shared = |&(index, token): &(usize, &Token)| {
+        requests.iter().all(|it| index + 1 < it.prompt.len() && it.prompt[index] == *token)
+    };
+    let shared = requests[0].prompt.iter().enumerate().take_while(is_shared);
+    let tokens = Vec::from_iter(shared.map(|(_, &token)| token));
+    let (blocks, count, each) = (replies[0].table.clone(), tokens.len(), model.block_tokens());
+    if count > 0 {
+        model.forward(&[Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: false }]);
     }
+    for first in (0..count).step_by(each) {
+        let mut copies = replies.iter().map(|reply| reply.table[first / each]);
+        let (original, held) =
+            (copies.next().expect("there is a request"), each.min(count - first));
+        let copied = match model.export_part(original, held) {
+            Some(bytes) => copies.try_for_each(|copy| model.import_part(copy, held, &bytes)),
+            None => {
+                let bytes = model.export(original);
+                copies.try_for_each(|copy| model.import(copy, &bytes))
+            }
+        };
+        copied.expect("the model has exported those bytes");
+    }
+    replies.iter_mut().for_each(|reply| reply.cached = count);
+    replies
 }

@@ -1,7 +1,7 @@
 //! The id by which a ledger first knows a model. It is what release 0.3.0 called the fingerprint, and
 //! stored ledgers hold it, so nothing here may change.
 
-use crate::fingerprint::{digest_reply, processors};
+use crate::fingerprint::{digest_replies, processors};
 use crate::{
     Chat, Fingerprint, Message, Model, PromptVersion, Request, RequestSettings, Role, Tokenizer,
     Unservable,
@@ -29,9 +29,7 @@ pub fn model_id(model: &mut dyn Model) -> Fingerprint {
     // This also starts the first grammar workers, before any stream has to wait for them.
     // A busy machine can fail a grammar's trial, which must not change the id.
     let constrained = (0..5).find_map(|_| constrained(&chats[1], &*tokenizer, context_tokens));
-    for request in plain.chain(constrained) {
-        digest_reply(&mut digest, model, &request);
-    }
+    digest_replies(&mut digest, model, &Vec::from_iter(plain.chain(constrained)));
     digest.finalize().into()
 }
 

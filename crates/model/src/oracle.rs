@@ -1,9 +1,11 @@
 //! The reference way to generate a reply, one token at a time. Every faster way must give the same
 //! tokens.
 
+use std::sync::Arc;
+
 use crate::{
-    Ending, Finish, Logits, Logprobs, Model, ReplyParts, ReplyReader, Request, Segment, Token,
-    ToolCall, block_table,
+    BlockId, Ending, Finish, Logits, Logprobs, Model, ReplyParts, ReplyReader, Request, Sampler,
+    Segment, Token, Tokenizer, ToolCall, block_table,
 };
 
 /// A complete reply.
@@ -26,38 +28,16 @@ pub struct Reply {
 /// Answers one token at a time, with no batch and no drafts. It uses the first blocks of the
 /// model's KV cache, and frees them afterwards.
 pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
-    generate_watching(model, request, |_| {})
-}
-
-pub(crate) fn generate_watching(
-    model: &mut dyn Model,
-    request: &Request,
-    mut watch: impl FnMut(&Logits),
-) -> Reply {
-    let tokenizer = model.tokenizer();
-    let mut ending = Ending::new(request, tokenizer.clone());
-    let mut sampler = request.sampler(&*tokenizer, &[]);
-    let (mut tokens, mut logprobs) = (Vec::new(), Vec::new());
+    let (tokenizer, mut logprobs) = (model.tokenizer(), Vec::new());
     let table = block_table(model, 0, request.prompt.len() + request.max_tokens as usize);
-    let mut input = request.prompt.clone();
-    let finish = loop {
-        if !sampler.can_sample() {
-            break Finish::GrammarLimit;
-        }
-        let index = request.prompt.len() + tokens.len();
-        let (blocks, cached) = (table.clone(), index - input.len());
-        model.forward(&[Segment { blocks, cached, tokens: input, drafts: vec![], samples: true }]);
+    let mut decoding = Decoding::new(request, &tokenizer, table);
+    while let Some(segment) = decoding.next_segment() {
+        model.forward(&[segment]);
         let logits = &model.logits(0, None);
-        watch(logits);
-        let token = sampler.sample(logits, index);
-        tokens.push(token);
+        let token = decoding.sample(logits);
         logprobs.extend(request.logprobs.map(|top| Logprobs::new(logits, token, top)));
-        if let Some(finish) = ending.push(token) {
-            break sampler.finish(token, finish);
-        }
-        input = vec![token];
-    };
-    table.into_iter().for_each(|block| model.free(block));
+    }
+    let (tokens, finish) = decoding.end(model);
 
     let spelt = request.spelt_tokens();
     let bytes = tokens.iter().flat_map(|&it| spelt.bytes(it).unwrap_or(tokenizer.bytes(it)));
@@ -67,4 +47,58 @@ pub(crate) fn generate_watching(
     parts.extend(&reader.finish());
     let ReplyParts { reasoning, content: text, calls: tool_calls } = parts;
     Reply { tokens, text, reasoning, tool_calls, logprobs, finish }
+}
+
+/// One reply that is being drawn, with one pass for each token.
+pub(crate) struct Decoding<'a> {
+    request: &'a Request,
+    ending: Ending,
+    sampler: Sampler,
+    pub(crate) table: Vec<BlockId>,
+    /// How many tokens the table holds.
+    pub(crate) cached: usize,
+    tokens: Vec<Token>,
+    finish: Option<Finish>,
+}
+
+impl<'a> Decoding<'a> {
+    pub(crate) fn new(
+        request: &'a Request,
+        tokenizer: &Arc<dyn Tokenizer>,
+        table: Vec<BlockId>,
+    ) -> Self {
+        let (ending, sampler) =
+            (Ending::new(request, tokenizer.clone()), request.sampler(&**tokenizer, &[]));
+        Self { request, ending, sampler, table, cached: 0, tokens: Vec::new(), finish: None }
+    }
+
+    /// What to run for its next token, unless it has ended.
+    pub(crate) fn next_segment(&mut self) -> Option<Segment> {
+        if self.finish.is_none() && !self.sampler.can_sample() {
+            self.finish = Some(Finish::GrammarLimit);
+        }
+        let text = self.request.prompt.iter().chain(&self.tokens);
+        self.finish.is_none().then(|| Segment {
+            blocks: self.table.clone(),
+            cached: self.cached,
+            tokens: text.skip(self.cached).copied().collect(),
+            drafts: Vec::new(),
+            samples: true,
+        })
+    }
+
+    /// Draws the next token from the logits of that segment.
+    pub(crate) fn sample(&mut self, logits: &Logits) -> Token {
+        self.cached = self.request.prompt.len() + self.tokens.len();
+        let token = self.sampler.sample(logits, self.cached);
+        self.tokens.push(token);
+        self.finish = self.ending.push(token).map(|finish| self.sampler.finish(token, finish));
+        token
+    }
+
+    /// Frees the blocks of a reply that has ended, and gives its tokens.
+    pub(crate) fn end(self, model: &mut dyn Model) -> (Vec<Token>, Finish) {
+        self.table.into_iter().for_each(|block| model.free(block));
+        (self.tokens, self.finish.expect("it has no next segment"))
+    }
 }

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{
-    Chat, Message, Model, PromptVersion, Request, RequestSettings, Role, Sampling, Scores, Segment,
-    Token, Unservable,
+    Chat, DraftNode, Message, Model, PromptVersion, Request, RequestSettings, Role, Sampling,
+    Scores, Segment, Token, Unservable,
 };
 use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
@@ -67,18 +67,21 @@ impl ProbeText {
         let request = Self::request(model).expect("the caller has checked that it fits");
         let tokens = [request.prompt.clone(), model.tokenizer().encode_text(REPLY)].concat();
         let table = model::block_table(model, 0, tokens.len());
-        let mut cached = 0;
-        let logits = (request.prompt.len()..tokens.len()).map(|known| {
-            let new = tokens[cached..known].to_vec();
-            let (blocks, drafts) = (table.clone(), Vec::new());
-            model.forward(&[Segment { blocks, cached, tokens: new, drafts, samples: true }]);
-            cached = known;
-            let mut logits = model.logits(0, None).to_vec();
+        // As a chain of draft tokens, the reply gets all its logits from one pass.
+        let reply = &tokens[request.prompt.len()..tokens.len() - 1];
+        let parents = (0..=reply.len()).map(|index| index.checked_sub(1));
+        let drafts = reply.iter().zip(parents.clone());
+        let drafts = drafts.map(|(&token, parent)| DraftNode { token, parent }).collect();
+        let (blocks, prompt) = (table.clone(), request.prompt.clone());
+        model.forward(&[Segment { blocks, cached: 0, tokens: prompt, drafts, samples: true }]);
+        let logits = parents.map(|after| {
+            let mut logits = model.logits(0, after).to_vec();
             model::keep_best(&mut logits, TOP_K);
             logits.shrink_to_fit();
             logits
         });
         let logits = logits.collect();
+        model.keep(0, &[]);
         table.into_iter().for_each(|block| model.free(block));
         Self(Arc::new(Text { seed, sampling: request.sampling, tokens, logits }))
     }
