@@ -7,7 +7,7 @@ pub(crate) mod rotated;
 
 use std::ops::Range;
 
-use gguf::{Error, Gguf, floats};
+use gguf::{Error, Gguf, Tensor, floats};
 use gguf_rs_lib::format::GGUFTensorType;
 use memmap2::MmapMut;
 
@@ -127,10 +127,10 @@ pub struct Matrix {
 
 /// A tensor as a GGUF file stores it: row after row.
 pub(crate) struct Rows<'a> {
-    pub(crate) kind: GGUFTensorType,
     pub(crate) encoding: Encoding,
-    pub(crate) count: usize,
-    pub(crate) bytes: &'a [u8],
+    count: usize,
+    file: &'a Gguf,
+    tensor: Tensor,
 }
 
 impl<'a> Rows<'a> {
@@ -140,14 +140,15 @@ impl<'a> Rows<'a> {
         if let Some(encoding) = file.tensors.get(name).and_then(|it| Encoding::of(it.kind)) {
             stored[0] = encoding.row_length(shape[0]);
         }
-        let (kind, bytes) = file.read(name, &stored)?;
+        let tensor = file.take(name, &stored)?;
+        let kind = tensor.kind;
         let encoding = Encoding::of(kind).ok_or_else(|| Error::unsupported_type(name, kind))?;
         if let Encoding::Gguf(format) = encoding
             && !shape[0].is_multiple_of(GROUP * format.superblock_groups())
         {
             return Err(Error::Damaged(format!("{name} has rows that end inside a block")));
         }
-        Ok(Rows { kind, encoding, count: shape[1..].iter().product(), bytes })
+        Ok(Rows { encoding, count: shape[1..].iter().product(), file, tensor })
     }
 }
 
@@ -223,31 +224,35 @@ impl Arena {
         rows: &Rows,
         groups: Range<usize>,
     ) -> Result<Matrix, Error> {
-        let Rows { kind, encoding, count, bytes } = *rows;
-        let row_bytes = bytes.len() / count;
+        let Rows { encoding, count, file, ref tensor } = *rows;
+        let row_bytes = tensor.bytes / count;
         let wanted = encoding.file_bytes(groups.start)..encoding.file_bytes(groups.end);
         let strips = count.div_ceil(GROUP);
         let strip_lines = encoding.strip_lines(groups.len());
         let (first_line, set) = (self.used_lines, InstructionSet::best());
         self.used_lines += strips * strip_lines;
         let lines = &mut bytemuck::cast_slice_mut(&mut self.memory)[first_line..self.used_lines];
-        let mut jobs = Vec::from_iter(lines.chunks_mut(strip_lines).map(|lines| (lines, None)));
+        let mut jobs = Vec::from_iter(lines.chunks_mut(strip_lines).map(|lines| (lines, Ok(0))));
         threads.for_each_chunk(&mut jobs, 1, |strip, job| {
             let (lines, sum) = &mut job[0];
-            let rows = bytes[strip * GROUP * row_bytes..].chunks(row_bytes).take(GROUP);
-            for (row, bytes) in rows.enumerate() {
-                let rounded = floats(kind, bytes).as_deref().map(pack::round_to_q8_0);
+            // Each thread reads its own strip, which is then still in its cache as it is packed.
+            let mut bytes = vec![0; GROUP.min(count - strip * GROUP) * row_bytes];
+            if let Err(error) = file.read_at(tensor, strip * GROUP * row_bytes, &mut bytes) {
+                *sum = Err(Error::from(error));
+                return;
+            }
+            for (row, bytes) in bytes.chunks(row_bytes).enumerate() {
+                let rounded = floats(tensor.kind, bytes).as_deref().map(pack::round_to_q8_0);
                 let bytes = &rounded.as_deref().unwrap_or(bytes)[wanted.clone()];
                 if encoding == Encoding::Rotated && !rotated::is_valid(bytes) {
+                    *sum = Err(Error::Damaged("a rotated weight is out of range".into()));
                     return;
                 }
                 encoding.pack_row(bytes, row, lines);
             }
-            *sum = Some(checksum(set, lines));
+            *sum = Ok(checksum(set, lines));
         });
-        let checksums = jobs.into_iter().map(|(_, sum)| sum).collect::<Option<_>>();
-        let checksums =
-            checksums.ok_or_else(|| Error::Damaged("a rotated weight is out of range".into()))?;
+        let checksums = jobs.into_iter().map(|(_, sum)| sum).collect::<Result<_, _>>()?;
         Ok(Matrix { encoding, groups, strips, first_line, checksums })
     }
 

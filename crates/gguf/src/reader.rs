@@ -21,7 +21,6 @@ pub struct Gguf {
     pub metadata: Metadata,
     /// A tensor is removed from here when it is read.
     pub tensors: BTreeMap<String, Tensor>,
-    buffer: Vec<u8>,
 }
 
 /// Where a tensor is, and what it holds.
@@ -41,8 +40,7 @@ impl Gguf {
     /// Opens a model's file. If the model is in several files, `path` must be the first.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
-        let mut this =
-            Self { paths: Vec::new(), is_abandoned: None, metadata, tensors, buffer: Vec::new() };
+        let mut this = Self { paths: Vec::new(), is_abandoned: None, metadata, tensors };
         this.metadata = this.add_part(path)?;
         let parts = this.get("split.count", count).unwrap_or(1);
         for part in 2..=parts {
@@ -132,12 +130,14 @@ impl Gguf {
         let is_stored =
             |shape: &&[usize]| self.tensors.get(name).is_some_and(|it| it.shape == *shape);
         let shape = shape.strip_suffix(&[1]).filter(is_stored).unwrap_or(shape);
-        let (kind, bytes) = self.read(name, shape)?;
-        floats(kind, bytes).ok_or_else(|| Error::unsupported_type(name, kind))
+        let tensor = self.take(name, shape)?;
+        let mut bytes = vec![0; tensor.bytes];
+        self.read_at(&tensor, 0, &mut bytes)?;
+        floats(tensor.kind, &bytes).ok_or_else(|| Error::unsupported_type(name, tensor.kind))
     }
 
-    /// Reads a tensor that must have this shape, and gives its type and its bytes.
-    pub fn read(&mut self, name: &str, shape: &[usize]) -> Result<(GGUFTensorType, &[u8]), Error> {
+    /// Removes a tensor that must have this shape, for the caller to [read](Self::read_at).
+    pub fn take(&mut self, name: &str, shape: &[usize]) -> Result<Tensor, Error> {
         if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
             return Err(Error::Unreadable(std::io::ErrorKind::Interrupted.into()));
         }
@@ -146,11 +146,7 @@ impl Gguf {
         if tensor.shape != shape {
             return Err(damaged(&format!("has the shape {:?}, and not {shape:?}", tensor.shape)));
         }
-        let mut buffer = std::mem::take(&mut self.buffer);
-        buffer.resize(tensor.bytes, 0);
-        self.read_at(&tensor, 0, &mut buffer)?;
-        self.buffer = buffer;
-        Ok((tensor.kind, &self.buffer))
+        Ok(tensor)
     }
 
     /// Fills `bytes` from a tensor, beginning with its byte `first`.

@@ -3,6 +3,7 @@
 mod placement;
 
 use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -25,6 +26,9 @@ const USUAL_CONTEXT_TOKENS: usize = 8192;
 /// The shortest context that is allowed. It has room for the fixed chats from which a model's
 /// id is made.
 const LEAST_CONTEXT_TOKENS: usize = 256;
+/// While one of these threads reads a run of a file, the others hash the run before it.
+const DIGEST_THREADS: usize = 4;
+const DIGEST_RUN_BYTES: u64 = 4 << 20;
 
 /// The settings of a target model.
 #[derive(Clone, Debug, Default)]
@@ -139,9 +143,21 @@ impl CpuTarget {
 
 /// Every byte goes into the digest, so that anchors notice if one's copy has a flipped bit.
 fn digest_files(paths: &[PathBuf]) -> std::io::Result<blake3::Hasher> {
-    let mut digest = blake3::Hasher::new();
+    // Rayon's global pool would keep its threads for as long as the process runs.
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(DIGEST_THREADS).build();
+    let threads = threads.map_err(std::io::Error::other)?;
+    let (mut digest, mut bytes, mut next) = (blake3::Hasher::new(), Vec::new(), Vec::new());
     for path in paths {
-        digest.update_reader(File::open(path)?)?;
+        let file = File::open(path)?;
+        loop {
+            next.clear();
+            let read = || (&file).take(DIGEST_RUN_BYTES).read_to_end(&mut next);
+            let (count, ()) = threads.join(read, || _ = digest.update_rayon(&bytes));
+            std::mem::swap(&mut bytes, &mut next);
+            if count? == 0 {
+                break;
+            }
+        }
     }
     Ok(digest)
 }
