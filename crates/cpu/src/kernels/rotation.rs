@@ -111,11 +111,11 @@ fn apply_signs(block: &mut [Floats], factor: f32) {
 /// products by this number, and doing it twice multiplies the block by the same.
 #[inline(always)]
 pub(super) fn hadamard_points(groups: usize) -> usize {
-    GROUP << groups.trailing_zeros()
+    (GROUP << groups.trailing_zeros()).min(GROUP * BLOCK_GROUPS)
 }
 
 /// The fast Walsh-Hadamard transform, of as many points as the largest power of two that divides the
-/// block's length. So a block of 192 values gets three transforms of 64 points.
+/// block's length, and at most 256. So a block of 192 values gets three transforms of 64 points.
 #[inline(always)]
 pub(super) fn hadamard<S: Simd>(simd: S, block: &mut [Floats]) {
     for _ in 0..GROUP.ilog2() {

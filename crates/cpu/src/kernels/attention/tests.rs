@@ -77,7 +77,7 @@ fn error(precision: Precision, query: &Head, text: &[[Head; 2]]) -> f64 {
 
 #[test]
 fn attention_is_nearly_exact_for_any_width_of_head_and_length_of_text() {
-    for groups in [1, 2, 3, 4, 8] {
+    for groups in [1, 2, 3, 4, 8, 16] {
         for tokens in [1, 33, 700] {
             let query = random_head(0, groups, 2.0 / ((groups * GROUP) as f32).sqrt());
             let [half, int8] = PRECISIONS.map(|it| error(it, &query, &random_text(tokens, groups)));
