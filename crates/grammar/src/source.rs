@@ -190,6 +190,11 @@ fn write<'a>(
 
     let (must_call, is_harmony) =
         (must_call(tools, format), format.reasoning == Reasoning::InHarmony);
+    // Forced text is cut by longest match, which would give these models `=f` `unctions` or `:g` `et`, and
+    // not the tokens that they were trained on. So they choose their own.
+    if is_harmony || format.calls.as_ref().is_some_and(|it| it.arguments == Arguments::Gemma) {
+        rules.push(r#"%llguidance {"no_forcing": true}"#.into());
+    }
     let mut answers = Vec::new();
     if let Some(calls) = &format.calls {
         let is_free = !must_call && answer.is_none();

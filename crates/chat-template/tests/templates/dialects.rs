@@ -94,6 +94,26 @@ fn harmonys_channels_become_reasoning_content_and_calls() {
 }
 
 #[test]
+fn a_call_may_have_shorter_tokens_than_the_longest_that_match() {
+    for (dialect, before, longer) in [
+        (Dialect::Harmony, "<|channel|>commentary to", "=f"),
+        (Dialect::Gemma, "<|tool_call>call", ":f"),
+    ] {
+        let mut model = model(dialect);
+        model.spellings.push(longer.into());
+        let request = chat(Some(&schema()), ToolChoice::Auto).prepare(&model, 8192, 0).unwrap();
+        let mut grammar = model.grammars().follow(&request.processors.grammar.unwrap(), &model);
+        let (marker, text) = before.split_at(before.find('>').unwrap() + 1);
+        let marker = model.spellings.iter().position(|it| it == marker.as_bytes()).unwrap() as u32;
+        grammar.consume(&Vec::from_iter(
+            [marker].into_iter().chain(text.bytes().map(u32::from)).map(Token),
+        ));
+        let shorter = Token(longer.as_bytes()[0].into());
+        assert!(grammar.next(&[]).unwrap().allowed().any(|token| token == shorter), "{dialect:?}");
+    }
+}
+
+#[test]
 fn a_harmony_reply_that_is_cut_short_or_has_no_header_shows_no_markup() {
     let model = model(Dialect::Harmony);
     for (script, reasoning, content) in [
