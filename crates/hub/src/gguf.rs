@@ -8,19 +8,21 @@
 mod layout;
 mod metadata;
 mod mxfp4;
+mod rounding;
 mod smaller;
 mod writer;
 
 use std::path::{Path, PathBuf};
 
-use architecture::{Origin, Weight, is_quantized};
+use architecture::{Origin, Weight};
 use cpu::WeightFormat;
 use gguf::Entry;
-use gguf_rs_lib::format::GGUFTensorType;
+use gguf_rs_lib::format::{GGUFTensorType, Metadata};
 use rayon::prelude::*;
 
+pub use self::rounding::Rounding;
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
-use self::writer::Writer;
+pub use self::writer::Writer;
 use crate::checkpoint::Checkpoint;
 use crate::{Error, files};
 
@@ -62,11 +64,11 @@ pub(crate) fn convert_once(
 pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let weights = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
     let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let format = |weight: &Weight| match is_quantized(&weight.name, &weight.shape) {
-        true if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
-        true => WeightFormat::EightBits,
-        false => WeightFormat::Floats,
-    };
+    let format =
+        |weight: &Weight| match Rounding::EightBits.format(&weight.name, &weight.shape, false) {
+            WeightFormat::EightBits if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
+            format => format,
+        };
     let entries = Vec::from_iter(weights.iter().map(|(it, _)| match it.origin {
         Origin::Mxfp4 { .. } => Entry::new(&it.name, it.shape.clone(), GGUFTensorType::MXFP4),
         _ => format(it).entry(&it.name, &it.shape),
@@ -100,6 +102,16 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
         writer.align()?;
     }
     Ok(())
+}
+
+/// The keys and the tensors that the conversion of a checkpoint would have. Its `folder` needs no weights.
+pub fn outline(folder: &Path) -> Result<(Metadata, Vec<Weight>), Error> {
+    let checkpoint = Checkpoint::read(folder, true)?;
+    let conversion = &checkpoint.conversion;
+    let embeddings = if conversion.ties_embeddings { 1 } else { 2 };
+    let weights =
+        conversion.embeddings().into_iter().take(embeddings).chain(conversion.weights(|_| false));
+    Ok((metadata::describe(&checkpoint).map_err(too_large)?, weights.collect()))
 }
 
 fn too_large(error: impl std::fmt::Display) -> Error {

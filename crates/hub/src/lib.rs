@@ -29,7 +29,7 @@ use std::time::Duration;
 use checkpoint::Checkpoint;
 pub use error::Error;
 use gguf::Earlier;
-pub use gguf::{SMALLER_COPY_VERSION, smaller_copy};
+pub use gguf::{Rounding, SMALLER_COPY_VERSION, Writer, outline, smaller_copy};
 use name::Name;
 use repository::Repository;
 pub use settings::Settings;
@@ -117,6 +117,7 @@ fn fetch(name: &Name, earlier: Earlier, settings: &Settings) -> Result<PathBuf, 
             let snapshot = repository.description()?;
             // This refuses a model that cannot be run, before any weights are downloaded.
             let checkpoint = Checkpoint::read(&snapshot, repository.has(checkpoint::WEIGHTS)?)?;
+            settings.check_memory(checkpoint.conversion.least_bytes())?;
             repository.weights(&checkpoint.shards)?;
             gguf::write(&checkpoint, part)
         })

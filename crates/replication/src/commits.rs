@@ -1,7 +1,7 @@
 //! What a replica knows to be committed, and what two such records prove about each other. No I/O.
 //!
 //! Raft assumes that every leader has every commit, and never checks. That is false once a quorum has been
-//! rolled back. Each test here passes for any two replicas of a ledger that was never rolled back, however far
+//! rolled back. Each test for that passes for any two replicas of a ledger that was never rolled back, however far
 //! one lags and however old its record is, so none of them can stop a healthy replica.
 
 #[cfg(test)]
@@ -12,7 +12,7 @@ use protocol::history::History;
 use serde::{Deserialize, Serialize};
 
 use crate::Extensions;
-use crate::raft::LogId;
+use crate::raft::{Ballot, LogId};
 
 /// The number of a [`Commits`] among the extensions of a report, and of the log's header.
 const EXTENSION: u32 = 22;
@@ -48,6 +48,11 @@ impl Outline {
         let after = self.0.get(self.0.partition_point(|it| it.index < entry.index));
         before.is_some_and(|it| it.leader_id > entry.leader_id)
             || after.is_some_and(|it| it.leader_id < entry.leader_id)
+    }
+
+    /// Whether this log is known to have `entry` or a later one of the same leader.
+    fn reaches(&self, entry: LogId) -> bool {
+        self.0.iter().any(|it| it.leader_id == entry.leader_id && it.index >= entry.index)
     }
 
     /// Whether this log reaches as far as `other`, and agrees with it.
@@ -118,7 +123,18 @@ impl Commits {
         if is_affected {
             self.entries.0.retain(|entry| entry.index < index);
         }
-        self.unrecorded_end.take_if(|end| end.index >= index).is_some() || is_affected
+        is_affected
+    }
+
+    /// Forgets and returns the last entry that release 0.2 logged, if it is unapplied and at `index` or later.
+    pub(crate) fn take_unrecorded_end(&mut self, index: u64) -> Option<LogId> {
+        self.unrecorded_end.take_if(|end| end.index >= index)
+    }
+
+    /// Whether release 0.2 logged entries here under `ballot` that are missing from the `log` of the leader which
+    /// now has that ballot. A leader loses none of its own entries, so the voters have been rolled back.
+    pub(crate) fn shows_reuse_of(&self, ballot: Ballot, log: &Outline) -> bool {
+        self.unrecorded_end.is_some_and(|end| end.leader_id == ballot && Some(end) > log.last())
     }
 
     pub(crate) fn progress(&self) -> Option<Progress> {
@@ -136,6 +152,10 @@ impl Commits {
         self.counted_by.is_some()
     }
 
+    pub(crate) fn unrecorded_end(&self) -> Option<LogId> {
+        self.unrecorded_end
+    }
+
     /// Whether the log has entries from release 0.2 that have been neither applied nor replaced. If such
     /// a replica meets a ledger that has been raised, all those entries count as committed.
     pub(crate) fn has_unrecorded_end(&self) -> bool {
@@ -145,6 +165,13 @@ impl Commits {
     /// Whether the two cannot both be records of one log.
     pub(crate) fn has_parted_from(&self, other: &Self) -> bool {
         self.excludes(other) || other.excludes(self)
+    }
+
+    /// Whether this record proves that its log has every entry of `other`. What it has forgotten proves nothing.
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        other.entries.last().is_some_and(|last| self.entries.reaches(last))
+            && !self.history.has_forgotten(&other.history)
+            && !self.has_parted_from(other)
     }
 
     /// Terms and indexes are used again after a rollback, so the histories are compared too.

@@ -4,7 +4,7 @@ use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use protocol::cells::enrolment::{
-    CellStatus, CellUpdate, ClaimCopy, ModelReport, NamedModel, Permission, Records,
+    CellStatus, CellUpdate, ClaimCopy, MissedTurn, ModelReport, NamedModel, Permission, Records,
 };
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
@@ -109,8 +109,12 @@ impl Ledger {
     /// Whether this cluster is meant to be a cell, and its ledger does not show that. The cell is new, or its
     /// ledger is a copy from before it was enrolled. It must take no request until the directory has enrolled it,
     /// since the other cells would never hear of an erasure or a page that it confirmed.
+    ///
+    /// This anchor knows what is meant from its secrets folder, or from the ledger if that has been recovered.
     pub fn awaits_enrolment(&self) -> bool {
-        self.settings.recorded_layout.is_some() && self.local.layout.borrow().is_none()
+        let is_enrolled = self.local.layout.borrow().is_some();
+        !is_enrolled
+            && (self.settings.recorded_layout.is_some() || self.replica.was_recovered_in_service())
     }
 
     /// The cell, with all that was committed before the call.
@@ -243,6 +247,13 @@ impl Ledger {
     pub async fn inventory(&self, generation: u64) -> Result<Inventory, Refusal> {
         self.catch_up().await?;
         Ok(Inventory(self.state_under(generation)?.clone()))
+    }
+
+    /// The turns that the directory has yet to take in, with all that were committed before the call.
+    pub async fn missed_turns(&self, generation: u64) -> Result<Vec<MissedTurn>, Refusal> {
+        self.catch_up().await?;
+        let state = self.state_under(generation)?;
+        Ok(state.enrolment().map(|it| it.missed_turns.all()).unwrap_or_default())
     }
 
     /// The latest write that this generation of the directory has had the cell note.
