@@ -67,6 +67,7 @@ since changed; [a table below](#old-words) translates them.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 - [runtime-split.md](runtime-split.md): one file for each family, and a runtime that walks its layers.
+- [gpt-oss-and-gemma-4.md](gpt-oss-and-gemma-4.md): two families that could not be downloaded, MXFP4, two syntaxes for replies, and what only true sizes showed.
 - [recorded-settings.md](recorded-settings.md): a fingerprint of arithmetic alone, and the settings that a cluster records.
 
 ## Serving clients
