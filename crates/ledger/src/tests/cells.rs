@@ -141,6 +141,17 @@ impl Cluster {
         let copies =
             CellUpdate::KeepClaims(vec![(StreamId(905), SECOND_CELL, AccountId(0))], SECOND);
         self.apply(Command::UpdateCell(GENERATION, copies));
+        for stream in [906, 907] {
+            let mut missed =
+                request(&OpenStream { routing: Some(Routing::default()), ..opening(stream) });
+            missed.model = self.state.settings().target().model;
+            self.submit(missed).unwrap();
+        }
+        let taken = self.state.enrolment().unwrap().missed_turns.all()[..1].to_vec();
+        let declines = CellUpdate::NoteDeclines([protocol::CallerId(8)].into());
+        for update in [CellUpdate::ForgetMissedTurns(taken), declines] {
+            self.apply(Command::UpdateCell(GENERATION, update));
+        }
         self.become_directory();
         let (claim, layout) = (self.claim(900, FIRST, None), self.layout());
         self.claim(900, SECOND_CELL, Some(claim));
