@@ -708,5 +708,5 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1353](bug-1353-recovery-serves-before-it-erases.md): a recovered ledger served its replies before it erased them.
 - [1360](bug-1360-a-misnamed-request-for-privacy-ran-as-open.md): a misnamed request for privacy ran as open.
 - [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text, and the first fix could erase the last copy of a write (1371).
-- [1372](bug-679-damaged-files-keep-text.md#an-anchor-that-hears-the-others-but-cannot-follow-bug-1372) (open): an anchor whose port is blocked keeps erased text in its log.
+- [1372](bug-679-damaged-files-keep-text.md#an-anchor-that-hears-the-others-but-cannot-follow-bug-1372): an anchor whose port is blocked kept erased text in its log.
 - [1380](bug-1380-gateways-differ-during-an-upgrade.md): a response read differently through two gateways during an upgrade.

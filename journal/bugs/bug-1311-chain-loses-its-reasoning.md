@@ -13,3 +13,5 @@ templates never show that reasoning.
 **Cost.** A stored response uses more of its key's storage. If a conversation would pass 1 MiB, its oldest reasoning is left out. A turn that a gateway of 0.3 stored has no earlier reasoning.
 
 **Tests.** `a_chain_of_responses_keeps_the_reasoning_of_every_turn` and `a_chain_that_only_its_reasoning_makes_too_long_loses_the_oldest_reasoning`.
+
+**An independent reading** found `a_conversation_reaches_the_anchor_exactly_as_it_does_from_chat_completions` stricter than before. Its assertions are unchanged. The scripted anchor used to drop a chat's details, so the two requests compared equal although only one had reasoning. Both now have it, and it is compared.

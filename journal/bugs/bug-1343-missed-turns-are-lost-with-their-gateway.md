@@ -31,3 +31,4 @@ Cells keep notes from ledger version 22 on. Until the upgrade is complete only t
 - `a_turn_that_the_directory_missed_keeps_its_chat_private_however_late_it_is_heard_of`
 - `a_cell_keeps_its_note_of_a_missed_turn_until_a_directory_has_taken_in_that_very_turn`
 - `one_note_stands_for_all_the_turns_that_find_no_room`
+- `forgetting_a_lost_cell_prolongs_the_records_that_would_otherwise_expire`

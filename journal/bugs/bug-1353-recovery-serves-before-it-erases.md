@@ -16,8 +16,10 @@ The command belongs to ledger version 22. To erase every reply of an older ledge
 
 The erasure is not counted as a write. It comes before the new ledger's first timeline, so it would take the number of a lost write and hide that loss.
 
-## What remains
-With `--replies keep`, the erasures that are read from other copies go into the founding only if the ledger is already at version 22, and only the first 200,000 do. The rest are committed once it serves, as in 0.3.
+## Erasures from other copies
+With `--replies keep`, these at first went into the founding only at version 22, and only the first 200,000 did. Now there is one rule: the first command erases every agreed reply that the source holds, or the recovery is refused.
+So it raises the version just as `--replies erase` does. Erasures of replies that the source lacks hide no text, so they do not count towards the limit, and their tombstones are committed later. Above the limit the command asks for `--replies erase`.
 
 ## Test
 `a_recovered_ledger_has_no_reply_although_the_command_ends_before_that_ledger_serves` gives the order with `--wait 0s`, so that the command fails just after the founding.
+The rule for other copies has two unit tests, in `anchors/replies.rs`.

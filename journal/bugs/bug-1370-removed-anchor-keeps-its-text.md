@@ -43,6 +43,7 @@ An independent reading found four cases in which a removed anchor erased the las
 
 Each case has a test that failed under the first rule. A fifth test covers the timer of the quarantine, which ran while a removed anchor heard followers but not the leader.
 Three earlier tests expected a removed anchor to erase files in quarantine, and now expect it to keep them.
+An independent reading found the one for a diverged disk as strict as before, and mended the other two. The test of an accepted loss no longer checked why the anchor restarted, and the case of a corrupt disk with no rollback had been dropped.
 
 The proof takes one leader's term and index, within one timeline, to name one entry. A rollback can repeat all three only if the same anchor wins the same election at the same index, and the removed anchor stopped before that leader began a timeline, which takes
 about 250 ms. The count of writes is still compared then. Anchors that are restored with their memory can also repeat them, until the next election or start.

@@ -42,7 +42,19 @@ A timer could delete just the `damaged-*` files, which the product never reads. 
 [the runbook](../../docs/runbooks.md#a-disk-or-a-server-is-lost) of 0.3 tells an operator to salvage.
 
 ## An anchor that hears the others but cannot follow (bug 1372)
-The review found one case that the argument does not cover, so the promise does not excuse it. An anchor whose own port is blocked hears the others serve, but is sent no entries, and its sound log keeps text that they have erased.
-`erased_text_leaves_the_log_of_a_replica_that_cannot_follow_but_hears_the_others_serve` is expected to fail.
+The review found one case that the argument does not cover. An anchor whose own port is blocked hears the others serve, but is sent no entries, and its sound log kept text that they had erased.
 
-Two cures are possible, and neither is built. The anchor could fetch entries and snapshots over connections that it opens. Or it could empty its disk once the others have proved that they hold all of it, which would turn a blocked port into a lost disk.
+| option | verdict |
+|---|---|
+| empty the disk once the others have proved that they hold all of it | not built: a blocked port would become a lost disk, and one more fault would then need an operator |
+| let the leader replicate over links that the anchor dials | not built: the anchor would regain its vote although no candidate could call it |
+| **fetch a snapshot over a link that the anchor dials** | chosen |
+
+An anchor that has applied nothing for half an interval of compaction (150 s by default), and hears that the ledger is served, asks each member in turn for its snapshot. The answer is the series of requests that a leader would send.
+They pass the same gate, so a disk that has writes which a rollback lost is not overwritten. The disk only ever moves forward, and a shorter block changes nothing. Any member that serves can answer, which also covers an anchor that is cut off from the leader alone.
+
+The snapshot comes under the leader's vote, so opening the port causes no election. If the anchor's own ballot is higher, it comes under a ballot of that term which belongs to no replica, as a [copied log](../../crates/replication/src/elections/longer_logs.rs) does.
+
+The cost is one snapshot every 150 s for as long as the block lasts. A member of 0.3 does not answer. A path that drops only large packets is no further case, since every link fails on it, and the anchor hears no one.
+
+The tests are `erased_text_leaves_the_log_of_a_replica_that_cannot_follow_but_hears_the_others_serve`, which was expected to fail and passes unchanged, and the four that follow it in `quarantine.rs`.

@@ -84,13 +84,24 @@ learner's goes on under the same ballot. A rollback leaves just the same. The on
 | **the replica rejoins, and keeps the entries in a file** | chosen |
 
 The rule is that an entry which 0.2 logged, and which has not been applied, leaves the log only after `storage/dropped.rs` has synced it to a `dropped-*` file. That covers a truncation and a leader's snapshot. A replica whose state is found to differ in its
-first run does the same, since reused ids hide a conflict from Raft. A start appends such a file to a log of 0.2 that it continues, so the images and the file together give the later disk back.
+first run does the same, since reused ids hide a conflict from Raft. A start appends such a file to a log of 0.2 that it continues, so the images and the file together give the later disk's writes back.
 
 One case does show the rollback: the leader has the very ballot of the disk's last entry, and lacks that entry. Raft would have spliced the two logs. The gate now refuses that leader, and the replica waits for a choice.
 
-**The price** is a file of entries, with their text, that an operator must delete. The anchor warns of it at every start. A member that needs a snapshot also leaves one, since a snapshot does not show which entries it had.
+**The file holds no chat's text.** At first it held whole entries, so an ordinary upgrade could leave requests where no erasure reached them, and the promises were changed to excuse that. An independent reading refuted the argument.
+The disks cannot tell a rollback from a power cut, but only revocations, erasures and settings need to outlast the doubt, and they have no such text. Every other command becomes a blank entry, and there is no file if nothing else is left.
+
+Letting the text expire from the file was the other option. A reply may be erased at once, so its text could have stayed for 15 minutes at most. That is too short for an operator, and needed a timer that survives restarts.
+For the same reason no cure can save the replies in those entries, and the promises say so.
+
+A blank entry must not share its id with the original, which another voter's image may have. So the entries that are put back get a later term, which rises with the number of originals that the log has.
+
+**The price** is a file that an operator should delete. The anchor warns of it at every start. A member that needs a snapshot can also leave one, since a snapshot does not show which entries it had.
 
 **What is left.** If the voters ran 0.2 again from their images, and reused the later disk's ballot, that disk looks like one that only lags or has a flipped bit. What it had recorded as committed is then not saved if it is sent a snapshot, and
 its own snapshot is never saved. Nor is anything if it restarts between applying those entries and its first comparison of digests. [The promises](../../docs/promises.md#what-no-system-could-tell) list the fault.
 
 The tests are in `dropped_entries.rs`. The one that was expected to fail required the write to stay in the learner's log, which the same disks after a power cut must not do. It now requires that the write is served again once the file is put back.
+
+**An independent reading of that test** found it weaker than the one it replaced, and rightly so. The old one asked that the write stay in the log with no operator, and `an_upgrade_needs_no_operator_although_a_power_cut_left_entries_on_one_disk_alone` shows the same disks
+for which that is wrong. The new one keeps the seed and the workload, adds two timings, and follows the write until it is served again. It did not ask what else the file held, so `no_file_keeps_the_text_of_a_chat` was added.

@@ -143,6 +143,30 @@ impl Command {
         Self::DetailedHeartbeat { heartbeat, time, cached_tokens }
     }
 
+    /// Whether this is a write of release 0.2 that has no chat's text, and does not depend on a command that has.
+    pub(crate) fn is_worth_salvaging(&self) -> bool {
+        matches!(
+            self,
+            Self::Act(..)
+                | Self::Import(_)
+                | Self::ChangeKeys(_)
+                | Self::ChangeKeysAsServer(_)
+                | Self::ChangePage(_)
+                | Self::ChangeModel(..)
+                | Self::ChangeAnchor(..)
+                | Self::Invite(..)
+                | Self::NoteRemoval(..)
+                | Self::ForgetSurvivors(_)
+                | Self::ForgetTerminals(..)
+                | Self::UpdateCell(..)
+                | Self::Route(_)
+                | Self::ChangeDirectory(_)
+                | Self::SetDate(_)
+                | Self::AddUsage(..)
+                | Self::KeepUsage(_)
+        )
+    }
+
     /// The command that submits `request` with all the checks that it needs.
     pub(crate) fn submit(mut request: StreamRequest, is_for_default: bool) -> Self {
         match request.twin.take() {

@@ -259,6 +259,10 @@ impl replication::Machine for Applier {
         target.model == Some(self.0.model_id(target))
     }
 
+    fn is_worth_salvaging(command: &Command) -> bool {
+        command.is_worth_salvaging()
+    }
+
     fn history(&self) -> Option<protocol::history::History> {
         Some(self.0.state().history().clone())
     }

@@ -98,6 +98,8 @@ pub struct Settings {
     pub kept_copies: bool,
     /// How long a stream is kept after it ends. The leader's setting is the one that counts.
     pub retention: Duration,
+    /// How long after a private chat's last turn the ledger still makes its further turns private.
+    pub privacy_memory: Duration,
     /// The most memory that running and finished streams may take in each replica. Only the
     /// leader's setting counts.
     pub storage_bytes: u64,
@@ -163,6 +165,7 @@ impl Settings {
             block_tokens: 0,
             kept_copies: false,
             retention: Duration::from_secs(15 * 60),
+            privacy_memory: Duration::from_secs(24 * 60 * 60),
             storage_bytes: 256 << 20,
             tombstone_bytes: Self::TOMBSTONE_BYTES,
             placement: Policy::default(),

@@ -21,7 +21,7 @@ use crate::compaction::compact;
 use crate::error::FatalError;
 use crate::founding::orders::{self, Orders};
 use crate::founding::rivals;
-use crate::machine::ErasedMachine;
+use crate::machine::{ErasedMachine, Salvage};
 use crate::membership::floor::Floor;
 use crate::membership::{controller, deputy, description, handover, rejoin, silence};
 use crate::metrics::Metrics;
@@ -29,6 +29,7 @@ use crate::node::Node;
 use crate::preview::Stored;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
+use crate::rpc::pulls;
 use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine, removed};
@@ -72,7 +73,7 @@ pub(crate) async fn start(
     for members in first.into_iter().chain([log.summary().members]) {
         versions::check(&machine_versions, members.membership())?;
     }
-    let stored = watch::Sender::new(None);
+    let (stored, salvage) = (watch::Sender::new(None), machine.salvage());
     let applier = Applier::new(machine, log.clone(), snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
     let connections = Connections {
@@ -134,16 +135,16 @@ pub(crate) async fn start(
         applier,
     });
     let startup = Startup { snapshot: data, stored, ordered };
-    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, startup)));
+    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, startup, salvage)));
     Ok(node)
 }
 
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
+async fn run(node: Arc<Node>, writer: Writer, startup: Startup, salvage: Salvage) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
-        error = writer.run(node.settings.trust_disk, node.metrics.sync_seconds.clone()) => Some(error),
+        error = writer.run(node.settings.trust_disk, salvage, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, startup) => Some(error),
         Err(error) = end_quarantine(&node) => Some(error),
@@ -157,7 +158,7 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
         let has_entries = node.log.last().is_some();
         let discarded = match error {
             Error::Removed => on_disk(&node.disk, move |it| removed::erase(it, has_entries)).await,
-            _ if error.voids_disk() => void_disk(&node, &error).await,
+            _ if error.voids_disk() => void_disk(&node, &error, salvage).await,
             _ => Ok(()),
         };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
@@ -167,10 +168,10 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
     }
 }
 
-async fn void_disk(node: &Node, cause: &Error) -> io::Result<()> {
+async fn void_disk(node: &Node, cause: &Error, salvage: Salvage) -> io::Result<()> {
     let dropped = node.log.old_entries().filter(|_| matches!(cause, Error::Diverged { .. }));
     on_disk(&node.disk, move |disk| {
-        dropped.iter().try_for_each(|dropped| dropped.write(disk))?;
+        dropped.into_iter().try_for_each(|dropped| dropped.write(disk, salvage))?;
         quarantine::replace(disk)
     })
     .await
@@ -211,6 +212,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         never = handover::pass_on(node, raft) => Ok(never),
         never = deputy::volunteer(node) => Ok(never),
         never = health::resume(node) => Ok(never),
+        never = pulls::run(node) => Ok(never),
         never = purging::run(node, raft) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }

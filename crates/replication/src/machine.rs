@@ -59,6 +59,12 @@ pub trait Machine: Send + 'static {
         true
     }
 
+    /// Whether a command may be kept for good, where no erasure reaches it, when it is dropped from a log and may
+    /// yet have been committed. It must then hold no chat's text.
+    fn is_worth_salvaging(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// The state's history, if it keeps one. A disk that has writes which the others have gone on without is
     /// then kept. This is called after every batch of commands, so it must be cheap.
     fn history(&self) -> Option<History> {
@@ -148,6 +154,9 @@ pub(crate) enum Encoded<'a> {
 /// Decodes a snapshot that was written under a version. It needs no machine, so it holds up none.
 pub(crate) type Decoder = fn(Encoded, u32) -> Result<FrozenState, Malformed>;
 
+/// [`Machine::is_worth_salvaging`], for an encoded command.
+pub(crate) type Salvage = fn(&[u8]) -> bool;
+
 /// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
 /// not be generic.
 pub(crate) trait ErasedMachine: Send {
@@ -162,6 +171,7 @@ pub(crate) trait ErasedMachine: Send {
     fn thaw(&mut self, state: &FrozenState);
     fn make_room(&mut self);
     fn decoder(&self) -> Decoder;
+    fn salvage(&self) -> Salvage;
     fn twin(&self) -> Box<dyn ErasedMachine>;
 }
 
@@ -223,6 +233,10 @@ impl<M: Machine> ErasedMachine for M {
             };
             Ok(FrozenState::new::<M>(snapshot?, version))
         }
+    }
+
+    fn salvage(&self) -> Salvage {
+        |command| decode(command).is_ok_and(|it| M::is_worth_salvaging(&it))
     }
 
     fn twin(&self) -> Box<dyn ErasedMachine> {

@@ -1,10 +1,14 @@
 //! A chat that runs as private because its level is unknown gets a record, which its later turns then prolong.
 
-use protocol::Privacy;
+use std::time::Duration;
+
+use protocol::{ChatTurn, Privacy};
 use serde_json::json;
+use tokio::time::sleep;
 
 use crate::client::*;
 use crate::level_of_first_turn;
+use crate::replacement::FORGET;
 use crate::service::*;
 
 /// A turn of the chat that [`opening`] begins.
@@ -73,5 +77,21 @@ fn the_directory_hears_of_a_turn_that_it_missed_although_every_gateway_has_resta
         // That chat had had no reply, so the directory cannot have lost a record of it.
         eventually(async || (privacy_of(Request::chat(2)).await == "open").then_some(())).await;
         assert_eq!(privacy_of(Request::chat(1)).await, "open");
+    });
+}
+
+/// The cell may have had notes of later turns. The directory allows a minute for a turn to be admitted.
+#[test]
+fn forgetting_a_lost_cell_prolongs_the_records_that_would_otherwise_expire() {
+    let privacy_memory = Some(Duration::from_secs(1));
+    let mut service = with_gateways(Service::with(Setup { privacy_memory, ..Setup::default() }));
+    let first = opening(1, None).turn();
+    service.run(level_at(DIRECTORY, ChatTurn { privacy: Privacy::Private, ..first }));
+    service.cut_power(nodes(1));
+    service.run(async move {
+        sleep(Duration::from_secs(62)).await;
+        operate(FORGET).await.unwrap();
+        sleep(Duration::from_secs(12)).await;
+        assert_eq!(level_at(DIRECTORY, first).await, Some(Privacy::Private));
     });
 }

@@ -58,6 +58,8 @@ pub(crate) struct Setup {
     /// The directory is founded at ledger version 20. A restart upgrades its first two nodes. The third
     /// then stays down, and so holds the version at 21.
     pub has_old_directory: bool,
+    /// The record of a private chat lasts this long, in place of a day.
+    pub privacy_memory: Option<Duration>,
     pub adjust: Option<Adjust>,
 }
 
@@ -67,6 +69,7 @@ impl Setup {
         has_sites: false,
         restarts_with_other_weights: false,
         has_old_directory: false,
+        privacy_memory: None,
         adjust: None,
     };
 
@@ -216,7 +219,7 @@ async fn node(
     }
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
-        let ledger = ledger::Settings {
+        let mut ledger = ledger::Settings {
             role: if matches!(group, DIRECTORY | SUCCESSOR) {
                 Role::Directory
             } else {
@@ -233,6 +236,7 @@ async fn node(
             peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
+        ledger.privacy_memory = setup.privacy_memory.unwrap_or(ledger.privacy_memory);
         let ended = match is_in_old_directory && start == 0 {
             true => earlier_release::run::<20>(ledger, NO_MODEL, links(), disk.clone())
                 .await

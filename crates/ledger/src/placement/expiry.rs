@@ -15,8 +15,6 @@ pub const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
 pub fn may_forget_erasure_within(entries: u64) -> bool {
     entries >= TOMBSTONE_LIFE.as_secs() / super::round_timer::LONGEST_ROUND.as_secs()
 }
-/// How long after a private chat's last turn the ledger still makes its further turns private.
-const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long a refusal is kept for the anchor that submitted the request. It must be longer than
 /// that anchor waits for an answer.
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
@@ -57,7 +55,7 @@ pub(super) fn expiries(
         (Records::EndedStreams, now, settings.retention, u64::MAX),
         (Records::Tombstones, now, TOMBSTONE_LIFE, u64::MAX),
         (Records::Refusals, now, REFUSAL_LIFE, quarter),
-        (Records::PrivateChats, now.min(turns_heard_until), PRIVACY_MEMORY, u64::MAX),
+        (Records::PrivateChats, now.min(turns_heard_until), settings.privacy_memory, u64::MAX),
     ] {
         let (oldest, charges) = state.records(records);
         let old = now.checked_sub(life).filter(|&time| oldest.is_some_and(|it| it <= time));

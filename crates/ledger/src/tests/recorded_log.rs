@@ -73,6 +73,20 @@ fn the_recorded_log_still_means_what_it_did() {
 }
 
 #[test]
+fn erasures_keys_and_the_page_are_salvaged_from_a_log_but_no_request_or_reply_is() {
+    let (salvaged, rest): (Vec<_>, Vec<_>) =
+        history().into_iter().partition(Applier::is_worth_salvaging);
+    let has =
+        |commands: &[Command], kind| commands.iter().any(|it| format!("{it:?}").starts_with(kind));
+    for kind in ["Act(", "ChangeKeys", "ChangePage("] {
+        assert!(has(&salvaged, kind) && !has(&rest, kind), "{kind}");
+    }
+    for kind in ["Submit", "Heartbeat(", "DetailedHeartbeat"] {
+        assert!(!has(&salvaged, kind) && has(&rest, kind), "{kind}");
+    }
+}
+
+#[test]
 #[ignore = "run by scripts/record-ledger"]
 fn record() {
     assert!(!std::fs::exists(path(VERSION)).unwrap(), "run scripts/record-ledger instead");

@@ -27,7 +27,7 @@ use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Fetch, LogEnd, Reply, Request};
 
 /// The candidate in the ballots under which logs are copied.
-const NO_ONE: AnchorId = AnchorId(u32::MAX);
+pub(crate) const NO_ONE: AnchorId = AnchorId(u32::MAX);
 /// A voter that could win an election has begun one by then.
 const STRANDED_AFTER: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);

@@ -170,7 +170,8 @@ impl Route {
                 let unsupported = Claim::of(&request)
                     .filter(|claim| lock(supported).replace(*claim) != Some(*claim));
                 let (to, model, ledger) = (self.to, self.settings.model, self.log.ledger());
-                let credentials = unsupported.map(|claim| self.credentials(claim));
+                let credentials =
+                    unsupported.map(|claim| Credentials::request(claim, &self.log, &self.settings));
                 for request in credentials.into_iter().chain([request]) {
                     calls
                         .send(&Call { number, to, model, ledger, from: from.take(), request })
@@ -180,11 +181,6 @@ impl Route {
             next = queued.recv().await;
         }
         Ok(())
-    }
-
-    fn credentials(&self, claim: Claim) -> Request {
-        let ((commits, log), boot_id) = (self.log.commits_and_outline(), self.settings.seed);
-        Request::Credentials(Box::new(Credentials { claim, boot_id, commits, log }))
     }
 
     async fn receive(

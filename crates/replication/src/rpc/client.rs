@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use super::channel::Channel;
 use super::connections::{Connection, Connections};
 use super::messages::{MAX_CALLS, Reply, Request};
-use crate::machine::CHUNK_BYTES;
+use crate::machine::{CHUNK_BYTES, Digest, FrozenState};
 use crate::membership::policy::Member;
 use crate::raft::{Entry, LEASE, Snapshot, SnapshotData, Types, Vote};
 use crate::{Error, IoMode, Unavailable, lock};
@@ -183,24 +183,12 @@ impl Client {
         channel.call(Request::Chunk(Bytes::new())).await?;
         let index = meta.last_log_id.map_or(0, |last| last.index);
         lock(&self.connections.snapshots_sent).insert(self.connection.route.to, index);
-        // If the encoder runs inline, as in a simulation, it cannot wait for room in the queue.
-        let room =
-            if self.connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
-        let (sink, mut chunks) = mpsc::channel(room);
-        let encoding = self.connections.io_mode.run(move || {
-            let mut sink = ChunkSink { chunks: sink, hasher: blake3::Hasher::new() };
-            state.write(&mut sink).map(|()| sink.hasher.finalize()).map_err(|_| Unavailable)
-        });
-        let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
+        let (encoding, chunks) = in_chunks(&self.connections, state, digest, index);
+        let sending = chunks
             .map(|chunk| channel.call(Request::Chunk(chunk)))
             .buffered(CHUNKS_IN_FLIGHT)
             .try_for_each(async |_| Ok(()));
-        let (sent, ()) = futures::try_join!(encoding, sending)?;
-        if sent != digest {
-            // The state has gone bad in memory since it was confirmed.
-            self.connections.applier.fatal.raise(Error::Damaged { index });
-            return Err(Unavailable);
-        }
+        futures::try_join!(encoding, sending)?;
         channel.call(Request::Install(vote, meta, digest)).await
     }
 }
@@ -288,6 +276,31 @@ impl RaftNetworkV2<Types> for Client {
 
 fn unreachable() -> Unreachable<Types> {
     Unreachable::from_string("no answer")
+}
+
+/// The encoding of the `state` at `index`, and the pieces that it yields. They are the snapshot only if it succeeds.
+pub(super) fn in_chunks(
+    connections: &Connections,
+    state: FrozenState,
+    digest: Digest,
+    index: u64,
+) -> (impl Future<Output = Result<(), Unavailable>>, impl Stream<Item = Bytes>) {
+    // If the encoder runs inline, as in a simulation, it cannot wait for room in the queue.
+    let room = if connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
+    let (sink, mut chunks) = mpsc::channel(room);
+    let encoding = connections.io_mode.run(move || {
+        let mut sink = ChunkSink { chunks: sink, hasher: blake3::Hasher::new() };
+        state.write(&mut sink).map(|()| sink.hasher.finalize()).map_err(|_| Unavailable)
+    });
+    let checked = async move {
+        if encoding.await? != digest {
+            // The state has gone bad in memory since it was confirmed.
+            connections.applier.fatal.raise(Error::Damaged { index });
+            return Err(Unavailable);
+        }
+        Ok(())
+    };
+    (checked, stream::poll_fn(move |context| chunks.poll_recv(context)))
 }
 
 struct ChunkSink {

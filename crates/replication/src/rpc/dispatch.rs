@@ -80,6 +80,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         | Request::Order(..)
         | Request::NewestVersion
         | Request::Credentials(_)
+        | Request::Pull(_)
         | Request::Chunk(_)
         | Request::Install(..) => {
             return None;

@@ -8,10 +8,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commits::{Commits, Outline};
-use crate::lock;
 use crate::node::Node;
 use crate::raft::Ballot;
 use crate::rpc::messages::Request;
+use crate::storage::Log;
+use crate::{Settings, lock};
 
 /// What a caller wants, under which ballot.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -40,13 +41,21 @@ impl Claim {
 /// What a caller says of its log, in support of a claim.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Credentials {
-    pub(super) claim: Claim,
-    pub(super) boot_id: u64,
-    pub(super) commits: Commits,
-    pub(super) log: Outline,
+    claim: Claim,
+    boot_id: u64,
+    commits: Commits,
+    log: Outline,
 }
 
-/// The check on one link that another replica has dialled.
+impl Credentials {
+    /// The request that supports a `claim` of the replica which has this `log`.
+    pub(super) fn request(claim: Claim, log: &Log, settings: &Settings) -> Request {
+        let (commits, log) = log.commits_and_outline();
+        Request::Credentials(Box::new(Self { claim, boot_id: settings.seed, commits, log }))
+    }
+}
+
+/// The check on what another replica asks over one link.
 pub(super) struct Gate<'a> {
     node: &'a Node,
     admitted: Option<Claim>,

@@ -20,6 +20,7 @@ use crate::machine::Digest;
 use crate::membership::policy::Member;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
 use crate::rpc::gate::Credentials;
+use crate::rpc::pulls::Pull;
 use crate::storage::pledges::Pledge;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
@@ -100,6 +101,8 @@ pub(crate) enum Request {
     Credentials(Box<Credentials>),
     /// Is answered only by a voter that is connected to a quorum without this replica.
     QuorumWithout(AnchorId),
+    /// Is the last call on its link, and gets a series of [`Reply::Pulled`]. Release 0.3 hangs up instead.
+    Pull(Pull),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,6 +129,8 @@ pub(crate) enum Reply {
     },
     LogEnd(LogEnd),
     Fetched(Box<AppendEntriesRequest<Types>>),
+    /// One of the requests with which a leader would send a snapshot.
+    Pulled(Box<Request>),
 }
 
 /// What a replica that has no leader tells a voter that might copy its log.

@@ -1,7 +1,5 @@
 //! Answers the calls on a link that another replica dialled.
 
-use std::convert::Infallible;
-
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
 use link::{Link, Receiver};
@@ -14,6 +12,7 @@ use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::gate::Gate;
 use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
+use crate::rpc::pulls::{self, Pull};
 use crate::rpc::transfer::Transfer;
 
 /// Answers until the link fails.
@@ -30,22 +29,36 @@ pub(crate) async fn serve(node: &Node, link: Link) {
         {}
     };
     let mut transfer = Transfer::new(node);
-    tokio::select! {
+    let pull = tokio::select! {
         biased;
-        _ = take_calls(node, &mut calls, begun, gate, &mut transfer) => {}
-        () = answering => {}
+        pull = take_calls(node, &mut calls, begun, gate, &mut transfer) => pull.ok(),
+        () = answering => None,
+    };
+    drop(ready);
+    if let Some(pull) = pull {
+        let supplying = async {
+            pulls::supply(node, pull, &mut answers).await?;
+            // Hanging up now could cut off what has yet to leave.
+            std::future::pending::<Option<()>>().await
+        };
+        tokio::select! {
+            biased;
+            _ = calls.recv() => {}
+            _ = supplying.boxed() => {}
+        }
     }
-    drop((ready, answers, calls));
+    drop((answers, calls));
     transfer.abandon().await;
 }
 
+/// Ends when the link fails, or is to carry a snapshot the other way.
 async fn take_calls<'a>(
     node: &'a Node,
     calls: &mut Receiver<Call>,
     begun: mpsc::Sender<BoxFuture<'a, Answer>>,
     mut gate: Gate<'a>,
     transfer: &mut Transfer<'a>,
-) -> Result<Infallible, link::Error> {
+) -> Result<Pull, link::Error> {
     let mut caller = None;
     loop {
         let mut call = calls.recv().await?;
@@ -62,6 +75,12 @@ async fn take_calls<'a>(
                 gate.examine(credentials);
             }
             continue;
+        }
+        if let Request::Pull(pull) = call.request
+            && call.to == node.settings.id
+            && is_ours(node, &call)
+        {
+            return Ok(pull);
         }
         let number = call.number;
         let mut answer =

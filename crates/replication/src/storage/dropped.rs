@@ -3,19 +3,22 @@
 //! That release recorded only one commit in 256. So a log whose last entries the leader lacks may have stored them
 //! just before a power cut, or may be the only copy of commits which the voters have lost to a rollback. Nothing on
 //! any disk tells which. The replica must rejoin by itself in the first case, so it does, but it first writes the
-//! entries to a file that only an operator deletes.
+//! entries to a file that only an operator deletes. No erasure reaches that file, so every command that could hold a
+//! chat's text is left out of it.
 //!
 //! An operator who wants them back copies that file into the voters' images, whose logs it continues.
 
 use std::io;
 
+use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::log_file::{Changes, Contents, LogFile, Tail};
 use crate::Error;
 use crate::ancestry::Ancestry;
-use crate::raft::{Entry, LogId};
+use crate::machine::Salvage;
+use crate::raft::{Ballot, Entry, LogId};
 
 const PREFIX: &str = "dropped-";
 /// A file has this name until it is whole.
@@ -31,8 +34,20 @@ pub(crate) struct Dropped {
 
 impl Dropped {
     /// Returns once the file is durable. It is named after its digest, so a repeat after a crash adds no other.
-    pub(crate) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let bytes = protocol::encode(self);
+    /// Commands that are not worth salvaging become blank entries, and there is no file if all do.
+    pub(crate) fn write(mut self, disk: &dyn Disk, salvage: Salvage) -> io::Result<()> {
+        let mut has_command = false;
+        for entry in &mut self.entries {
+            match &entry.payload {
+                EntryPayload::Normal(command) if salvage(&command.bytes) => has_command = true,
+                EntryPayload::Normal(_) => entry.payload = EntryPayload::Blank,
+                _ => {}
+            }
+        }
+        if !has_command {
+            return Ok(());
+        }
+        let bytes = protocol::encode(&self);
         let (file, name) = (disk.open(UNFINISHED)?, name_for(&bytes));
         file.set_len(bytes.len() as u64)?;
         file.write(0, &bytes)?;
@@ -51,12 +66,21 @@ impl Dropped {
     }
 
     /// Those of the entries that follow the end of `log`. There are none if it went on in another way.
+    ///
+    /// Another voter's log may have the original of an entry that is blank here, so the two must not share an id.
+    /// These get a later term, which is higher the more originals the log has, so that the fullest log is elected.
     fn continuation_of(mut self, log: &Contents) -> Vec<Entry> {
         let ledger = |ancestry: &Option<Ancestry>| ancestry.as_ref().map(|it| it.id);
         let ids = self.entries.iter().map(|entry| Some(entry.log_id));
         let start = [self.after].into_iter().chain(ids).position(|id| id == log.last());
         let start = start.filter(|_| ledger(&self.ancestry) == ledger(&log.header.ancestry));
-        start.map_or_else(Vec::new, |start| self.entries.split_off(start))
+        let Some((start, end)) = start.zip(self.entries.last().map(|it| it.log_id)) else {
+            return Vec::new();
+        };
+        let ballot = Ballot { term: end.leader_id.term + 1 + start as u64, ..end.leader_id };
+        let mut rest = self.entries.split_off(start);
+        rest.iter_mut().for_each(|entry| entry.log_id.leader_id = ballot);
+        rest
     }
 }
 
@@ -66,7 +90,7 @@ fn name_for(bytes: &[u8]) -> String {
 
 fn warn_of(name: &str) {
     tracing::warn!(
-        "the file {name} in the data folder has entries from release 0.2 that the other anchors \
+        "the file {name} in the data folder has writes from release 0.2 that the other anchors \
          may lack; delete it unless they were restored from images (see docs/upgrading.md)"
     );
 }

@@ -5,7 +5,7 @@ use protocol::cluster::Awaited;
 
 use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
-use crate::notes::Command;
+use crate::notes::{CHAT, Command};
 use crate::rollbacks::begin_timeline;
 
 const LATER: &str = "only on the later disk";
@@ -41,7 +41,7 @@ fn roll_back_after(cluster: &mut Cluster, work: fn(&mut Cluster)) -> [DiskCopy; 
     cluster.run(ms(300));
     stop_all(cluster);
     VOTERS.iter().for_each(|voter| cluster.disk(*voter).roll_back(&images[*voter]));
-    assert_eq!(cluster.stored(LEARNER).kept, [LATER]);
+    assert_eq!(cluster.stored(LEARNER).kept.last().unwrap(), LATER);
     images
 }
 
@@ -191,6 +191,38 @@ fn an_upgrade_in_which_no_command_is_replaced_leaves_no_file() {
     cluster.recovers();
     cluster.run(2 * COMPACT_EVERY);
     assert!(cluster.anchors().all(|anchor| dropped_files(&cluster, anchor).is_empty()));
+}
+
+#[test]
+fn no_file_keeps_the_text_of_a_chat() {
+    let mut cluster = Cluster::serving(4, 8);
+    let images = roll_back_after(&mut cluster, |cluster| keep(cluster, 1, CHAT));
+    upgrade(&mut cluster, &[0, 1, 2, LEARNER]);
+    cluster.run(2 * COMPACT_EVERY);
+    assert!(!cluster.disk(LEARNER).contains(CHAT.as_bytes()));
+    assert_write_can_be_restored(&mut cluster, &images);
+}
+
+/// The last image has a chat's entry, which is blank in the file that continues the two earlier images.
+#[test]
+fn images_of_different_ages_agree_once_they_have_been_given_the_file() {
+    let mut cluster = Cluster::serving(4, 8);
+    cluster.allow_splits();
+    let mut images = VOTERS.map(|voter| cluster.disk(voter).copy());
+    keep(&mut cluster, 2, CHAT);
+    cluster.until(|it| it.stored(2).kept == [CHAT]);
+    let latest = cluster.disk(2).copy();
+    keep(&mut cluster, 1, LATER);
+    cluster.run(ms(300));
+    stop_all(&mut cluster);
+    VOTERS.iter().for_each(|voter| cluster.disk(*voter).roll_back(&images[*voter]));
+    upgrade(&mut cluster, &[0, 1, 2, LEARNER]);
+    cluster.commits_through(&[LEARNER]);
+    let files = dropped_files(&cluster, LEARNER);
+    images[2] = latest;
+    restore(&mut cluster, &images, &files);
+    cluster.commits_through(&VOTERS);
+    assert!(VOTERS.iter().all(|voter| cluster.state(*voter).kept == [CHAT, LATER]));
 }
 
 #[test]

@@ -82,6 +82,9 @@ impl Agreed {
     }
 }
 
+/// A text that stands for a chat's. Any other that is kept stands for a revocation or a setting.
+pub(crate) const CHAT: &str = "what a patron asked";
+
 /// Damage to a state that a replay in the same run repeats.
 pub(crate) const LASTING_DAMAGE: &str = "lasting damage";
 
@@ -126,6 +129,10 @@ impl Machine for Notes {
             Command::Ignore(_) | Command::Misapply(_) => {}
         }
         place
+    }
+
+    fn is_worth_salvaging(command: &Command) -> bool {
+        matches!(command, Command::Keep(text) if text != CHAT)
     }
 
     fn history(&self) -> Option<History> {

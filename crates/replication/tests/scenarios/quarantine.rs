@@ -104,7 +104,6 @@ fn erased_text_leaves_the_damaged_files_of_a_replica_that_cannot_follow_but_hear
 
 /// Bug 1372.
 #[test]
-#[should_panic(expected = "its log still has the text")]
 fn erased_text_leaves_the_log_of_a_replica_that_cannot_follow_but_hears_the_others_serve() {
     let mut cluster = Cluster::serving(3, 0);
     let [leader, blocked] = cluster.roles();
@@ -117,6 +116,78 @@ fn erased_text_leaves_the_log_of_a_replica_that_cannot_follow_but_hears_the_othe
     cluster.run(4 * COMPACT_EVERY);
     assert!(!cluster.disk(leader).contains(TEXT.as_bytes()));
     assert!(!cluster.disk(blocked).contains(TEXT.as_bytes()), "its log still has the text");
+}
+
+#[test]
+fn a_replica_that_cannot_be_called_keeps_up_with_writes_and_erasures_and_then_simply_follows() {
+    for role in 0..4 {
+        let mut cluster = Cluster::serving(4, role as u64);
+        let blocked = cluster.roles::<4>()[role];
+        let others = Vec::from_iter(cluster.others(blocked));
+        cluster.set_firewall(blocked, Firewall::InboundPort);
+        cluster.run(ms(2_000));
+        keep(&mut cluster, others[0], TEXT);
+        assert!(cluster.until(|it| it.stored(blocked).kept == [TEXT]) < 2 * COMPACT_EVERY);
+        cluster.tell(others[0], Action::Propose(Command::EraseKept));
+        let took = cluster.until(|it| !it.disk(blocked).contains(TEXT.as_bytes()));
+        assert!(took < 2 * COMPACT_EVERY && !cluster.status(blocked).serving);
+        cluster.set_firewall(blocked, Firewall::Open);
+        assert!(cluster.commits_through(&others) < ms(100));
+        cluster.recovers();
+        assert_eq!(cluster.take_restarts(), []);
+    }
+}
+
+#[test]
+fn erased_text_leaves_the_log_of_a_replica_that_hears_only_a_follower() {
+    let mut cluster = Cluster::serving(3, 1);
+    let [leader, apart] = cluster.roles();
+    keep(&mut cluster, apart, TEXT);
+    cluster.cut(leader, apart);
+    cluster.cut(apart, leader);
+    cluster.tell(leader, Action::Propose(Command::EraseKept));
+    cluster.run(3 * COMPACT_EVERY);
+    assert!(!cluster.disk(apart).contains(TEXT.as_bytes()));
+}
+
+/// Its ballot can then be higher than that of the leader whom the others elect.
+#[test]
+fn erased_text_leaves_the_log_of_a_replica_that_was_cut_off_as_it_stood_for_election() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::serving(3, seed);
+        let [leader] = cluster.roles();
+        keep(&mut cluster, leader, TEXT);
+        cluster.run(ms(300));
+        let term = cluster.status(leader).term;
+        cluster.isolate(leader);
+        let standing = |it: &Cluster| it.others(leader).find(|other| it.status(*other).term > term);
+        cluster.until(|it| standing(it).is_some());
+        let candidate = standing(&cluster).unwrap();
+        cluster.heal();
+        cluster.isolate(candidate);
+        cluster.commits_through(&Vec::from_iter(cluster.others(candidate)));
+        cluster.set_firewall(candidate, Firewall::InboundPort);
+        cluster.heal();
+        cluster.tell(leader, Action::Propose(Command::EraseKept));
+        cluster.run(3 * COMPACT_EVERY);
+        assert!(!cluster.disk(candidate).contains(TEXT.as_bytes()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_replica_that_cannot_be_called_copies_nothing_from_voters_that_have_lost_its_writes() {
+    let mut cluster = Cluster::serving(4, 8);
+    cluster.allow_splits();
+    let images = [0, 1, 2].map(|voter| cluster.disk(voter).copy());
+    keep(&mut cluster, 3, TEXT);
+    cluster.run(ms(300));
+    cluster.set_firewall(3, Firewall::InboundPort);
+    (0..3).for_each(|voter| cluster.kill(voter));
+    (0..3).for_each(|voter| cluster.restart_after(voter, |disk| disk.roll_back(&images[voter])));
+    cluster.commits_through(&[0, 1, 2]);
+    cluster.run(3 * COMPACT_EVERY);
+    assert!(cluster.disk(3).contains(TEXT.as_bytes()));
+    cluster.take_restarts();
 }
 
 /// It hears just what it would if the others had been destroyed, and its files were the last copy.

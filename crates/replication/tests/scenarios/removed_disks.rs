@@ -47,7 +47,6 @@ fn keeps_its_disk(cluster: &mut Cluster, anchor: usize, text: &str) {
         assert!(has(cluster, anchor, text));
         cluster.restart_after(anchor, |_| {});
     }
-    cluster.take_restarts();
 }
 
 /// The voters lose `command` in a rollback, and remove the learner, which is off and has the last copy.
@@ -86,6 +85,15 @@ fn one_that_was_removed_while_it_was_off_erases_its_disk_at_its_next_start() {
     remove(&mut cluster, 2, 1);
     cluster.start(2);
     erases_its_disk(&mut cluster, 2);
+}
+
+#[test]
+fn if_its_disk_is_corrupt_it_keeps_it_and_says_so_although_there_was_no_rollback() {
+    let mut cluster = keeping_a_text(4);
+    cluster.cut_power(2);
+    remove(&mut cluster, 2, 1);
+    cluster.restart_after(2, spoil_snapshot);
+    keeps_its_disk(&mut cluster, 2, TEXT);
 }
 
 #[test]
@@ -130,6 +138,7 @@ fn a_removed_replica_keeps_what_the_voters_lost_in_a_rollback_even_if_a_loss_is_
 
     begin_timeline(&mut cluster, 3, true);
     keeps_its_disk(&mut cluster, LEARNER, LATER);
+    assert_eq!(cluster.take_restarts(), [(LEARNER, Error::GivenUp)]);
 }
 
 #[test]

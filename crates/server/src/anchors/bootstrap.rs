@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use ledger::Erasure;
 use link::Links;
 use protocol::Address;
 use protocol::cluster::names;
@@ -151,22 +152,30 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
     let Order { links, anchors, secrets, yes, wait, .. } = order;
     let mut plan = operator::plan_recovery(links, anchors).await?;
     println!("{}", describe(&plan));
-    let mut agreed = select_withdrawals(&mut order, &plan).await?;
+    let (mut agreed, mut kept) = select_withdrawals(&mut order, &plan).await?;
     let (import, notice) = imports::read_for(&plan, links, secrets).await?;
     println!("{notice}");
+    order.take_up(plan.ledger.cluster, &mut agreed)?;
     // No survivor can tell that its disk is an old copy, so any recovery may lose erasures. Reading a large
-    // ledger lengthens the outage, and is not needed if the operator keeps the replies.
-    let erases_all = order.replies != Some(Replies::Keep) && {
-        let kept = order.read_logs(&plan.addresses[..1]).await?;
-        replies::settle(&order, &kept, true, &mut agreed)?
-    };
-    if erases_all {
-        replies::prepare_to_erase_all(&mut plan)?;
+    // ledger lengthens the outage, and is not needed if the operator keeps the replies and none is to be erased.
+    if kept.is_none() && (order.replies != Some(Replies::Keep) || !agreed.erased.is_empty()) {
+        kept = Some(order.read_logs(&plan.addresses[..1]).await?);
     }
+    let kept = kept.unwrap_or_default();
+    let erasure = match replies::settle(&order, &kept, true, &mut agreed)? {
+        true => Some(Erasure::All),
+        false => replies::to_erase_first(&kept, &agreed)?,
+    };
+    plan.command = Some(match erasure {
+        Some(erasure) => {
+            plan.version = replies::version_for_erasing(plan.version, plan.newest_version)?;
+            ledger::erasing_command(import, erasure)
+        }
+        None => ledger::founding_command(import),
+    });
     let answers = Answers { yes, never_a_cell };
     plan.is_in_service = confirm_recovery(links, &plan.addresses, secrets, answers).await?;
-    order.save(plan.ledger.cluster, &mut agreed)?;
-    plan.command = Some(replies::first_command(&plan, import, erases_all, &agreed));
+    order.store(plan.ledger.cluster, &agreed)?;
     let outcome = operator::recover(links, anchors, &plan, wait).await;
     // The source founds the new ledger as soon as every other survivor has answered it.
     let is_unfounded = async || {
@@ -192,13 +201,18 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
 
 /// Lists the revocations and erasures that neither the source's log nor a survivor's secrets folder has, and
 /// returns those that are to be repeated. Running gateways may know of some, and so may logs of other ledgers.
-async fn select_withdrawals(order: &mut Order<'_>, plan: &Recovery) -> Result<Withdrawals> {
+/// Also returns what the source holds, if that had to be read.
+async fn select_withdrawals(
+    order: &mut Order<'_>,
+    plan: &Recovery,
+) -> Result<(Withdrawals, Option<Holdings>)> {
     let mut other = order.read_copies(&plan.other_ledgers).await?;
     other.export.keys.merge(Vec::from(order.read_gateways(&plan.addresses).await.export.keys));
     let imported = Export::of(order.read_folders(&plan.addresses).await?);
     let mut kept = Holdings { export: imported.clone(), ..Holdings::default() };
     // Reading a large ledger would lengthen the outage, so it is done only if there is something to compare.
-    if only_in(&other, &kept) != Withdrawals::default() {
+    let is_read = only_in(&other, &kept) != Withdrawals::default();
+    if is_read {
         kept = order.read_logs(&plan.addresses[..1]).await?;
         kept.export.keys.merge(Vec::from(imported.keys));
     }
@@ -207,7 +221,7 @@ async fn select_withdrawals(order: &mut Order<'_>, plan: &Recovery) -> Result<Wi
         println!("Other copies have these revocations and erasures, which would be repeated:");
         withdrawals::print("elsewhere", &found);
     }
-    order.select(found, &kept.export.keys)
+    Ok((order.select(found, &kept.export.keys)?, is_read.then_some(kept)))
 }
 
 fn describe(plan: &Recovery) -> String {

@@ -3,18 +3,18 @@
 //! A reply whose erasure was lost looks like any other. Keeping them all may bring back text that a patron has
 //! erased, and erasing them all loses what applications have stored, so the operator decides.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, anyhow, ensure};
 use clap::ValueEnum;
 use ledger::Erasure;
-use protocol::AccountId;
 use protocol::holdings::{Fate, Holdings, Withdrawals};
-use replication::operator::Recovery;
-use secrets::Export;
+use protocol::{AccountId, StreamId};
 
 use super::withdrawals::Order;
 use crate::confirmation::{ask, is_at_terminal};
 
-/// This many ids take about 4 MB of a command. Any further erasures are committed once the ledger serves.
+/// This many ids take about 4 MB of a command.
 const MOST_LISTED_ERASURES: usize = 200_000;
 
 /// The operator's answer.
@@ -51,36 +51,32 @@ pub(super) fn settle(
     Ok(decision == Replies::Erase)
 }
 
-/// Makes sure that the recovered ledger begins at a version whose first command can erase every reply.
-pub(super) fn prepare_to_erase_all(plan: &mut Recovery) -> Result<()> {
+/// What the first command of a ledger that is recovered from `kept` must erase, so that none of the `agreed` replies
+/// can be read between its start and a later commit. The others only need tombstones, which can wait.
+pub(super) fn to_erase_first(kept: &Holdings, agreed: &Withdrawals) -> Result<Option<Erasure>> {
+    let is_held = |id: &StreamId| kept.replies.get(id) == Some(&Fate::Kept);
+    let held = BTreeSet::from_iter(agreed.erased.keys().copied().filter(is_held));
     ensure!(
-        plan.newest_version >= Erasure::FIRST_VERSION,
-        "nothing was changed, since a survivor's release cannot erase replies before it serves them; \
-         upgrade every survivor and run this again, or give --replies keep"
+        held.len() <= MOST_LISTED_ERASURES,
+        "nothing was changed, since {} replies in this ledger were erased elsewhere, and a recovery can \
+         pick out only {MOST_LISTED_ERASURES}; give --replies erase",
+        held.len()
     );
-    if plan.version < Erasure::FIRST_VERSION {
-        plan.version = Erasure::FIRST_VERSION;
-        println!("Erasing them completes the upgrade, so only upgraded anchors could rejoin.");
-    }
-    Ok(())
+    Ok((!held.is_empty()).then_some(Erasure::Of(held)))
 }
 
-/// The first command of the recovered ledger. It erases replies itself, so that none can be read between the
-/// ledger's start and a later commit.
-pub(super) fn first_command(
-    plan: &Recovery,
-    import: Export,
-    erases_all: bool,
-    agreed: &Withdrawals,
-) -> Vec<u8> {
-    let listed = agreed.erased.keys().take(MOST_LISTED_ERASURES).copied();
-    if erases_all {
-        ledger::erasing_command(import, Erasure::All)
-    } else if plan.version >= Erasure::FIRST_VERSION && !agreed.erased.is_empty() {
-        ledger::erasing_command(import, Erasure::Of(listed.collect()))
-    } else {
-        ledger::founding_command(import)
+/// The version at which a ledger must begin if its first command erases replies. The source's log is at `version`,
+/// and every survivor can run `newest`.
+pub(super) fn version_for_erasing(version: u32, newest: u32) -> Result<u32> {
+    ensure!(
+        newest >= Erasure::FIRST_VERSION,
+        "nothing was changed, since a survivor's release cannot erase replies before it serves them; \
+         upgrade every survivor and run this again"
+    );
+    if version < Erasure::FIRST_VERSION {
+        println!("Erasing them completes the upgrade, so only upgraded anchors could rejoin.");
     }
+    Ok(version.max(Erasure::FIRST_VERSION))
 }
 
 fn ask_about(count: usize, has_agreed: bool) -> Result<Replies> {
@@ -94,4 +90,39 @@ fn ask_about(count: usize, has_agreed: bool) -> Result<Replies> {
         "Note that {doubt}.\nType `keep` to keep them all, or `erase` to erase them all"
     ))?;
     Replies::from_str(&answer, true).map_err(|_| anyhow!(refusal))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    fn erased_first(held: Range<usize>, erased: Range<usize>) -> Result<Option<Erasure>> {
+        let ids = |range: Range<usize>| range.map(|id| StreamId(id as u128));
+        let replies = ids(held).map(|id| (id, Fate::Kept)).collect();
+        let erased = ids(erased).map(|id| (id, AccountId::default())).collect();
+        let agreed = Withdrawals { erased, ..Withdrawals::default() };
+        to_erase_first(&Holdings { replies, ..Holdings::default() }, &agreed)
+    }
+
+    /// Bug 1353.
+    #[test]
+    fn a_recovery_first_erases_every_reply_that_it_would_revive_or_is_refused() {
+        let many = MOST_LISTED_ERASURES + 1;
+        let last = erased_first(many - 1..many + 1, 0..many).unwrap();
+        assert!(
+            matches!(last, Some(Erasure::Of(ids)) if ids == [StreamId(many as u128 - 1)].into())
+        );
+        assert!(erased_first(0..5, 5..9).unwrap().is_none());
+        assert!(
+            erased_first(0..many, 0..many).unwrap_err().to_string().contains("--replies erase")
+        );
+    }
+
+    #[test]
+    fn a_recovery_that_erases_replies_completes_the_upgrade_or_is_refused() {
+        assert_eq!(version_for_erasing(21, 22).unwrap(), 22);
+        assert!(version_for_erasing(21, 21).unwrap_err().to_string().contains("upgrade every"));
+    }
 }

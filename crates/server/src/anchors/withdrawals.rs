@@ -114,6 +114,12 @@ impl Order<'_> {
     /// Adds those that an interrupted command has left to `withdrawals`, and saves them all. The ledger that
     /// they come from may be deleted before the one that is kept can commit anything.
     pub(super) fn save(&self, cluster: ClusterId, withdrawals: &mut Withdrawals) -> Result<()> {
+        self.take_up(cluster, withdrawals)?;
+        self.store(cluster, withdrawals)
+    }
+
+    /// The first half of [`save`](Self::save), which changes nothing on the disk.
+    pub(super) fn take_up(&self, cluster: ClusterId, withdrawals: &mut Withdrawals) -> Result<()> {
         let path = self.path_for(cluster);
         match std::fs::read(&path) {
             Ok(bytes) => {
@@ -124,8 +130,13 @@ impl Order<'_> {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => bail!("cannot read {}: {error}", path.display()),
         }
+        Ok(())
+    }
+
+    /// The second half.
+    pub(super) fn store(&self, cluster: ClusterId, withdrawals: &Withdrawals) -> Result<()> {
         if *withdrawals != Withdrawals::default() {
-            write_private(&path, &serde_json::to_string(withdrawals)?)?;
+            write_private(&self.path_for(cluster), &serde_json::to_string(withdrawals)?)?;
         }
         Ok(())
     }

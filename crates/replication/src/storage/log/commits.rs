@@ -59,16 +59,15 @@ impl Memory {
     /// from them. Has the writer keep those of release 0.2: see [`dropped`](crate::storage::dropped).
     pub(super) fn keep_unrecorded(&mut self, index: u64) {
         let Some(end) = self.commits.take_unrecorded_end(index) else { return };
-        (self.unwritten.header, self.unwritten.dropped) = (true, self.to_keep(index, end));
+        (self.unwritten.header, self.unwritten.dropped) = (true, Some(self.to_keep(index, end)));
     }
 
-    /// The entries from `index` up to `end`. `None` if none of them is a command.
-    fn to_keep(&self, index: u64, end: LogId) -> Option<Dropped> {
+    /// The entries from `index` up to `end`.
+    fn to_keep(&self, index: u64, end: LogId) -> Dropped {
         let held = self.between(index, end.index + 1).take_while(|entry| entry.log_id <= end);
         let entries = Vec::from_iter(held.cloned());
-        let has_command = entries.iter().any(|it| matches!(it.payload, EntryPayload::Normal(_)));
         let after = self.between(0, index).last().map(|entry| entry.log_id).or(self.purged);
-        has_command.then(|| Dropped { ancestry: self.header.ancestry.clone(), after, entries })
+        Dropped { ancestry: self.header.ancestry.clone(), after, entries }
     }
 }
 
@@ -86,7 +85,7 @@ impl Log {
     /// may have given other commands the same ids, so that Raft saw no conflict.
     pub(crate) fn old_entries(&self) -> Option<Dropped> {
         let memory = lock(&self.0.memory);
-        memory.to_keep(memory.header.snapshot_end().next_index(), memory.old_end?)
+        Some(memory.to_keep(memory.header.snapshot_end().next_index(), memory.old_end?))
     }
 
     pub(crate) fn commits(&self) -> Commits {

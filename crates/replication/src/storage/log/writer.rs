@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::{Log, Memory, Unwritten};
+use crate::machine::Salvage;
 use crate::raft::Ballot;
 use crate::storage::disk::{Disk, on_disk};
 use crate::storage::inheritance::Inherited;
@@ -42,10 +43,15 @@ impl Writer {
 
     /// Writes until the disk fails. A disk that `is_trusted` must never lose a commit unnoticed, so
     /// each is repeated.
-    pub(crate) async fn run(mut self, is_trusted: bool, commit_seconds: Histogram) -> Error {
+    pub(crate) async fn run(
+        mut self,
+        is_trusted: bool,
+        salvage: Salvage,
+        commit_seconds: Histogram,
+    ) -> Error {
         loop {
             self.log.0.changed.notified().await;
-            let commit = self.commit(is_trusted, &commit_seconds);
+            let commit = self.commit(is_trusted, salvage, &commit_seconds);
             match within_uptime(COMMIT_TIMEOUT.as_secs(), commit).await {
                 Some(Ok(writer)) => self = writer,
                 Some(Err(error)) => return error.into(),
@@ -54,7 +60,12 @@ impl Writer {
         }
     }
 
-    async fn commit(self, is_repeated: bool, commit_seconds: &Histogram) -> io::Result<Self> {
+    async fn commit(
+        self,
+        is_repeated: bool,
+        salvage: Salvage,
+        commit_seconds: &Histogram,
+    ) -> io::Result<Self> {
         let Self { log, mut file, disk, durable_ballot } = self;
         let (unwritten, changes) = take_changes(&mut lock(&log.0.memory));
         let old =
@@ -63,7 +74,7 @@ impl Writer {
         if changes.header.is_some() || changes.tail.is_some() {
             let (started, dropped) = (Instant::now(), unwritten.dropped);
             file = on_disk(&disk, move |disk| {
-                dropped.iter().try_for_each(|dropped| dropped.write(disk))?;
+                dropped.into_iter().try_for_each(|dropped| dropped.write(disk, salvage))?;
                 file.commit(disk, &changes)?;
                 if is_repeated {
                     file.repeat_commit()?;
