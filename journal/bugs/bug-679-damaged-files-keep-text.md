@@ -54,6 +54,7 @@ An anchor that has applied nothing for half an interval of compaction (150 s by 
 They pass the same gate, so a disk that has writes which a rollback lost is not overwritten. The disk only ever moves forward, and a shorter block changes nothing. Any member that serves can answer, which also covers an anchor that is cut off from the leader alone.
 
 The snapshot comes under the leader's vote, so opening the port causes no election. If the anchor's own ballot is higher, it comes under a ballot of that term which belongs to no replica, as a [copied log](../../crates/replication/src/elections/longer_logs.rs) does.
+A member never passes on a vote that names the asker. The first version did, and an existing test of divergence showed that a leader which had just restarted then led again under its old vote.
 
 The cost is one snapshot every 150 s for as long as the block lasts. A member of 0.3 does not answer. A path that drops only large packets is no further case, since every link fails on it, and the anchor hears no one.
 

@@ -93,7 +93,8 @@ pub(super) async fn supply(node: &Node, pull: Pull, answers: &mut Sender<Answer>
     let vote = match pull.ballot.filter(|its| *its > leaders.leader_id) {
         // It has stood in an election of which the leader cannot hear, so it would refuse the leader's vote.
         Some(its) => Vote::new_committed(its.term, NO_ONE),
-        None => Some(leaders).filter(|it| it.committed)?,
+        // A leader that has restarted must not be handed its old vote, under which it would lead again.
+        None => Some(leaders).filter(|it| it.committed && it.leader_id.node_id != pull.by)?,
     };
     let mut send = async |request| {
         let answer = Answer { number: 0, reply: Some(Reply::Pulled(Box::new(request))) };

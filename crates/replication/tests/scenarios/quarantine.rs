@@ -150,28 +150,32 @@ fn erased_text_leaves_the_log_of_a_replica_that_hears_only_a_follower() {
     assert!(!cluster.disk(apart).contains(TEXT.as_bytes()));
 }
 
-/// Its ballot can then be higher than that of the leader whom the others elect.
+/// Its ballot is then higher than that of the leader whom the others elect.
 #[test]
 fn erased_text_leaves_the_log_of_a_replica_that_was_cut_off_as_it_stood_for_election() {
-    for seed in 0..6 {
-        let mut cluster = Cluster::serving(3, seed);
-        let [leader] = cluster.roles();
-        keep(&mut cluster, leader, TEXT);
-        cluster.run(ms(300));
-        let term = cluster.status(leader).term;
-        cluster.isolate(leader);
-        let standing = |it: &Cluster| it.others(leader).find(|other| it.status(*other).term > term);
-        cluster.until(|it| standing(it).is_some());
-        let candidate = standing(&cluster).unwrap();
-        cluster.heal();
-        cluster.isolate(candidate);
-        cluster.commits_through(&Vec::from_iter(cluster.others(candidate)));
-        cluster.set_firewall(candidate, Firewall::InboundPort);
-        cluster.heal();
-        cluster.tell(leader, Action::Propose(Command::EraseKept));
-        cluster.run(3 * COMPACT_EVERY);
-        assert!(!cluster.disk(candidate).contains(TEXT.as_bytes()), "seed {seed}");
-    }
+    let mut clusters = (0..).map(|seed| Cluster::serving(3, seed));
+    let mut cluster = clusters.find(|it| it.roles() == [0]).unwrap();
+    let (term, candidate) = (cluster.status(0).term, 2);
+    keep(&mut cluster, candidate, TEXT);
+    cluster.run(ms(300));
+    // It alone can ask for votes, and is cut off while it writes its ballot.
+    cluster.disk(candidate).set_delay(ms(100));
+    cluster.set_firewall(1, Firewall::OutboundPort);
+    cluster.isolate(0);
+    cluster.until(|it| it.status(candidate).term > term);
+    cluster.heal();
+    cluster.isolate(candidate);
+    cluster.set_firewall(1, Firewall::Open);
+    cluster.disk(candidate).set_delay(ms(2));
+    cluster.commits_through(&[0, 1]);
+    assert!(cluster.status(candidate).term >= cluster.status(0).term);
+    cluster.set_firewall(candidate, Firewall::InboundPort);
+    cluster.heal();
+    cluster.tell(0, Action::Propose(Command::EraseKept));
+    cluster.run(3 * COMPACT_EVERY);
+    assert!(!cluster.disk(candidate).contains(TEXT.as_bytes()));
+    cluster.set_firewall(candidate, Firewall::Open);
+    cluster.recovers();
 }
 
 #[test]

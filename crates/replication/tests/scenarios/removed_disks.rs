@@ -171,6 +171,7 @@ fn a_removed_replica_keeps_its_disk_if_the_others_have_forgotten_its_timelines()
     cluster.until(|cluster| cluster.state(1).history.unwrap().has_forgotten(&forgotten));
     cluster.start(LEARNER);
     keeps_its_disk(&mut cluster, LEARNER, LATER);
+    cluster.take_restarts();
 }
 
 #[test]
@@ -178,6 +179,7 @@ fn a_removed_replica_keeps_a_lost_command_that_does_not_count_as_a_write() {
     let mut cluster = removed_after_a_rollback(13, Command::Ignore(LATER.into()));
     cluster.start(LEARNER);
     keeps_its_disk(&mut cluster, LEARNER, LATER);
+    cluster.take_restarts();
 }
 
 /// The learner stores a write and stops, so its disk does not show that the write was committed.
