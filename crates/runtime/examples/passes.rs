@@ -5,9 +5,12 @@
 //!
 //! A shape is `STREAMS`, or `STREAMS+DEPTH` for a chain of draft tokens in each stream, or
 //! `STREAMS+DEPTHxCHAINS` for several chains. All of the last chain is accepted. A shape that ends
-//! in `/TOKENS` also has that much of a new prompt. One prompt of `CONTEXT` tokens is prefilled,
-//! and each stream gets its own copy of the blocks. Set `INSTRUCTIONS` to `avx2` or `portable` to
+//! in `/TOKENS` also has that much of a new prompt. Set `INSTRUCTIONS` to `avx2` or `portable` to
 //! time those kernels.
+//!
+//! Prefilling every stream would take minutes, so each gets its own copy of the blocks of one context.
+//! It then reads on from its own place in the real benchmark's prompts. So no two streams or passes
+//! have the same tokens, which would share a mixture's experts more than real ones do.
 
 use std::error::Error;
 use std::hint::black_box;
@@ -20,6 +23,9 @@ use model::{BlockId, DraftNode, Model, Sampler, Sampling, Segment, Token, block_
 /// Each figure is the median of this many passes.
 const ROUNDS: usize = 5;
 const DEEPEST: usize = 64;
+/// This many tokens at the end of a stream's context are its own.
+const OWN_TOKENS: usize = 4;
+const TEXT: &str = include_str!("../../../benchmark/real/prompts.toml");
 const SAMPLING: Sampling =
     Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
 
@@ -34,7 +40,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let model = CpuTarget::load(file.as_ref(), &Settings::default(), hardware)?;
     println!("{hardware}, {} bytes of KV cache a token", model.bytes_per_token());
-    let mut bench = Bench { model, context: context.parse()?, streams: 1 };
+    let (text, context) = (model.tokenizer().encode_text(TEXT), context.parse::<usize>()?);
+    let shared = context.saturating_sub(OWN_TOKENS).max(1);
+    let mut bench = Bench { model, text, shared, cached: 0 };
     let copies = bench.prefill();
 
     println!("shape      pass, ms  forward, ms  sampling and keep, ms  one sample, µs");
@@ -46,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         if streams == 0 || chains == 0 || depth > DEEPEST {
             return Err(format!("{shape} needs a stream, and chains of at most {DEEPEST}").into());
         }
-        bench.add_streams(streams, &copies)?;
+        bench.start_streams(streams, &copies)?;
         let prompt = prompt.parse()?;
         let mut times = [(); ROUNDS].map(|()| bench.pass(streams, depth, chains, prompt));
         times.sort_by_key(|&[forward, verify, _]| forward + verify);
@@ -59,40 +67,68 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 struct Bench {
     model: CpuTarget,
-    context: usize,
-    /// How many streams have their context in the cache.
-    streams: usize,
+    text: Vec<Token>,
+    /// How many tokens of context are the same in all the streams.
+    shared: usize,
+    /// How many tokens each stream has in the cache.
+    cached: usize,
 }
 
 impl Bench {
     fn table(&self, stream: usize) -> Vec<BlockId> {
-        block_table(&self.model, stream, self.context + 1 + DEEPEST)
+        block_table(&self.model, stream, self.shared + OWN_TOKENS + ROUNDS * (1 + DEEPEST))
     }
 
-    /// Prefills the first stream, and returns copies of its blocks.
+    /// A stream's tokens from this position on.
+    fn tokens(&self, stream: usize, position: usize) -> impl Iterator<Item = Token> {
+        let first = noise::hash(0, stream as u64) as u32 as usize + position;
+        self.text.iter().copied().cycle().skip(first % self.text.len())
+    }
+
+    /// The next `count` tokens of a stream.
+    fn segment(&self, stream: usize, count: usize) -> Segment {
+        let (blocks, cached) = (self.table(stream), self.cached);
+        let tokens = self.tokens(stream, cached).take(count).collect();
+        Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }
+    }
+
+    /// How many shared tokens each block has.
+    fn shared_in_blocks(&self) -> impl Iterator<Item = usize> + use<> {
+        let (shared, each) = (self.shared, self.model.block_tokens());
+        (0..shared).step_by(each).map(move |first| each.min(shared - first))
+    }
+
+    /// Prefills the shared context, and returns copies of its blocks.
     fn prefill(&mut self) -> Vec<Vec<u8>> {
-        let (blocks, tokens) = (self.table(0), (0..self.context).map(token).collect());
-        let batch = [Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }];
-        let mut times = [(); ROUNDS].map(|()| timed(|| self.model.forward(&batch)).1);
-        let rate = |time: Duration| self.context as f64 / time.as_secs_f64();
+        let batch = [self.segment(0, self.shared)];
+        // A long prompt takes long enough to be timed once.
+        let rounds = (ROUNDS * 500 / self.shared).clamp(1, ROUNDS);
+        let mut times = Vec::from_iter((0..rounds).map(|_| timed(|| self.model.forward(&batch)).1));
+        let rate = |time: Duration| self.shared as f64 / time.as_secs_f64();
         let first = rate(times[0]);
         times.sort();
-        let usual = rate(times[ROUNDS / 2]);
+        let usual = rate(times[rounds / 2]);
         println!("prefill: {usual:.0} tokens a second, and {first:.0} into new memory");
 
-        let blocks = &batch[0].blocks[..self.context.div_ceil(self.model.block_tokens())];
-        let (copies, time) = timed(|| blocks.iter().map(|&it| self.model.export(it)).collect());
-        println!("export: {:.2} ms a block", milliseconds(time) / blocks.len() as f64);
+        let blocks = batch[0].blocks.iter().zip(self.shared_in_blocks());
+        let export = |(&block, tokens)| self.model.export_part(block, tokens);
+        let (copies, time) = timed(|| blocks.map(export).collect::<Option<Vec<_>>>());
+        let copies = copies.expect("the blocks have just been prefilled");
+        println!("export: {:.2} ms a block", milliseconds(time) / copies.len() as f64);
         copies
     }
 
-    fn add_streams(&mut self, streams: usize, copies: &[Vec<u8>]) -> Result<(), Box<dyn Error>> {
-        while self.streams < streams {
-            for (block, copy) in self.table(self.streams).into_iter().zip(copies) {
-                self.model.import(block, copy)?;
+    /// Gives each stream the shared context, and then its own tokens.
+    fn start_streams(&mut self, streams: usize, copies: &[Vec<u8>]) -> Result<(), Box<dyn Error>> {
+        for stream in 0..streams {
+            let blocks = self.table(stream).into_iter().zip(self.shared_in_blocks());
+            for ((block, tokens), copy) in blocks.zip(copies) {
+                self.model.import_part(block, tokens, copy)?;
             }
-            self.streams += 1;
         }
+        self.cached = self.shared;
+        self.model.forward(&Vec::from_iter((0..streams).map(|it| self.segment(it, OWN_TOKENS))));
+        self.cached += OWN_TOKENS;
         Ok(())
     }
 
@@ -105,20 +141,16 @@ impl Bench {
         prompt: usize,
     ) -> [Duration; 3] {
         let parent = |node: usize| (!node.is_multiple_of(depth)).then(|| node - 1);
-        let drafts =
-            (0..chains * depth).map(|it| DraftNode { token: token(it), parent: parent(it) });
-        let segment = |stream| Segment {
-            blocks: self.table(stream),
-            cached: self.context,
-            tokens: vec![token(stream)],
-            drafts: drafts.clone().collect(),
-            samples: true,
+        let segment = |stream| {
+            let tokens = self.tokens(stream, self.cached + 1).take(chains * depth).enumerate();
+            let drafts = tokens.map(|(node, token)| DraftNode { token, parent: parent(node) });
+            Segment { drafts: drafts.collect(), ..self.segment(stream, 1) }
         };
         let mut batch: Vec<Segment> = (0..streams).map(segment).collect();
         if prompt > 0 {
-            let blocks = (self.table(self.streams)[0].0..).map(BlockId);
+            let blocks = (self.table(streams)[0].0..).map(BlockId);
             let blocks = blocks.take(prompt.div_ceil(self.model.block_tokens())).collect();
-            let tokens = (0..prompt).map(token).collect();
+            let tokens = self.tokens(streams, self.cached).take(prompt).collect();
             batch.push(Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: false });
         }
         let ((), forward) = timed(|| self.model.forward(&batch));
@@ -135,14 +167,10 @@ impl Bench {
                 path.clone().collect()
             });
         });
+        self.cached += 1 + depth;
         let sampling = sampling.into_inner().expect("no holder panics");
         [forward, verify, sampling / (streams * (1 + depth)) as u32]
     }
-}
-
-/// An ordinary token of any vocabulary.
-fn token(index: usize) -> Token {
-    Token(300 + noise::hash(0, index as u64) as u32 % 10_000)
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
