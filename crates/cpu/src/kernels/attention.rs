@@ -40,7 +40,25 @@ pub(crate) struct Job<'a> {
     /// For each block and head, the kernel puts here the checksums of the keys and of the values,
     /// taken just after their last use. It takes none if this is empty.
     pub(crate) checksums: &'a mut [[u64; 2]],
+    pub(crate) spans: Spans<'a>,
     pub(crate) memory: &'a Bump,
+}
+
+/// What a [`Job`] does with the results of its spans, of which each has [`span_cells`] for each query.
+///
+/// No span's results depend on another's. So several jobs can compute those of a long text, and one that adds
+/// them in the text's order gets the same bits as if it had computed them all. Only [`Precision::Int8`] has
+/// more than one span.
+pub(crate) enum Spans<'a> {
+    /// It adds them to these, which are those of the text before its blocks.
+    AddedTo(&'a [Floats]),
+    /// It stores them here, and gives the queries no results.
+    Stored(&'a mut [Floats]),
+}
+
+/// The size of a span's result for one query that has this many groups.
+pub(crate) fn span_cells(groups: usize) -> usize {
+    groups + 1
 }
 
 /// One block's share of a [`Job`].

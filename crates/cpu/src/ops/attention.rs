@@ -4,22 +4,23 @@
 //! stream's draft tree is usually one run, so its cache is read from memory, and verified, once. The job also
 //! stores the keys and values that no other run sees, so that their pages are not fetched twice.
 
+mod pieces;
 mod runs;
+mod task;
 mod visibility;
 
-use std::ops::Range;
+use std::sync::Mutex;
 
-use bumpalo::Bump;
-use bumpalo::collections::Vec as BumpVec;
 use serde::Serialize;
 
+use self::pieces::{Piece, RunJob};
 use self::runs::{JOBS_PER_THREAD, Run, Write, assign_writes, divide};
+use self::task::{Task, edits};
 use self::visibility::Visibility;
 use super::grid::Grid;
-use super::rms_factor;
-use crate::kernels::attention::{Job, MaskedBlock};
-use crate::kernels::{Floats, GROUP, elementwise, prefetch};
-use crate::kv_cache::{Block, KvCache, PageMut, Pages, PagesMut};
+use crate::kernels::attention::Spans;
+use crate::kernels::{Floats, GROUP};
+use crate::kv_cache::{Block, KvCache, PagesMut};
 use crate::{Backend, Input, Precision, Rotations, job_memory};
 
 /// All that decides how a layer's attention is cached and divided. Layers of one shape share a plan.
@@ -97,19 +98,24 @@ pub struct AttentionPlan<'a> {
     /// The writes to blocks that several runs see, in the same order. They take a step of their own.
     shared_writes: Vec<Write>,
     runs: Vec<Run>,
-    /// The run and the KV heads of each job. Jobs that read the same pages are neighbours.
-    jobs: Vec<(usize, Range<usize>)>,
+    /// Jobs that read the same pages are neighbours.
+    jobs: Vec<RunJob>,
+    pieces: Vec<Piece>,
+    /// The pieces' results in the current layer.
+    earlier: Mutex<Vec<Floats>>,
 }
 
 impl<'a> AttentionPlan<'a> {
     /// Divides the work among the threads that share the caller's steps.
     pub fn new(backend: &'a Backend, shape: AttentionShape, batch: &'a [Input<'a>]) -> Self {
-        let (mut runs, jobs) = divide(batch, &shape, backend.threads.count());
+        let (mut runs, mut jobs) = divide(batch, &shape, backend.threads.count());
         backend.threads.for_each_chunk(&mut runs, 1, |_, run| {
             run[0].visibility = Visibility::new(&batch[run[0].tokens.clone()], &shape);
         });
         let (blocks, shared_writes) = assign_writes(batch, &mut runs);
-        Self { backend, shape, batch, blocks, shared_writes, runs, jobs }
+        let pieces = pieces::cut(&mut jobs, &runs, &shape, backend.threads.count());
+        let earlier = vec![Floats::default(); pieces.iter().map(|it| it.cells).sum()].into();
+        Self { backend, shape, batch, blocks, shared_writes, runs, jobs, pieces, earlier }
     }
 
     /// Puts the keys and values of a `step` in the cache, and computes attention for its queries into `output`.
@@ -124,8 +130,11 @@ impl<'a> AttentionPlan<'a> {
         let mut cells =
             Vec::from_iter(output.reshape(self.shape.heads * groups, tokens).chunks_mut(tokens));
         let mut pages = cache.pages_mut(&self.blocks, step.layer);
+        let mut earlier = self.earlier.lock().expect("a panic ends the pass");
+        self.run_pieces(step, &pages, &mut earlier);
         job_memory::lend(|memory| {
-            let claims = memory.alloc_slice_fill_iter(self.jobs.iter().map(|(run, heads)| {
+            let claims = memory.alloc_slice_fill_iter(self.jobs.iter().map(|job| {
+                let RunJob { run, kv_heads: heads, .. } = job;
                 let Run { tokens, writes, .. } = &self.runs[*run];
                 let cells = cells[heads.start * each..heads.end * each].iter_mut();
                 let cells =
@@ -135,11 +144,23 @@ impl<'a> AttentionPlan<'a> {
                 (memory.alloc_slice_fill_iter(cells), memory.alloc_slice_fill_iter(own))
             }));
             self.backend.threads.for_each_chunk(claims, 1, |job, claim| {
-                let ((cells, own), (run, kv_heads)) = (&mut claim[0], self.jobs[job].clone());
+                let ((cells, own), job) = (&mut claim[0], &self.jobs[job]);
                 job_memory::lend(|memory| {
                     let task = Task { plan: self, step, memory };
-                    task.run(&self.runs[run], kv_heads, &pages, own, cells);
+                    task.run(job, &earlier[job.earlier_cells.clone()], &pages, own, cells);
                 });
+            });
+        });
+    }
+
+    fn run_pieces(&self, step: AttentionStep, pages: &[PagesMut], mut results: &mut [Floats]) {
+        let room = |piece: &Piece| results.split_off_mut(..piece.cells).expect("each has room");
+        let mut rooms = Vec::from_iter(self.pieces.iter().map(room));
+        self.backend.threads.for_each_chunk(&mut rooms, 1, |index, room| {
+            let Piece { job, blocks, .. } = &self.pieces[index];
+            job_memory::lend(|memory| {
+                let (task, spans) = (Task { plan: self, step, memory }, Spans::Stored(room[0]));
+                task.attend(&self.jobs[*job], blocks.clone(), [pages, &[]], spans);
             });
         });
     }
@@ -157,206 +178,5 @@ impl<'a> AttentionPlan<'a> {
     /// A block's place among those that any token sees.
     fn index(&self, block: Block) -> usize {
         self.blocks.binary_search(&block).expect("some token sees the block")
-    }
-}
-
-/// The projections, in the order in which a layer has them.
-#[derive(Clone, Copy, PartialEq)]
-enum Part {
-    Query,
-    Key,
-    Value,
-    /// Each head's comes just after its query.
-    Gate,
-}
-
-/// What one thread needs for its share of one layer.
-struct Task<'a> {
-    plan: &'a AttentionPlan<'a>,
-    step: AttentionStep<'a>,
-    memory: &'a Bump,
-}
-
-/// A page, its KV head, and the tokens that it gets.
-type Edit<'a> = (PageMut<'a>, usize, &'a [usize]);
-
-/// `pages` has an entry for each of the `writes`, which begins with `first_head`.
-fn edits<'a>(
-    writes: &'a [Write],
-    pages: &'a mut [PagesMut],
-    first_head: usize,
-) -> impl Iterator<Item = Edit<'a>> {
-    writes.iter().zip(pages).flat_map(move |(write, pages)| {
-        pages
-            .reborrow()
-            .each()
-            .zip(first_head..)
-            .map(|(page, head)| (page, head, &write.tokens[..]))
-    })
-}
-
-impl<'a> Task<'a> {
-    /// Runs a job. It has its `own` pages of the run's writes, and `shared` has those of all other blocks.
-    fn run(
-        &self,
-        run: &Run,
-        kv_heads: Range<usize>,
-        shared: &[PagesMut],
-        own: &mut [PagesMut],
-        outputs: &mut [&mut [Floats]],
-    ) {
-        let Self { plan, memory, .. } = *self;
-        self.store(&mut BumpVec::from_iter_in(edits(&run.writes, own, kv_heads.start), memory));
-
-        let visibility = &run.visibility;
-        let pages = visibility.blocks.iter().map(|&(block, _)| {
-            match run.writes.iter().position(|write| write.block == block) {
-                Some(write) => own[write].get(0..kv_heads.len()),
-                None => shared[plan.index(block)].get(kv_heads.clone()),
-            }
-        });
-        let queries = self.queries(run, kv_heads.clone());
-        let heads = self.read_queries(queries);
-        self.attend(
-            visibility,
-            memory.alloc_slice_fill_iter(pages),
-            kv_heads.len(),
-            queries,
-            heads,
-        );
-        if self.step.heads.is_gated {
-            let gates = queries.iter().flat_map(|&head| self.cells(Part::Gate, head));
-            elementwise::sigmoid_gate(plan.backend.instructions, gates, heads);
-        }
-
-        let each = outputs.len() / kv_heads.len();
-        let mut results = heads.chunks(each);
-        for outputs in outputs.chunks_mut(each) {
-            for (token, results) in (0..run.tokens.len()).zip(&mut results) {
-                outputs.iter_mut().zip(results).for_each(|(cells, it)| cells[token] = *it);
-            }
-        }
-    }
-
-    fn store(&self, edits: &mut [Edit]) {
-        if self.step.heads.projected == Projected::Nothing {
-            return;
-        }
-        let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
-        let (set, precision) = (backend.instructions, self.plan.shape.precision);
-        let [key, value] = [(); 2].map(|()| self.memory.alloc_slice_fill_default(groups));
-        for &(_, head, tokens) in &*edits {
-            for &token in tokens {
-                let cells = [Part::Key, Part::Value].map(|part| self.cells(part, [token, head]));
-                cells.into_iter().flatten().for_each(|cell| prefetch(set, cell));
-            }
-        }
-        for index in 0..edits.len() {
-            edits.get(index + 1).inspect(|(next, ..)| next.prefetch(set));
-            let (page, head, tokens) = &mut edits[index];
-            page.edit(|[keys, values]| {
-                for &token in *tokens {
-                    self.read_head(Part::Key, [token, *head], key);
-                    self.read_head(Part::Value, [token, *head], value);
-                    let offset = self.plan.batch[token].slot().offset;
-                    precision.store(set, [key, value], [keys, values], offset);
-                }
-            });
-        }
-    }
-
-    /// The token and the head of each of a job's queries: by KV head, then by token, and then by head.
-    fn queries(&self, run: &Run, kv_heads: Range<usize>) -> &'a [[usize; 2]] {
-        let sharing = self.plan.shape.heads_per_kv_head();
-        let mut heads =
-            BumpVec::with_capacity_in(kv_heads.len() * run.tokens.len() * sharing, self.memory);
-        for kv_head in kv_heads {
-            for token in run.tokens.clone() {
-                heads.extend((0..sharing).map(|head| [token, kv_head * sharing + head]));
-            }
-        }
-        heads.into_bump_slice()
-    }
-
-    fn read_queries(&self, heads: &[[usize; 2]]) -> &'a mut [Floats] {
-        let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
-        let cells = heads.iter().flat_map(|&head| self.cells(Part::Query, head));
-        cells.for_each(|cell| prefetch(backend.instructions, cell));
-        let queries = self.memory.alloc_slice_fill_default(heads.len() * groups);
-        for (&head, query) in heads.iter().zip(queries.chunks_mut(groups)) {
-            self.read_head(Part::Query, head, query);
-        }
-        queries
-    }
-
-    /// Replaces a job's queries by their results, and verifies the pages that it has read.
-    fn attend(
-        &self,
-        visibility: &Visibility,
-        pages: &[Pages],
-        kv_heads: usize,
-        queries: &[[usize; 2]],
-        heads: &mut [Floats],
-    ) {
-        let (Visibility { blocks, masks }, backend, memory) =
-            (visibility, self.plan.backend, self.memory);
-        pages.iter().for_each(|pages| pages.prefetch_checksums());
-        let masked = blocks.iter().zip(pages).zip(masks.chunks(masks.len() / blocks.len()));
-        let masked = masked.map(|((&(_, span), pages), masks)| MaskedBlock {
-            lines: pages.lines,
-            masks,
-            span,
-        });
-        let blocks = &*memory.alloc_slice_fill_iter(masked);
-        let checksums = memory
-            .alloc_slice_fill_default(usize::from(backend.verifies) * blocks.len() * kv_heads);
-        let sinks = self.step.heads.sinks.as_ref().map_or(&[][..], |sinks| {
-            memory.alloc_slice_fill_iter(queries.iter().map(|&[_, head]| sinks[head]))
-        });
-        let job = Job { blocks, kv_heads, sinks, checksums, memory };
-        self.plan.shape.precision.attend(backend.instructions, heads, job);
-        let mut found = checksums.iter().copied();
-        pages.iter().for_each(|pages| pages.compare(found.by_ref().take(kv_heads)));
-    }
-
-    /// The cells of `qkv` that hold one head of one token.
-    fn cells(&self, part: Part, [token, head]: [usize; 2]) -> impl Iterator<Item = &Floats> {
-        let shape = &self.plan.shape;
-        let (each, groups) = (1 + usize::from(self.step.heads.is_gated), shape.head_width / GROUP);
-        let head = match part {
-            Part::Query => each * head,
-            Part::Gate => each * head + 1,
-            Part::Key => each * shape.heads + head,
-            Part::Value if self.step.heads.projected == Projected::Keys => {
-                each * shape.heads + head
-            }
-            Part::Value => each * shape.heads + shape.kv_heads + head,
-        };
-        (head * groups..(head + 1) * groups).map(move |group| &self.step.qkv.group(group)[token])
-    }
-
-    /// One head of one token, with its bias, norm, rotation and scale.
-    fn read_head(&self, part: Part, [token, head]: [usize; 2], groups: &mut [Floats]) {
-        let AttentionStep { heads, rotations, .. } = self.step;
-        let width = self.plan.shape.head_width;
-        for (group, cell) in groups.iter_mut().zip(self.cells(part, [token, head])) {
-            *group = *cell;
-        }
-        let values: &mut [f32] = bytemuck::cast_slice_mut(groups);
-        if let Some(biases) = &heads.biases[part as usize] {
-            values.iter_mut().zip(&biases[head * width..]).for_each(|(value, bias)| *value += bias);
-        }
-        if let Some(norm) = &heads.norms[part as usize] {
-            let squares = values.iter().map(|value| value * value).sum();
-            let factor = rms_factor(squares, width, heads.norm_epsilon);
-            values.iter_mut().zip(norm).for_each(|(value, weight)| *value *= factor * weight);
-        }
-        if part != Part::Value {
-            rotations.rotate(token, values);
-        }
-        if part == Part::Query {
-            let scale = heads.query_scale * rotations.query_scale(token);
-            values.iter_mut().for_each(|value| *value *= scale);
-        }
     }
 }

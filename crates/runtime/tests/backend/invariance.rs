@@ -247,6 +247,26 @@ fn streams_can_share_blocks_and_move_to_another_model_by_them() {
 }
 
 #[test]
+fn threads_that_share_the_spans_of_a_long_text_give_the_same_bits() {
+    let recipes = [Recipe::new("llama", &FORMATS), recipe("gpt-oss", &[I8])];
+    for file in recipes.map(|recipe| recipe.with_int8_cache().write()) {
+        let run = |threads| {
+            let hardware = Hardware::new(NonZero::new(threads).unwrap());
+            let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+            // The tree lies across the start of the sixth span.
+            let (text, blocks) = (random_text(8, 1279), block_table(&model, 0, 1300));
+            logits_after(&mut model, &text[..1278], 0);
+            let drafts = [None, Some(0), None].map(|parent| DraftNode { token: text[0], parent });
+            let (tokens, drafts) = (text[1278..].to_vec(), drafts.into());
+            model.forward(&[Segment { blocks, cached: 1278, tokens, drafts, samples: true }]);
+            let seen = [None, Some(1)].map(|node| bits(&model.logits(0, node).by_token()));
+            (seen, bits(&logits_after(&mut model, &text, 1278)))
+        };
+        assert!(run(7) == run(1));
+    }
+}
+
+#[test]
 fn a_chat_of_more_than_8192_tokens_is_invariant_too() {
     let recipe = || Recipe::new("llama", &FORMATS);
     for file in [recipe().write(), recipe().with_int8_cache().write()] {

@@ -7,15 +7,15 @@
 use std::array::from_fn;
 use std::f32::consts::LOG2_E;
 
-use bytemuck::cast_slice;
+use bytemuck::{Pod, Zeroable, cast_slice};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16};
 
-use super::Job;
 use super::int8_page::{
     ROUNDER, Rounding, SCALE_LINES, SQUARE_LINES, Square, magnitude_bits, parts,
 };
 use super::sweep::{Kernel, Tile, highest, sweep};
+use super::{Job, Spans, span_cells};
 use crate::kernels::rotation::{hadamard, hadamard_points};
 use crate::kernels::{Floats, GROUP, Instructions, Line};
 
@@ -42,8 +42,17 @@ struct Softmax {
     /// The score that has a weight of one. It is a whole number, and no score is higher.
     ceiling: f32,
     total: f32,
-    /// When the current span ends, these multiply the sums so far and the span's own sums.
-    factors: [f32; 2],
+}
+
+/// One query's softmax over one span alone.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct SpanSoftmax {
+    ceiling: f32,
+    total: f32,
+    /// What a unit of the span's sums is worth.
+    scale: f32,
+    unused: [f32; GROUP - 3],
 }
 
 #[derive(Default)]
@@ -53,8 +62,9 @@ pub(super) struct Buffers {
     softmaxes: Vec<Softmax>,
     /// Those of each page of the current span.
     value_scales: Vec<Floats>,
-    /// The span's weighted sums of the values. These hold the bits of integers.
-    span_sums: Vec<Floats>,
+    /// The span's result for each query: its weighted sums of the values, which hold the bits of integers,
+    /// and then a [`SpanSoftmax`].
+    span: Vec<Floats>,
 }
 
 struct Int8<'a> {
@@ -62,13 +72,15 @@ struct Int8<'a> {
     groups: usize,
     /// The weighted sums of the values in the spans that have ended.
     sums: &'a mut [Floats],
+    /// Room for the results of the spans that are to come, if those are stored instead.
+    stored: Option<&'a mut [Floats]>,
 }
 
 #[inline(always)]
 pub(super) fn attend<S: Instructions>(
     simd: S,
     heads: &mut [Floats],
-    job: Job,
+    mut job: Job,
     scores: &mut Vec<Floats>,
     buffers: &mut Buffers,
 ) {
@@ -76,8 +88,8 @@ pub(super) fn attend<S: Instructions>(
     let points = hadamard_points(groups) as f32;
     buffers.queries.clear();
     buffers.softmaxes.clear();
-    buffers.span_sums.clear();
-    buffers.span_sums.resize(heads.len(), Floats::default());
+    buffers.span.clear();
+    buffers.span.resize(job.queries() * span_cells(groups), Floats::default());
     for (query, head) in heads.chunks_exact_mut(groups).enumerate() {
         hadamard(simd, head);
         let rounding = Rounding::of(simd, head, QUERY_LIMIT);
@@ -86,7 +98,7 @@ pub(super) fn attend<S: Instructions>(
         }
         // The scale must be above zero, so that a hidden key's score stays at minus infinity.
         let query_scale = rounding.scale * (LOG2_E / points) + f32::MIN_POSITIVE;
-        let mut softmax = Softmax { query_scale, ceiling: f32::MIN, total: 0.0, factors: [0.0; 2] };
+        let mut softmax = Softmax { query_scale, ceiling: f32::MIN, total: 0.0 };
         if let Some(sink) = job.sinks.get(query) {
             softmax.ceiling = (sink * LOG2_E).ceil().max(f32::MIN);
             softmax.total = libm::exp2f(sink * LOG2_E - softmax.ceiling);
@@ -94,7 +106,20 @@ pub(super) fn attend<S: Instructions>(
         buffers.softmaxes.push(softmax);
     }
 
-    sweep(simd, &mut Int8 { buffers, groups, sums: heads }, job, scores);
+    let stored = match std::mem::replace(&mut job.spans, Spans::AddedTo(&[])) {
+        Spans::Stored(room) => Some(room),
+        Spans::AddedTo(earlier) => {
+            for span in earlier.chunks(buffers.span.len()) {
+                add_span(simd, span, &mut buffers.softmaxes, heads);
+            }
+            None
+        }
+    };
+    let is_stored = stored.is_some();
+    sweep(simd, &mut Int8 { buffers, groups, sums: heads, stored }, job, scores);
+    if is_stored {
+        return;
+    }
 
     for (head, softmax) in heads.chunks_exact_mut(groups).zip(&buffers.softmaxes) {
         hadamard(simd, head);
@@ -143,21 +168,23 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
 
     #[inline(always)]
     fn weigh(&mut self, simd: S, query: usize, first_page: usize, scores: &mut [Floats]) {
-        let Buffers { softmaxes, value_scales, .. } = &mut *self.buffers;
-        softmaxes[query].add_span(simd, scores, &value_scales[first_page..]);
+        let Buffers { softmaxes, value_scales, span, .. } = &mut *self.buffers;
+        let softmax =
+            weigh(simd, softmaxes[query].query_scale, scores, &value_scales[first_page..]);
+        span[(query + 1) * span_cells(self.groups) - 1] = bytemuck::cast(softmax);
     }
 
     #[inline(always)]
     fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
         let weights = from_fn(|query| as_pairs(&tile.scores[query * tile.stride]));
-        let (groups, sums) = (self.groups, &mut self.buffers.span_sums[..]);
+        let (cells, sums) = (span_cells(self.groups), &mut self.buffers.span[..]);
         for (group, square) in cast_slice(tile.lines).iter().enumerate() {
             for from in (0..2).step_by(halves::<S>()) {
                 let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
                 let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
                 add_dots(simd, (square, from), upcoming, weights, &mut dots);
                 for query in 0..QUERIES {
-                    let cell = &mut sums[(tile.first_query + query) * groups + group];
+                    let cell = &mut sums[(tile.first_query + query) * cells + group];
                     let cell: &mut [[i32; 16]; 2] = bytemuck::cast_mut(cell);
                     for half in 0..halves::<S>() {
                         let sums = &mut cell[from + half];
@@ -170,52 +197,68 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
 
     #[inline(always)]
     fn end_span(&mut self, simd: S) {
-        let mut cells = self.sums.iter_mut().zip(&mut self.buffers.span_sums);
-        for &Softmax { factors: [old, new], .. } in &self.buffers.softmaxes {
-            for (cell, span_sums) in cells.by_ref().take(self.groups) {
-                let (mut sums, added) = (cell.load(simd), std::mem::take(span_sums).load(simd));
-                for half in 0..2 {
-                    let added: f32x16<S> = added[half].bitcast::<i32x16<S>>().to_float();
-                    sums[half] = sums[half] * old + added * new;
-                }
-                cell.store(sums);
+        let Buffers { span, softmaxes, .. } = &mut *self.buffers;
+        match &mut self.stored {
+            Some(room) => {
+                room.split_off_mut(..span.len()).expect("each span has room").copy_from_slice(span);
             }
+            None => add_span(simd, span, softmaxes, self.sums),
+        }
+        span.fill(Floats::default());
+    }
+}
+
+/// Adds a span's results to each query's softmax and `sums`. Nothing changes for a query that sees none of it.
+#[inline(always)]
+fn add_span<S: Simd>(simd: S, span: &[Floats], softmaxes: &mut [Softmax], sums: &mut [Floats]) {
+    let groups = sums.len() / softmaxes.len();
+    let queries = span.chunks_exact(span_cells(groups)).zip(sums.chunks_exact_mut(groups));
+    for ((added, sums), softmax) in queries.zip(softmaxes) {
+        let SpanSoftmax { ceiling, total, scale, .. } = *bytemuck::cast_ref(&added[groups]);
+        let highest = softmax.ceiling.max(ceiling);
+        let (old, new) = (power_of_two(softmax.ceiling - highest), power_of_two(ceiling - highest));
+        (softmax.ceiling, softmax.total) = (highest, softmax.total * old + total * new);
+        for (cell, added) in sums.iter_mut().zip(added) {
+            let (mut sums, added) = (cell.load(simd), added.load(simd));
+            for half in 0..2 {
+                let added: f32x16<S> = added[half].bitcast::<i32x16<S>>().to_float();
+                sums[half] = sums[half] * old + added * (new * scale);
+            }
+            cell.store(sums);
         }
     }
 }
 
-impl Softmax {
-    /// Replaces the scores of a span by rounded weights, which include the values' scales.
-    ///
-    /// If the query sees nothing of the span, its factors are one and zero, and nothing else changes.
-    #[inline(always)]
-    fn add_span<S: Simd>(&mut self, simd: S, scores: &mut [Floats], value_scales: &[Floats]) {
-        let ceiling = (highest(simd, scores) * self.query_scale).ceil().max(f32::MIN);
-        let (mut total, mut largest) = (i32x16::splat(simd, 0), i32x16::splat(simd, 0));
-        for (page, value_scales) in scores.iter_mut().zip(value_scales) {
-            let mut halves = page.load(simd);
-            for (half, value_scales) in halves.iter_mut().zip(value_scales.load(simd)) {
-                let weights = exp2(*half * self.query_scale - ceiling);
-                total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
-                *half = weights * value_scales;
-                largest = largest.max(magnitude_bits(*half));
-            }
-            page.store(halves);
+/// Replaces one query's scores for a span by rounded weights, which include the values' scales.
+#[inline(always)]
+fn weigh<S: Simd>(
+    simd: S,
+    query_scale: f32,
+    scores: &mut [Floats],
+    value_scales: &[Floats],
+) -> SpanSoftmax {
+    let ceiling = (highest(simd, scores) * query_scale).ceil().max(f32::MIN);
+    let (mut total, mut largest) = (i32x16::splat(simd, 0), i32x16::splat(simd, 0));
+    for (page, value_scales) in scores.iter_mut().zip(value_scales) {
+        let mut halves = page.load(simd);
+        for (half, value_scales) in halves.iter_mut().zip(value_scales.load(simd)) {
+            let weights = exp2(*half * query_scale - ceiling);
+            total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
+            *half = weights * value_scales;
+            largest = largest.max(magnitude_bits(*half));
         }
-        let largest = f32::from_bits(largest.reduce_max().cast_unsigned());
-        let rounding = Rounding::new(largest, WEIGHT_LIMIT);
-        for page in &mut *scores {
-            let weights: f32x16<S> = rounding.pairs(page.load(simd)).bitcast();
-            weights.store_slice(&mut page.0[..16]);
-        }
-
-        let rounders = ROUNDER.to_bits().wrapping_mul((GROUP * scores.len()) as u32);
-        let total = total.reduce_sum().cast_unsigned().wrapping_sub(rounders) as f32 / UNIT_WEIGHT;
-        let highest = self.ceiling.max(ceiling);
-        let (old, new) = (power_of_two(self.ceiling - highest), power_of_two(ceiling - highest));
-        (self.ceiling, self.total) = (highest, self.total * old + total * new);
-        self.factors = [old, new * rounding.scale];
+        page.store(halves);
     }
+    let largest = f32::from_bits(largest.reduce_max().cast_unsigned());
+    let rounding = Rounding::new(largest, WEIGHT_LIMIT);
+    for page in &mut *scores {
+        let weights: f32x16<S> = rounding.pairs(page.load(simd)).bitcast();
+        weights.store_slice(&mut page.0[..16]);
+    }
+
+    let rounders = ROUNDER.to_bits().wrapping_mul((GROUP * scores.len()) as u32);
+    let total = total.reduce_sum().cast_unsigned().wrapping_sub(rounders) as f32 / UNIT_WEIGHT;
+    SpanSoftmax { ceiling, total, scale: rounding.scale, ..Zeroable::zeroed() }
 }
 
 /// How many of a square's two halves the registers have room for.
@@ -256,7 +299,7 @@ fn add_dots<S: Instructions, const QUERIES: usize>(
     }
 }
 
-/// The weights that [`Softmax::add_span`] has left in the place of a page's scores.
+/// The weights that [`weigh`] has left in the place of a page's scores.
 #[inline(always)]
 fn as_pairs(weights: &Floats) -> &Pairs {
     &bytemuck::cast_ref::<Floats, [Pairs; 2]>(weights)[0]

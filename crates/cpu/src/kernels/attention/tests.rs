@@ -47,7 +47,14 @@ fn attend_with_sinks(
         precision.attend(
             set,
             &mut head,
-            Job { blocks: &blocks, kv_heads: 1, sinks, checksums, memory: &Bump::new() },
+            Job {
+                blocks: &blocks,
+                kv_heads: 1,
+                sinks,
+                checksums,
+                spans: Spans::AddedTo(&[]),
+                memory: &Bump::new(),
+            },
         );
         for (block, found) in blocks.iter().zip(checksums) {
             assert_eq!(*found, block.lines.map(|lines| crate::kernels::checksum(set, lines)));

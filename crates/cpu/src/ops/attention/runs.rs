@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
+use super::pieces::RunJob;
 use super::visibility::Visibility;
 use crate::kernels::even_ranges;
 use crate::kv_cache::{BLOCK_TOKENS, Block};
@@ -36,7 +37,7 @@ pub(super) fn divide(
     batch: &[Input],
     shape: &AttentionShape,
     threads: usize,
-) -> (Vec<Run>, Vec<(usize, Range<usize>)>) {
+) -> (Vec<Run>, Vec<RunJob>) {
     let sharing = shape.heads_per_kv_head();
     let for_each_thread = batch.len() * shape.kv_heads / threads;
     let run_queries = (for_each_thread * sharing / JOBS_PER_THREAD)
@@ -54,7 +55,12 @@ pub(super) fn divide(
         let that_fit = JOB_SCORES / (run * sharing * context.min(shape.precision.span_tokens()));
         let most = that_fit.min(for_each_thread / (run * JOBS_PER_THREAD)).max(1);
         for heads in even_ranges(shape.kv_heads, most) {
-            jobs.extend((first_run..runs.len()).map(|run| (run, heads.clone())));
+            jobs.extend((first_run..runs.len()).map(|run| RunJob {
+                run,
+                kv_heads: heads.clone(),
+                first_block: 0,
+                earlier_cells: 0..0,
+            }));
         }
     }
     (runs, jobs)

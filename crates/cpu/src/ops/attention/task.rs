@@ -1,0 +1,214 @@
+//! What one thread does for one job of attention.
+
+use std::ops::Range;
+
+use bumpalo::Bump;
+use bumpalo::collections::Vec as BumpVec;
+
+use super::pieces::RunJob;
+use super::runs::{Run, Write};
+use super::visibility::Visibility;
+use super::{AttentionPlan, AttentionStep, Projected};
+use crate::kernels::attention::{Job, MaskedBlock, Spans};
+use crate::kernels::{Floats, GROUP, elementwise, prefetch};
+use crate::kv_cache::{PageMut, PagesMut};
+use crate::ops::rms_factor;
+
+/// The projections, in the order in which a layer has them.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    Query,
+    Key,
+    Value,
+    /// Each head's comes just after its query.
+    Gate,
+}
+
+/// What one thread needs for its share of one layer.
+pub(super) struct Task<'a> {
+    pub(super) plan: &'a AttentionPlan<'a>,
+    pub(super) step: AttentionStep<'a>,
+    pub(super) memory: &'a Bump,
+}
+
+/// A page, its KV head, and the tokens that it gets.
+type Edit<'a> = (PageMut<'a>, usize, &'a [usize]);
+
+/// `pages` has an entry for each of the `writes`, which begins with `first_head`.
+pub(super) fn edits<'a>(
+    writes: &'a [Write],
+    pages: &'a mut [PagesMut],
+    first_head: usize,
+) -> impl Iterator<Item = Edit<'a>> {
+    writes.iter().zip(pages).flat_map(move |(write, pages)| {
+        pages
+            .reborrow()
+            .each()
+            .zip(first_head..)
+            .map(|(page, head)| (page, head, &write.tokens[..]))
+    })
+}
+
+impl<'a> Task<'a> {
+    /// Runs a job. It has its `own` pages of the run's writes, and `shared` has those of all other blocks.
+    pub(super) fn run(
+        &self,
+        job: &RunJob,
+        earlier: &[Floats],
+        shared: &[PagesMut],
+        own: &mut [PagesMut],
+        outputs: &mut [&mut [Floats]],
+    ) {
+        let Self { plan, memory, .. } = *self;
+        let (run, kv_heads) = (&plan.runs[job.run], &job.kv_heads);
+        self.store(&mut BumpVec::from_iter_in(edits(&run.writes, own, kv_heads.start), memory));
+
+        let blocks = job.first_block..run.visibility.blocks.len();
+        let (queries, heads) = self.attend(job, blocks, [shared, own], Spans::AddedTo(earlier));
+        if self.step.heads.is_gated {
+            let gates = queries.iter().flat_map(|&head| self.cells(Part::Gate, head));
+            elementwise::sigmoid_gate(plan.backend.instructions, gates, heads);
+        }
+
+        let each = outputs.len() / kv_heads.len();
+        let mut results = heads.chunks(each);
+        for outputs in outputs.chunks_mut(each) {
+            for (token, results) in (0..run.tokens.len()).zip(&mut results) {
+                outputs.iter_mut().zip(results).for_each(|(cells, it)| cells[token] = *it);
+            }
+        }
+    }
+
+    pub(super) fn store(&self, edits: &mut [Edit]) {
+        if self.step.heads.projected == Projected::Nothing {
+            return;
+        }
+        let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
+        let (set, precision) = (backend.instructions, self.plan.shape.precision);
+        let [key, value] = [(); 2].map(|()| self.memory.alloc_slice_fill_default(groups));
+        for &(_, head, tokens) in &*edits {
+            for &token in tokens {
+                let cells = [Part::Key, Part::Value].map(|part| self.cells(part, [token, head]));
+                cells.into_iter().flatten().for_each(|cell| prefetch(set, cell));
+            }
+        }
+        for index in 0..edits.len() {
+            edits.get(index + 1).inspect(|(next, ..)| next.prefetch(set));
+            let (page, head, tokens) = &mut edits[index];
+            page.edit(|[keys, values]| {
+                for &token in *tokens {
+                    self.read_head(Part::Key, [token, *head], key);
+                    self.read_head(Part::Value, [token, *head], value);
+                    let offset = self.plan.batch[token].slot().offset;
+                    precision.store(set, [key, value], [keys, values], offset);
+                }
+            });
+        }
+    }
+
+    /// The token and the head of each of a job's queries: by KV head, then by token, and then by head.
+    fn queries(&self, run: &Run, kv_heads: Range<usize>) -> &'a [[usize; 2]] {
+        let sharing = self.plan.shape.heads_per_kv_head();
+        let mut heads =
+            BumpVec::with_capacity_in(kv_heads.len() * run.tokens.len() * sharing, self.memory);
+        for kv_head in kv_heads {
+            for token in run.tokens.clone() {
+                heads.extend((0..sharing).map(|head| [token, kv_head * sharing + head]));
+            }
+        }
+        heads.into_bump_slice()
+    }
+
+    fn read_queries(&self, heads: &[[usize; 2]]) -> &'a mut [Floats] {
+        let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
+        let cells = heads.iter().flat_map(|&head| self.cells(Part::Query, head));
+        cells.for_each(|cell| prefetch(backend.instructions, cell));
+        let queries = self.memory.alloc_slice_fill_default(heads.len() * groups);
+        for (&head, query) in heads.iter().zip(queries.chunks_mut(groups)) {
+            self.read_head(Part::Query, head, query);
+        }
+        queries
+    }
+
+    /// Attends to some of a job's `blocks`, and verifies their pages. Returns its queries and their results.
+    pub(super) fn attend(
+        &self,
+        RunJob { run, kv_heads, .. }: &RunJob,
+        blocks: Range<usize>,
+        [shared, own]: [&[PagesMut]; 2],
+        spans: Spans,
+    ) -> (&'a [[usize; 2]], &'a mut [Floats]) {
+        let (plan, backend, memory) = (self.plan, self.plan.backend, self.memory);
+        let run = &plan.runs[*run];
+        let Visibility { blocks: seen, masks } = &run.visibility;
+        let masks = masks.chunks(masks.len() / seen.len()).skip(blocks.start);
+        let blocks = &seen[blocks];
+        let pages = &*memory.alloc_slice_fill_iter(blocks.iter().map(|&(block, _)| {
+            match run.writes.iter().position(|write| write.block == block) {
+                Some(write) => own[write].get(0..kv_heads.len()),
+                None => shared[plan.index(block)].get(kv_heads.clone()),
+            }
+        }));
+        pages.iter().for_each(|pages| pages.prefetch_checksums());
+        let (queries, kv_heads) = (self.queries(run, kv_heads.clone()), kv_heads.len());
+        let heads = self.read_queries(queries);
+        let masked = blocks.iter().zip(pages).zip(masks);
+        let masked = masked.map(|((&(_, span), pages), masks)| MaskedBlock {
+            lines: pages.lines,
+            masks,
+            span,
+        });
+        let blocks = &*memory.alloc_slice_fill_iter(masked);
+        let checksums = memory
+            .alloc_slice_fill_default(usize::from(backend.verifies) * blocks.len() * kv_heads);
+        let sinks = self.step.heads.sinks.as_ref().map_or(&[][..], |sinks| {
+            memory.alloc_slice_fill_iter(queries.iter().map(|&[_, head]| sinks[head]))
+        });
+        let job = Job { blocks, kv_heads, sinks, checksums, spans, memory };
+        self.plan.shape.precision.attend(backend.instructions, heads, job);
+        let mut found = checksums.iter().copied();
+        pages.iter().for_each(|pages| pages.compare(found.by_ref().take(kv_heads)));
+        (queries, heads)
+    }
+
+    /// The cells of `qkv` that hold one head of one token.
+    fn cells(&self, part: Part, [token, head]: [usize; 2]) -> impl Iterator<Item = &Floats> {
+        let shape = &self.plan.shape;
+        let (each, groups) = (1 + usize::from(self.step.heads.is_gated), shape.head_width / GROUP);
+        let head = match part {
+            Part::Query => each * head,
+            Part::Gate => each * head + 1,
+            Part::Key => each * shape.heads + head,
+            Part::Value if self.step.heads.projected == Projected::Keys => {
+                each * shape.heads + head
+            }
+            Part::Value => each * shape.heads + shape.kv_heads + head,
+        };
+        (head * groups..(head + 1) * groups).map(move |group| &self.step.qkv.group(group)[token])
+    }
+
+    /// One head of one token, with its bias, norm, rotation and scale.
+    fn read_head(&self, part: Part, [token, head]: [usize; 2], groups: &mut [Floats]) {
+        let AttentionStep { heads, rotations, .. } = self.step;
+        let width = self.plan.shape.head_width;
+        for (group, cell) in groups.iter_mut().zip(self.cells(part, [token, head])) {
+            *group = *cell;
+        }
+        let values: &mut [f32] = bytemuck::cast_slice_mut(groups);
+        if let Some(biases) = &heads.biases[part as usize] {
+            values.iter_mut().zip(&biases[head * width..]).for_each(|(value, bias)| *value += bias);
+        }
+        if let Some(norm) = &heads.norms[part as usize] {
+            let squares = values.iter().map(|value| value * value).sum();
+            let factor = rms_factor(squares, width, heads.norm_epsilon);
+            values.iter_mut().zip(norm).for_each(|(value, weight)| *value *= factor * weight);
+        }
+        if part != Part::Value {
+            rotations.rotate(token, values);
+        }
+        if part == Part::Query {
+            let scale = heads.query_scale * rotations.query_scale(token);
+            values.iter_mut().for_each(|value| *value *= scale);
+        }
+    }
+}
