@@ -7,6 +7,7 @@ pub(crate) mod experts;
 pub(crate) mod grid;
 pub(crate) mod inputs;
 pub(crate) mod layer_embeddings;
+mod router;
 mod sample;
 
 use self::grid::{Grid, MANY_CELLS};

@@ -8,7 +8,7 @@ mod tests;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
-use cpu::{Backend, Floats, Grid, Input, Inputs, KvCache, Norm, Projection, TEAMS};
+use cpu::{Backend, ExpertOutputs, Floats, Grid, Input, Inputs, KvCache, Norm, Projection, TEAMS};
 
 use self::pipeline::{Pipeline, Stage};
 use crate::layers::{AttentionPlans, Layer, Mixer};
@@ -50,6 +50,7 @@ pub(crate) struct Activations {
     products: Grid<Floats>,
     /// The result of a mixer, or of a gate, before it is rounded.
     pub(crate) hidden: Grid<Floats>,
+    pub(crate) experts: ExpertOutputs,
     /// Each layer's own embeddings, if the model has those.
     pub(crate) layer_embeddings: Grid<Floats>,
 }
@@ -223,8 +224,10 @@ impl Activations {
             self.residual.copy_within(token * groups..(token + 1) * groups, index * groups);
         }
         self.residual.truncate(kept.len() * groups);
-        self.layer_embeddings = self.layer_embeddings.select(kept.iter().copied());
-        self.inputs.round(backend, &self.hidden.select(kept.into_iter()));
+        let embeddings = std::mem::take(&mut self.layer_embeddings);
+        self.layer_embeddings.select(&embeddings, &kept);
+        self.products.select(&self.hidden, &kept);
+        self.inputs.round(backend, &self.products);
     }
 
     /// Adds a projection of `inputs` to the residual stream, whose `next` norm then replaces them.

@@ -6,7 +6,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 use serde::Serialize;
 
-use super::{Floats, InstructionSet, Quants};
+use super::{Floats, InstructionSet, Instructions, Quants};
 
 /// Beyond this, `exp` is as good as zero or infinity, and products would turn subnormal and slow.
 pub(super) const EXP_LIMIT: f32 = 60.0;
@@ -66,18 +66,65 @@ pub(crate) fn add_weighted<'a>(
     }));
 }
 
-/// The product of 32 rows of floats, given column by column, with one token's `input`.
-pub(crate) fn multiply_floats(set: InstructionSet, columns: &[Floats], input: &[f32]) -> Floats {
-    dispatch!(set, simd => vectorize!(simd, {
-        let mut sums = [f32x16::splat(simd, 0.0); 2];
-        for (column, &value) in columns.iter().zip(input) {
-            let [low, high] = column.load(simd);
-            sums = [low.mul_add_precise(value, sums[0]), high.mul_add_precise(value, sums[1])];
+/// The products of 32 rows of floats, given column by column, with each of the rows of `inputs`.
+pub(crate) fn multiply_floats(
+    set: InstructionSet,
+    columns: &[Floats],
+    inputs: &[Floats],
+    products: &mut [Floats],
+) {
+    dispatch!(set, simd => multiply_in_tiles(simd, columns, bytemuck::cast_slice(inputs), products));
+}
+
+fn multiply_in_tiles<S: Instructions>(
+    simd: S,
+    columns: &[Floats],
+    inputs: &[f32],
+    products: &mut [Floats],
+) {
+    let tiles = inputs.chunks(S::TILE_QUERIES * columns.len());
+    for (inputs, products) in tiles.zip(products.chunks_mut(S::TILE_QUERIES)) {
+        macro_rules! by_tokens {
+            ($($tokens:literal)*) => {
+                match inputs.len() / columns.len() {
+                    $($tokens if const { $tokens <= S::TILE_QUERIES } => {
+                        multiply_tile::<S, $tokens>(simd, columns, inputs, products);
+                    })*
+                    _ => unreachable!(),
+                }
+            };
         }
-        let mut product = Floats::default();
-        product.store(sums);
-        product
-    }))
+        by_tokens!(1 2 3 4 5 6);
+    }
+}
+
+fn multiply_tile<S: Instructions, const TOKENS: usize>(
+    simd: S,
+    columns: &[Floats],
+    inputs: &[f32],
+    products: &mut [Floats],
+) {
+    /// How many columns ahead of the arithmetic they are fetched.
+    const AHEAD: usize = 32;
+    vectorize!(simd, {
+        let inputs: [&[f32]; TOKENS] =
+            std::array::from_fn(|token| &inputs[token * columns.len()..][..columns.len()]);
+        let mut sums = [[f32x16::splat(simd, 0.0); 2]; TOKENS];
+        for (index, column) in columns.iter().enumerate() {
+            let ahead = std::ptr::from_ref(column).wrapping_add(AHEAD).cast();
+            simd.prefetch_near(ahead);
+            simd.prefetch_near(ahead.wrapping_add(1));
+            let [low, high] = column.load(simd);
+            for token in 0..TOKENS {
+                let (value, [first, second]) = (inputs[token][index], sums[token]);
+                sums[token] =
+                    [low.mul_add_precise(value, first), high.mul_add_precise(value, second)];
+            }
+        }
+        for token in 0..TOKENS {
+            products[token].store(sums[token]);
+        }
+    });
 }
 
 /// Multiplies `values` by `factor`, and then by `weights`.

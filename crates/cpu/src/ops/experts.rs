@@ -4,11 +4,30 @@
 //! the tokens that chose it, and a token adds up its experts' outputs in the order of their numbers.
 //! So the other tokens of a pass cannot change a bit of its result.
 
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::Norm;
-use super::grid::Grid;
 use super::inputs::Inputs;
-use crate::kernels::{Floats, elementwise};
-use crate::{Activation, Backend, Matrix, job_memory};
+use super::router::Routing;
+use crate::kernels::{Floats, elementwise, even_ranges};
+use crate::{Activation, Backend, Matrix};
+
+/// A step has about this many jobs for each thread, so that the threads end together.
+const JOBS_PER_THREAD: usize = 32;
+/// Reading a strip takes about as long as multiplying this many tokens by it.
+const STRIP_TOKENS: usize = 6;
+
+/// Gives each step of any model a number of its own.
+static STEPS: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    /// The inputs that this thread made last, with the numbers of their step and their expert. A thread's
+    /// next job is usually of the same expert. Making them where they are used needs no step of its own.
+    static INPUTS: RefCell<(Option<(u64, usize)>, Inputs)> = RefCell::default();
+}
 
 /// Many small feed-forward networks, of which a router chooses a few for each token.
 pub struct Mixture {
@@ -38,6 +57,28 @@ pub struct Expert {
     pub biases: Option<[Vec<Floats>; 3]>,
 }
 
+/// What a layer's experts have computed. Its memory serves every layer in turn.
+///
+/// A *row* is one token's turn with one expert. Each expert's rows are together, in the order of the tokens.
+#[derive(Default)]
+pub struct ExpertOutputs {
+    routing: Routing,
+    rows: Rows,
+    /// For each expert, a [grid](crate::Grid) with a token for each of its rows.
+    hidden: Vec<Floats>,
+    products: Vec<Floats>,
+}
+
+#[derive(Default)]
+struct Rows {
+    /// Those of each expert.
+    of_experts: Vec<Range<usize>>,
+    /// The token of each.
+    tokens: Vec<usize>,
+    /// That of each of the router's choices.
+    of_choices: Vec<usize>,
+}
+
 impl Mixture {
     /// Runs each token's experts on its `inputs`. The router reads its row of `residual`, normalized by `norm`.
     pub fn run(
@@ -46,145 +87,122 @@ impl Mixture {
         norm: &Norm,
         residual: &[Floats],
         inputs: &Inputs,
-    ) -> ExpertOutputs {
-        run(backend, self, route(backend, self, norm, residual), inputs)
-    }
-}
+        outputs: &mut ExpertOutputs,
+    ) {
+        let ExpertOutputs { routing, rows, hidden, products } = outputs;
+        routing.route(backend, self, norm, residual);
+        rows.assign(self, routing);
 
-/// A token's experts, with the weight that it gives to the output of each.
-type Choice = Vec<(usize, f32)>;
-
-/// What a layer's experts have computed.
-pub struct ExpertOutputs {
-    /// One for each token, with its experts in the order of their numbers.
-    choices: Vec<Choice>,
-    /// One for each expert that some token chose, in the order of their numbers.
-    shares: Vec<Share>,
-}
-
-/// One expert's share of a micro-batch.
-#[derive(Default)]
-struct Share {
-    expert: usize,
-    /// The tokens that chose it, in ascending order.
-    tokens: Vec<usize>,
-    inputs: Inputs,
-    products: Grid<Floats>,
-}
-
-/// Chooses each token's experts, from the residual stream normalized by `norm`.
-fn route(backend: &Backend, mixture: &Mixture, norm: &Norm, residual: &[Floats]) -> Vec<Choice> {
-    let (tokens, strips) = (residual.len() / norm.weights.len(), mixture.router.len());
-    let mut scores = vec![Floats::default(); tokens * strips];
-    backend.threads.for_each_chunk(&mut scores, 1, |index, scores| {
-        job_memory::lend(|memory| {
-            let input = memory.alloc_slice_copy(
-                &residual[index / strips * norm.weights.len()..][..norm.weights.len()],
-            );
-            backend.normalize(input, norm);
-            let (set, columns) = (backend.instructions, &mixture.router[index % strips]);
-            scores[0] = elementwise::multiply_floats(set, columns, bytemuck::cast_slice(input));
-        });
-    });
-    let mut choices = vec![Vec::new(); tokens];
-    backend.threads.for_each_chunk(&mut choices, 1, |token, choice| {
-        let scores: &[f32] = bytemuck::cast_slice(&scores[token * strips..]);
-        let score = |expert: usize| match &mixture.router_biases {
-            Some(biases) => scores[expert] + biases[expert],
-            None => scores[expert],
+        let Expert { gate, down, .. } = &self.experts[0];
+        let select = |own: Range<usize>, made: &mut Inputs| made.select(inputs, &rows.tokens[own]);
+        rows.for_each_strip(
+            backend,
+            gate.strips,
+            hidden,
+            select,
+            |expert, strip, inputs, cells| {
+                let Expert { gate, up, biases, .. } = &self.experts[expert];
+                let biases = biases.as_ref().map(|[gate, up, _]| [&gate[strip], &up[strip]]);
+                backend.gate_strip([gate, up], biases, self.activation, strip, inputs, cells);
+            },
+        );
+        let round = |own: Range<usize>, made: &mut Inputs| {
+            made.round_alone(backend, grid(hidden, gate.strips, &own), own.len());
         };
-        choice[0] = choose((0..mixture.experts.len()).map(score), mixture.active);
-        if let Some(scales) = &mixture.scales {
-            choice[0].iter_mut().for_each(|(expert, weight)| *weight *= scales[*expert]);
-        }
-        choice[0].sort_unstable_by_key(|&(expert, _)| expert);
-    });
-    choices
-}
-
-/// The `active` experts with the best scores, and the softmax of those scores. A tie goes to the
-/// expert with the lower number.
-fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Choice {
-    // A positive NaN sorts above every number, so it is chosen, and reaches the logits.
-    let scores = scores.map(|score| if score.is_nan() { score.abs() } else { score });
-    let best_first = |left: &(usize, f32), right: &(usize, f32)| {
-        right.1.total_cmp(&left.1).then(left.0.cmp(&right.0))
-    };
-    let mut chosen: Vec<_> = scores.enumerate().collect();
-    chosen.select_nth_unstable_by(active - 1, best_first);
-    chosen.truncate(active);
-    chosen.sort_unstable_by(best_first);
-
-    let best = chosen[0].1;
-    chosen.iter_mut().for_each(|(_, score)| *score = libm::expf(*score - best));
-    let total: f32 = chosen.iter().map(|&(_, weight)| weight).sum();
-    chosen.iter_mut().for_each(|(_, weight)| *weight /= total);
-    chosen
-}
-
-/// Runs each expert on the `inputs` of the tokens that chose it.
-fn run(
-    backend: &Backend,
-    mixture: &Mixture,
-    choices: Vec<Choice>,
-    inputs: &Inputs,
-) -> ExpertOutputs {
-    let share = |expert| Share { expert, ..Share::default() };
-    let mut shares = Vec::from_iter((0..mixture.experts.len()).map(share));
-    for (token, choice) in choices.iter().enumerate() {
-        choice.iter().for_each(|&(expert, _)| shares[expert].tokens.push(token));
+        rows.for_each_strip(
+            backend,
+            down.strips,
+            products,
+            round,
+            |expert, strip, inputs, cells| {
+                let Expert { down, biases, .. } = &self.experts[expert];
+                backend.multiply_strip(down, strip, inputs, cells);
+                if let Some([.., down]) = biases {
+                    elementwise::add(backend.instructions, std::iter::repeat(&down[strip]), cells);
+                }
+            },
+        );
     }
-    shares.retain(|share| !share.tokens.is_empty());
 
-    let Expert { gate, down, .. } = &mixture.experts[0];
-    backend.threads.for_each_chunk(&mut shares, 1, |_, job| {
-        job[0].inputs = inputs.select(job[0].tokens.iter().copied());
-        job[0].products.reshape(gate.strips, job[0].tokens.len());
-    });
-    for_each_strip(backend, mixture, &mut shares, |expert, strip, inputs, cells| {
-        let matrices = [&expert.gate, &expert.up];
-        let biases = expert.biases.as_ref().map(|[gate, up, _]| [&gate[strip], &up[strip]]);
-        backend.gate_strip(matrices, biases, mixture.activation, strip, inputs, cells);
-    });
-    backend.threads.for_each_chunk(&mut shares, 1, |_, job| {
-        job[0].inputs.round(backend, &job[0].products);
-        job[0].products.reshape(down.strips, job[0].tokens.len());
-    });
-    for_each_strip(backend, mixture, &mut shares, |expert, strip, inputs, cells| {
-        backend.multiply_strip(&expert.down, strip, inputs, cells);
-        if let Some([.., down]) = &expert.biases {
-            elementwise::add(backend.instructions, std::iter::repeat(&down[strip]), cells);
+    /// Adds the `outputs` of a token's experts to its `row` of the residual stream.
+    pub fn add(
+        &self,
+        backend: &Backend,
+        outputs: &ExpertOutputs,
+        token: usize,
+        row: &mut [Floats],
+    ) {
+        let ExpertOutputs { routing, rows, products, .. } = outputs;
+        for index in token * self.active..(token + 1) * self.active {
+            let choice = routing.choices[index];
+            let own = &rows.of_experts[choice.expert];
+            let cells = &grid(products, row.len(), own)[rows.of_choices[index] - own.start..];
+            let terms = cells.iter().step_by(own.len());
+            elementwise::add_weighted(backend.instructions, terms, choice.weight, row);
         }
-    });
-    ExpertOutputs { choices, shares }
-}
-
-/// Fills the products of all the `shares` in one step, with a job for each strip.
-fn for_each_strip(
-    backend: &Backend,
-    mixture: &Mixture,
-    shares: &mut [Share],
-    work: impl Fn(&Expert, usize, &Inputs, &mut [Floats]) + Sync,
-) {
-    let mut jobs = Vec::new();
-    for Share { expert, tokens, inputs, products } in shares {
-        let strips = products.cells_mut().chunks_mut(tokens.len()).enumerate();
-        let (expert, inputs) = (&mixture.experts[*expert], &*inputs);
-        jobs.extend(strips.map(|(strip, cells)| (expert, strip, inputs, cells)));
     }
-    backend.threads.for_each_chunk(&mut jobs, 1, |_, job| {
-        let (expert, strip, inputs, cells) = &mut job[0];
-        work(expert, *strip, inputs, cells);
-    });
 }
 
-impl ExpertOutputs {
-    /// Adds the outputs of a token's experts to its `row` of the residual stream.
-    pub fn add(&self, backend: &Backend, token: usize, row: &mut [Floats]) {
-        for &(expert, weight) in &self.choices[token] {
-            let share = &self.shares[self.shares.partition_point(|it| it.expert < expert)];
-            let terms = share.products.token(share.tokens.partition_point(|&it| it < token));
-            elementwise::add_weighted(backend.instructions, terms, weight, row);
+/// The cells of the expert that has these `rows`.
+fn grid<'a>(cells: &'a [Floats], groups: usize, rows: &Range<usize>) -> &'a [Floats] {
+    &cells[groups * rows.start..groups * rows.end]
+}
+
+impl Rows {
+    /// A counting sort of the choices by their experts.
+    fn assign(&mut self, mixture: &Mixture, Routing { choices, .. }: &Routing) {
+        let Self { of_experts, tokens, of_choices } = self;
+        of_experts.clear();
+        of_experts.resize(mixture.experts.len(), 0..0);
+        choices.iter().for_each(|choice| of_experts[choice.expert].end += 1);
+        let mut first = 0;
+        for rows in &mut *of_experts {
+            (first, *rows) = (first + rows.len(), first..first);
         }
+        tokens.resize(choices.len(), 0);
+        of_choices.clear();
+        for (index, choice) in choices.iter().enumerate() {
+            let rows = &mut of_experts[choice.expert];
+            tokens[rows.end] = index / mixture.active;
+            of_choices.push(rows.end);
+            rows.end += 1;
+        }
+    }
+
+    /// Fills every expert's grid of `cells` in one step. `work` gets an expert's number, a strip's, and the
+    /// inputs that `make` has made for that expert's rows.
+    fn for_each_strip(
+        &self,
+        backend: &Backend,
+        strips: usize,
+        cells: &mut Vec<Floats>,
+        make: impl Fn(Range<usize>, &mut Inputs) + Sync,
+        work: impl Fn(usize, usize, &Inputs, &mut [Floats]) + Sync,
+    ) {
+        cells.resize(cells.len().max(strips * self.tokens.len()), Floats::default());
+        let chosen = self.of_experts.iter().enumerate().filter(|(_, rows)| !rows.is_empty());
+        let cost = |rows: &Range<usize>| STRIP_TOKENS + rows.len();
+        let total: usize = chosen.clone().map(|(_, rows)| strips * cost(rows)).sum();
+        let each = total / (JOBS_PER_THREAD * backend.threads.count());
+        let (mut jobs, mut cells) = (Vec::new(), &mut cells[..]);
+        for (expert, rows) in chosen {
+            jobs.extend(even_ranges(strips, (each / cost(rows)).max(1)).map(|strips| {
+                let cells = cells.split_off_mut(..strips.len() * rows.len());
+                (expert, strips.start, cells.expect("each row has cells"))
+            }));
+        }
+        let step = STEPS.fetch_add(1, Relaxed);
+        backend.threads.for_each_chunk(&mut jobs, 1, |_, job| {
+            let (expert, first, ref mut cells) = job[0];
+            let rows = &self.of_experts[expert];
+            INPUTS.with_borrow_mut(|(made_for, inputs)| {
+                if made_for.replace((step, expert)) != Some((step, expert)) {
+                    make(rows.clone(), inputs);
+                }
+                for (strip, cells) in (first..).zip(cells.chunks_mut(rows.len())) {
+                    work(expert, strip, inputs, cells);
+                }
+            });
+        });
     }
 }

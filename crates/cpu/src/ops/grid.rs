@@ -54,13 +54,12 @@ impl<T: Copy + Default> Grid<T> {
         self.cells(0..self.groups)[token..].iter().step_by(self.tokens)
     }
 
-    /// A copy that has only these tokens.
-    pub fn select(&self, tokens: impl ExactSizeIterator<Item = usize> + Clone) -> Self {
-        let mut cells = Vec::with_capacity(self.groups * tokens.len());
-        for group in (0..self.groups).map(|group| self.group(group)) {
-            cells.extend(tokens.clone().map(|token| group[token]));
+    /// Becomes a copy of some `tokens` of `all`.
+    pub fn select(&mut self, all: &Self, tokens: &[usize]) {
+        let groups = self.reshape(all.groups, tokens.len()).chunks_mut(tokens.len());
+        for (cells, all) in groups.zip((0..).map(|group| all.group(group))) {
+            cells.iter_mut().zip(tokens).for_each(|(cell, &token)| *cell = all[token]);
         }
-        Self { cells, groups: self.groups, tokens: tokens.len() }
     }
 
     /// Lends out all the cells, by runs of `each` tokens and then by group.

@@ -28,12 +28,21 @@ impl Inputs {
         self.groups.tokens().max(self.blocks.tokens())
     }
 
-    /// A copy that has only these tokens.
-    pub(super) fn select(&self, tokens: impl ExactSizeIterator<Item = usize> + Clone) -> Self {
-        if self.blocks.tokens() > 0 {
-            Self { blocks: self.blocks.select(tokens), ..Self::default() }
-        } else {
-            Self { groups: self.groups.select(tokens), ..Self::default() }
+    /// Becomes a copy of some `tokens` of `all`.
+    pub(super) fn select(&mut self, all: &Self, tokens: &[usize]) {
+        self.groups.select(&all.groups, tokens);
+        self.blocks.select(&all.blocks, tokens);
+    }
+
+    /// Becomes `values`, rounded by this thread alone. They are the cells of a grid of so many `tokens`.
+    pub(super) fn round_alone(&mut self, backend: &Backend, values: &[Floats], tokens: usize) {
+        let (set, groups) = (backend.instructions, values.len() / tokens);
+        if !backend.is_rotated {
+            return elementwise::quantize(set, values, self.groups.reshape(groups, tokens));
+        }
+        let blocks = self.blocks.reshape(groups.div_ceil(BLOCK_GROUPS), tokens).chunks_mut(tokens);
+        for (cells, values) in blocks.zip(values.chunks(BLOCK_GROUPS * tokens)) {
+            rotation::round(set, values, cells, tokens);
         }
     }
 

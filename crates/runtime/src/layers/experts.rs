@@ -67,14 +67,14 @@ impl Experts {
         next: &Norm,
     ) {
         let Self { mixture, shared, shared_gate, norms } = self;
-        let Activations { residual, inputs, hidden, .. } = activations;
+        let Activations { residual, inputs, hidden, experts, .. } = activations;
         if let Some(shared) = shared {
             shared.gate(backend, inputs, hidden);
         }
         if let Some(norm) = &norms.input {
             backend.update_and_normalize(residual, norm, inputs, &|_, _| {});
         }
-        let outputs = mixture.run(backend, norms.router.as_ref().unwrap_or(own), residual, inputs);
+        mixture.run(backend, norms.router.as_ref().unwrap_or(own), residual, inputs, experts);
         if let Some(shared) = shared {
             inputs.round(backend, hidden);
             backend.multiply(&shared.down.slices, inputs, hidden);
@@ -86,7 +86,7 @@ impl Experts {
                     let add = |sums: &mut _| backend.add_projection(down, hidden, token, sums);
                     backend.add_weighted(weight, sums, add);
                 }
-                let add_chosen = |sums: &mut _| outputs.add(backend, token, sums);
+                let add_chosen = |sums: &mut _| mixture.add(backend, experts, token, sums);
                 backend.add_normalized(norms.output.as_ref(), sums, add_chosen);
             });
         });
