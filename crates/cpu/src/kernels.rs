@@ -57,7 +57,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
 use self::checksum::Fletcher;
-pub(crate) use self::checksum::checksum;
+pub(crate) use self::checksum::{RunningChecksum, checksum};
 use self::instructions::{Instructions, Portable, portable};
 
 /// The values that share a scale. Every dimension of a model is a multiple of this.

@@ -23,8 +23,9 @@ use model::{BlockId, DraftNode, Model, Sampler, Sampling, Segment, Token, block_
 /// Each figure is the median of this many passes.
 const ROUNDS: usize = 5;
 const DEEPEST: usize = 64;
-/// This many tokens at the end of a stream's context are its own.
-const OWN_TOKENS: usize = 4;
+/// Up to this many tokens at the end of a stream's context are its own. Their numbers differ, so that
+/// recurrent states are not all brought up to date in the same pass.
+const OWN_TOKENS: usize = 6;
 const TEXT: &str = include_str!("../../../benchmark/real/prompts.toml");
 const SAMPLING: Sampling =
     Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
@@ -41,8 +42,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let model = CpuTarget::load(file.as_ref(), &Settings::default(), hardware)?;
     println!("{hardware}, {} bytes of KV cache a token", model.bytes_per_token());
     let (text, context) = (model.tokenizer().encode_text(TEXT), context.parse::<usize>()?);
-    let shared = context.saturating_sub(OWN_TOKENS).max(1);
-    let mut bench = Bench { model, text, shared, cached: 0 };
+    let shared = context.saturating_sub(OWN_TOKENS / 2).max(1);
+    let mut bench = Bench { model, text, shared, cached: vec![0] };
     let copies = bench.prefill();
 
     println!("shape      pass, ms  forward, ms  sampling and keep, ms  one sample, µs");
@@ -71,7 +72,7 @@ struct Bench {
     /// How many tokens of context are the same in all the streams.
     shared: usize,
     /// How many tokens each stream has in the cache.
-    cached: usize,
+    cached: Vec<usize>,
 }
 
 impl Bench {
@@ -87,7 +88,7 @@ impl Bench {
 
     /// The next `count` tokens of a stream.
     fn segment(&self, stream: usize, count: usize) -> Segment {
-        let (blocks, cached) = (self.table(stream), self.cached);
+        let (blocks, cached) = (self.table(stream), self.cached[stream]);
         let tokens = self.tokens(stream, cached).take(count).collect();
         Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }
     }
@@ -126,9 +127,10 @@ impl Bench {
                 self.model.import_part(block, tokens, copy)?;
             }
         }
-        self.cached = self.shared;
-        self.model.forward(&Vec::from_iter((0..streams).map(|it| self.segment(it, OWN_TOKENS))));
-        self.cached += OWN_TOKENS;
+        self.cached = vec![self.shared; streams];
+        let own = |stream| 1 + stream % OWN_TOKENS;
+        self.model.forward(&Vec::from_iter((0..streams).map(|it| self.segment(it, own(it)))));
+        self.cached = (0..streams).map(|stream| self.shared + own(stream)).collect();
         Ok(())
     }
 
@@ -142,7 +144,8 @@ impl Bench {
     ) -> [Duration; 3] {
         let parent = |node: usize| (!node.is_multiple_of(depth)).then(|| node - 1);
         let segment = |stream| {
-            let tokens = self.tokens(stream, self.cached + 1).take(chains * depth).enumerate();
+            let tokens =
+                self.tokens(stream, self.cached[stream] + 1).take(chains * depth).enumerate();
             let drafts = tokens.map(|(node, token)| DraftNode { token, parent: parent(node) });
             Segment { drafts: drafts.collect(), ..self.segment(stream, 1) }
         };
@@ -150,7 +153,7 @@ impl Bench {
         if prompt > 0 {
             let blocks = (self.table(streams)[0].0..).map(BlockId);
             let blocks = blocks.take(prompt.div_ceil(self.model.block_tokens())).collect();
-            let tokens = self.tokens(streams, self.cached).take(prompt).collect();
+            let tokens = self.tokens(streams, self.cached[0]).take(prompt).collect();
             batch.push(Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: false });
         }
         let ((), forward) = timed(|| self.model.forward(&batch));
@@ -167,7 +170,7 @@ impl Bench {
                 path.clone().collect()
             });
         });
-        self.cached += 1 + depth;
+        self.cached.iter_mut().for_each(|cached| *cached += 1 + depth);
         let sampling = sampling.into_inner().expect("no holder panics");
         [forward, verify, sampling / (streams * (1 + depth)) as u32]
     }

@@ -8,9 +8,23 @@ use super::{InstructionSet, Line};
 /// Fletcher's checksum, with a pair of sums for each of a line's eight words. A change to any one
 /// word always changes it. It is zero for lines of zeros, and the same with any instruction set.
 pub(crate) fn checksum(set: InstructionSet, lines: &[Line]) -> u64 {
-    let mut checksum: Fletcher = Fletcher::default();
-    dispatch!(set, simd => vectorize!(simd, checksum.add_lines(simd, lines)));
+    let mut checksum = RunningChecksum::default();
+    checksum.add(set, lines);
     checksum.finish()
+}
+
+/// A [`checksum`] of lines that come in several parts.
+#[derive(Default)]
+pub(crate) struct RunningChecksum(Fletcher);
+
+impl RunningChecksum {
+    pub(crate) fn add(&mut self, set: InstructionSet, lines: &[Line]) {
+        dispatch!(set, simd => vectorize!(simd, self.0.add_lines(simd, lines)));
+    }
+
+    pub(crate) fn finish(self) -> u64 {
+        self.0.finish()
+    }
 }
 
 const EVEN: u64 = 0x9e37_79b9_7f4a_7c16;

@@ -4,7 +4,7 @@ use fearless_simd::f32x16;
 use fearless_simd::prelude::*;
 
 use super::elementwise::Activation;
-use super::{Floats, InstructionSet};
+use super::{Floats, InstructionSet, Instructions, Line};
 
 /// A sum over a key's dimensions is split between this many partial sums, which take the dimensions in
 /// turn, so that no addition waits for the one before. Changing this changes the last bits of the logits.
@@ -18,6 +18,33 @@ pub(crate) struct Update<'a> {
     pub(crate) decay: f32,
     /// How far the key's old value moves towards its new one.
     pub(crate) beta: f32,
+}
+
+/// The next columns of a state, which are fetched from memory while these take their steps.
+#[derive(Clone, Copy)]
+pub(crate) struct Upcoming {
+    next: *const Line,
+    end: *const Line,
+    /// How many lines are fetched with each few rows that are written.
+    each: usize,
+}
+
+impl Upcoming {
+    /// Those that follow `columns`, which will take this many `steps`.
+    pub(crate) fn after(columns: &[Floats], steps: usize) -> Self {
+        let next = columns.as_ptr_range().end;
+        let each = (size_of::<[Floats; PARTIAL_SUMS]>() / size_of::<Line>()).div_ceil(steps);
+        Self { next: next.cast(), end: next.wrapping_add(columns.len()).cast(), each }
+    }
+
+    #[inline(always)]
+    fn prefetch<S: Instructions>(&mut self, simd: S) {
+        let end = self.next.wrapping_add(self.each).min(self.end);
+        while self.next < end {
+            simd.prefetch(self.next);
+            self.next = self.next.wrapping_add(1);
+        }
+    }
 }
 
 /// Fills `output` with the SiLU of a weighted sum. Each of `taps` has weights and the values that they multiply.
@@ -47,6 +74,7 @@ pub(crate) fn advance(
     update: Update,
     value: &Floats,
     query: Option<&[f32]>,
+    upcoming: &mut Upcoming,
 ) -> Floats {
     dispatch!(set, simd => vectorize!(simd, {
         let (rows, key) = (state.as_chunks_mut().0, update.key.as_chunks().0);
@@ -59,16 +87,19 @@ pub(crate) fn advance(
             (value[0] - old[0] * update.decay) * update.beta,
             (value[1] - old[1] * update.decay) * update.beta,
         ];
-        let mut read = Sums::new(simd);
+        let (mut read, mut ahead) = (Sums::new(simd), *upcoming);
         if let Some(query) = query {
             for ((rows, key), query) in rows.iter_mut().zip(key).zip(query.as_chunks().0) {
+                ahead.prefetch(simd);
                 read.add(write(simd, rows, key, update.decay, change), query);
             }
         } else {
             for (rows, key) in rows.iter_mut().zip(key) {
+                ahead.prefetch(simd);
                 write(simd, rows, key, update.decay, change);
             }
         }
+        *upcoming = ahead;
         let mut output = Floats::default();
         output.store(read.total());
         output

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 
-use bumpalo::Bump;
 use bytemuck::{cast_slice, cast_slice_mut};
 use protocol::integrity::verify;
 
@@ -30,6 +29,10 @@ struct Checks(Option<InstructionSet>);
 impl Checks {
     fn sum(self, page: &[Floats]) -> Checksums {
         self.0.map(|set| [checksum(set, cast_slice(page)), 0])
+    }
+
+    fn verify(self, found: u64, expected: Checksums) {
+        verify(self.0.map(|_| [found, 0]) == expected);
     }
 }
 
@@ -97,11 +100,9 @@ impl FloatPages {
         verify(self.checks.sum(self.get(entry, page)) == self.slabs.get(entry).1[page]);
     }
 
-    /// A verified copy of a page.
-    pub(super) fn copy<'a>(&self, entry: usize, page: usize, memory: &'a Bump) -> &'a mut [Floats] {
-        let copy = memory.alloc_slice_copy(self.get(entry, page));
-        verify(self.checks.sum(copy) == self.slabs.get(entry).1[page]);
-        copy
+    /// Has `read` use a page and return its checksum, which is verified.
+    pub(super) fn read(&self, entry: usize, page: usize, read: impl FnOnce(&[Floats]) -> u64) {
+        self.checks.verify(read(self.get(entry, page)), self.slabs.get(entry).1[page]);
     }
 
     /// Has `write` fill the same `page` of several entries, each of which comes with a number for it.
@@ -122,14 +123,11 @@ impl FloatPages {
         });
     }
 
-    /// Has `edit` change each page of an entry. A page is verified first, so that damage never gets a
-    /// checksum of its own.
-    pub(super) fn edit(&mut self, entry: usize, edit: impl Fn(usize, &mut [Floats]) + Sync) {
+    /// Has `edit` change each page of an entry, and return the checksum that it had. That is verified first,
+    /// so that damage never gets a checksum of its own.
+    pub(super) fn edit(&mut self, entry: usize, edit: impl Fn(usize, &mut [Floats]) -> u64 + Sync) {
         let (checks, expected) = (self.checks, self.slabs.get(entry).1.to_vec());
-        self.overwrite(entry, |index, page| {
-            verify(checks.sum(page) == expected[index]);
-            edit(index, page);
-        });
+        self.overwrite(entry, |index, page| checks.verify(edit(index, page), expected[index]));
     }
 
     fn overwrite(&mut self, entry: usize, write: impl Fn(usize, &mut [Floats]) + Sync) {

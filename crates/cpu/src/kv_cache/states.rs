@@ -11,14 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bumpalo::Bump;
 use model::BlockId;
 use protocol::integrity::{Checked, verify};
 
 use super::float_pages::FloatPages;
 use super::{BLOCK_TOKENS, Block, Slot};
-use crate::ops::delta_net::Step;
-use crate::{Backend, DeltaNet, Floats, Grid, Input, InstructionSet, Threads};
+use crate::ops::delta_net::{Page, Step};
+use crate::{Backend, DeltaNet, Floats, Grid, Input, InstructionSet, Threads, job_memory};
 
 /// A span is long enough that its state takes at most this many times the memory of its keys and values.
 const STATE_PER_KV: usize = 8;
@@ -129,18 +128,20 @@ impl States {
         }
     }
 
-    /// A verified copy of one head's page of a state, or that of the empty text.
-    pub(crate) fn copy_page<'a>(
+    /// Has `read` use one head's page of a state, or that of the empty text, and verifies the checksum that it
+    /// returns.
+    pub(crate) fn read_page(
         &self,
         state: Option<usize>,
-        layer: usize,
-        head: usize,
-        memory: &'a Bump,
-    ) -> &'a mut [Floats] {
+        [layer, head]: [usize; 2],
+        read: impl FnOnce(&[Floats]) -> u64,
+    ) {
         let shape = self.net(layer).shape;
         match state {
-            Some(state) => self.states.copy(state, layer * shape.value_heads + head, memory),
-            None => memory.alloc_slice_fill_default(shape.page_groups()),
+            Some(state) => self.states.read(state, layer * shape.value_heads + head, read),
+            None => {
+                job_memory::lend(|it| _ = read(it.alloc_slice_fill_default(shape.page_groups())))
+            }
         }
     }
 
@@ -172,7 +173,13 @@ impl States {
             (Vec::from_iter((0..nets.len()).map(of_layer)), nets[0].0.shape.value_heads);
         states.edit(state, |page, floats| {
             let (layer, head) = (page / heads, page % heads);
-            nets[layer].0.walk(*set, head, floats, (&steps, &layers[layer]), |_, _| {});
+            nets[layer].0.walk(
+                *set,
+                head,
+                Page::Advanced(floats),
+                (&steps, &layers[layer]),
+                |_, _| {},
+            )
         });
         if rows.has_checksums() {
             self.threads.for_each_chunk(nets, 1, |layer, net| {

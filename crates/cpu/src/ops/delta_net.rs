@@ -16,8 +16,8 @@ use serde::Serialize;
 pub(crate) use self::steps::Step;
 use super::Norm;
 use crate::job_memory;
-use crate::kernels::delta_rule::{self, Update};
-use crate::kernels::{Floats, GROUP, InstructionSet, checksum, elementwise};
+use crate::kernels::delta_rule::{self, Upcoming, Update};
+use crate::kernels::{Floats, GROUP, InstructionSet, RunningChecksum, checksum, elementwise};
 
 /// What is added to the sum of squares of a query or a key, before it is scaled to a length of one.
 const LENGTH_EPSILON: f32 = 1e-6;
@@ -55,6 +55,29 @@ pub struct DeltaNet {
     biases: Vec<f32>,
     /// Applied to each head's output.
     norm: Norm,
+}
+
+/// One head's [page](DeltaShape::page_groups), as a walk finds it.
+pub(crate) enum Page<'a> {
+    /// It stays as it is.
+    Kept(&'a [Floats]),
+    /// It is left as the last step makes it.
+    Advanced(&'a mut [Floats]),
+}
+
+impl Page<'_> {
+    fn get(&self, groups: Range<usize>) -> &[Floats] {
+        match self {
+            Self::Kept(page) => &page[groups],
+            Self::Advanced(page) => &page[groups],
+        }
+    }
+
+    fn set(&mut self, groups: Range<usize>, values: &[Floats]) {
+        if let Self::Advanced(page) = self {
+            page[groups].copy_from_slice(values);
+        }
+    }
 }
 
 impl DeltaShape {
@@ -121,28 +144,35 @@ impl DeltaNet {
         integrity::checksum(&(shape, floats, rates, biases, norm.epsilon))
     }
 
-    /// Applies `steps` to one head's `page`, which is left as the last of them makes it. `rows` has one row
-    /// for each step. `output` gets what the query reads, for each step that has a token.
+    /// Applies `steps` to one head's `page`, and returns the checksum of the page as it was read. `rows` has one
+    /// row for each step. `output` gets what the query reads, for each step that has a token.
     pub(crate) fn walk(
         &self,
         set: InstructionSet,
         head: usize,
-        page: &mut [Floats],
+        mut page: Page,
         (steps, rows): (&[Step], &[&[Floats]]),
         mut output: impl FnMut(usize, &mut [Floats]),
-    ) {
+    ) -> u64 {
         let DeltaShape { key_width, value_width, .. } = self.shape;
         let (key_groups, value_groups) = (key_width / GROUP, value_width / GROUP);
-        let (state, recent) = page.split_at_mut(key_width * value_groups);
+        let last_tokens = key_width * value_groups..self.shape.page_groups();
         job_memory::lend(|memory| {
+            let old = &*memory.alloc_slice_copy(page.get(last_tokens.clone()));
+            let recent = memory.alloc_slice_copy(old);
             let tokens = self.convolve(set, head, recent, (steps, rows), memory);
+            page.set(last_tokens, recent);
+            let mut checksum = RunningChecksum::default();
             let gates = memory.alloc_slice_fill_iter(rows.iter().map(|row| self.gates(head, row)));
             let reads = memory.alloc_slice_fill_default(steps.len() * value_groups);
             let levels = steps.iter().map(|step| step.level + 1).max().unwrap_or(0);
             let copies = memory.alloc_slice_fill_default(levels * key_width);
             // Each 32 columns go through all the steps alone, since they fit in the L1 cache.
-            for (group, columns) in state.chunks_mut(key_width).enumerate() {
-                copies[..key_width].copy_from_slice(columns);
+            for group in 0..value_groups {
+                let columns = group * key_width..(group + 1) * key_width;
+                copies[..key_width].copy_from_slice(page.get(columns.clone()));
+                checksum.add(set, cast_slice(&copies[..key_width]));
+                let mut upcoming = Upcoming::after(page.get(columns.clone()), steps.len());
                 let tokens = tokens.chunks(self.shape.head_groups());
                 for (index, (step, token)) in steps.iter().zip(tokens).enumerate() {
                     let first = step.level * key_width;
@@ -157,14 +187,17 @@ impl DeltaNet {
                         Update { key, decay, beta },
                         &token[2 * key_groups + group],
                         step.token.map(|_| query),
+                        &mut upcoming,
                     );
                 }
-                columns.copy_from_slice(&copies[..key_width]);
+                page.set(columns, &copies[..key_width]);
             }
             for (step, read) in steps.iter().zip(reads.chunks_mut(value_groups)) {
                 step.token.inspect(|&token| output(token, read));
             }
-        });
+            checksum.add(set, cast_slice(old));
+            checksum.finish()
+        })
     }
 
     /// One head's query, key and value for each step, convolved and scaled. `recent` has them unconvolved for

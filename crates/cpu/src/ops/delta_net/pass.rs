@@ -1,8 +1,8 @@
 //! A Gated DeltaNet's step in a pass. It stores the tokens' rows, and works on copies of the states.
 
-use super::{DeltaNet, Step};
+use super::{DeltaNet, Page, Step};
 use crate::kernels::{Floats, GROUP, elementwise};
-use crate::{Activation, Backend, Grid, Input, KvCache, job_memory};
+use crate::{Activation, Backend, Grid, Input, KvCache};
 
 impl Backend {
     /// Runs the cache's `layer`th Gated DeltaNet for a micro-batch. For each token, `products` has its row
@@ -29,25 +29,23 @@ impl Backend {
         }));
 
         // A job is one head of one sequence. It has that sequence's cells in each of the head's groups.
-        let (groups, mut jobs) = (net.shape.value_width / GROUP, Vec::new());
-        let cells = output.reshape(net.shape.value_heads * groups, batch.len());
-        for head in cells.chunks_mut(groups * batch.len()) {
-            let mut rest = Vec::from_iter(head.chunks_mut(batch.len()));
-            for (tokens, ..) in &sequences {
-                jobs.extend(rest.iter_mut().flat_map(|it| it.split_off_mut(..tokens.len())));
-            }
+        // A sequence's heads are neighbours, as they are in memory.
+        let (heads, groups) = (net.shape.value_heads, net.shape.value_width / GROUP);
+        let mut rest =
+            Vec::from_iter(output.reshape(heads * groups, batch.len()).chunks_mut(batch.len()));
+        let mut jobs = Vec::with_capacity(sequences.len() * rest.len());
+        for (tokens, ..) in &sequences {
+            jobs.extend(rest.iter_mut().flat_map(|it| it.split_off_mut(..tokens.len())));
         }
         self.threads.for_each_chunk(&mut jobs, groups, |job, cells| {
-            let (head, sequence) = (job / sequences.len(), job % sequences.len());
-            let (tokens, state, steps, rows) = &sequences[sequence];
-            job_memory::lend(|memory| {
-                let page = states.copy_page(*state, layer, head, memory);
-                net.walk(self.instructions, head, page, (steps, rows), |token, read| {
+            let ((tokens, state, steps, rows), head) = (&sequences[job / heads], job % heads);
+            states.read_page(*state, [layer, head], |page| {
+                net.walk(self.instructions, head, Page::Kept(page), (steps, rows), |token, read| {
                     let first_gate = net.shape.row_groups() + head * groups;
                     let gates = products.token(tokens.start + token).skip(first_gate);
                     let cells = cells.iter_mut().map(|cells| &mut cells[token]);
                     self.gate_output(net, read, gates.zip(cells));
-                });
+                })
             });
         });
         states.verify_rows(layer, sequences.iter().flat_map(|(_, _, steps, _)| steps));
