@@ -67,7 +67,7 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let format =
         |weight: &Weight| match Rounding::EightBits.format(&weight.name, &weight.shape, false) {
             WeightFormat::EightBits if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
-            usual => usual,
+            format => format,
         };
     let entries = Vec::from_iter(weights.iter().map(|(it, _)| match it.origin {
         Origin::Mxfp4 { .. } => Entry::new(&it.name, it.shape.clone(), GGUFTensorType::MXFP4),
