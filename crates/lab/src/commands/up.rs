@@ -86,8 +86,7 @@ pub(crate) struct Flags {
 impl Flags {
     /// Fetches the models, and chooses what the flags leave open.
     fn resolve_models(&mut self) -> Result<()> {
-        // The demo has an anchor of its own.
-        let copies = self.anchors.saturating_mul(self.topology.cell_count()).saturating_add(1);
+        let copies = self.anchors.saturating_mul(self.topology.cell_count());
         let given = self.choice.model.clone();
         cli::models::resolve_copies("--model", &mut self.choice.model, copies)?;
         cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
