@@ -20,6 +20,10 @@ The erasure is not counted as a write. It comes before the new ledger's first ti
 With `--replies keep`, these at first went into the founding only at version 22, and only the first 200,000 did. Now there is one rule: the first command erases every agreed reply that the source holds, or the recovery is refused.
 So it raises the version just as `--replies erase` does. Erasures of replies that the source lacks hide no text, so they do not count towards the limit, and their tombstones are committed later. Above the limit the command asks for `--replies erase`.
 
+## Revocations from other copies
+These had the same gap: a key that only a gateway or another ledger had revoked worked until the command's later commit. They are now part of the import, which needs no new version.
+Private chats had no gap, since an anchor notes their loss before it serves a recovered ledger.
+
 ## Test
 `a_recovered_ledger_has_no_reply_although_the_command_ends_before_that_ledger_serves` gives the order with `--wait 0s`, so that the command fails just after the founding.
 The rule for other copies has two unit tests, in `anchors/replies.rs`.

@@ -153,9 +153,11 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
     let mut plan = operator::plan_recovery(links, anchors).await?;
     println!("{}", describe(&plan));
     let (mut agreed, mut kept) = select_withdrawals(&mut order, &plan).await?;
-    let (import, notice) = imports::read_for(&plan, links, secrets).await?;
+    let (mut import, notice) = imports::read_for(&plan, links, secrets).await?;
     println!("{notice}");
     order.take_up(plan.ledger.cluster, &mut agreed)?;
+    // Like the erasures below, these must be in force before the new ledger serves.
+    import.keys.absorb(&agreed.revoked);
     // No survivor can tell that its disk is an old copy, so any recovery may lose erasures. Reading a large
     // ledger lengthens the outage, and is not needed if the operator keeps the replies and none is to be erased.
     if kept.is_none() && (order.replies != Some(Replies::Keep) || !agreed.erased.is_empty()) {

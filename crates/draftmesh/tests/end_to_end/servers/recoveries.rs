@@ -119,8 +119,8 @@ async fn continued_chats_stay_private_after_a_restore_and_after_starting_afresh(
     check(&servers[0]).await;
 }
 
-#[tokio::test]
-async fn a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds() {
+/// Four machines of which only the last, a witness, runs. Only a gateway knows that `leaked` is revoked.
+async fn witness_that_lacks_a_revocation() -> [Server; 4] {
     let mut machines = [(); 4].map(|()| Server::bare());
     let [a, b, c, witness] = machines.each_ref().map(|machine| machine.name.clone());
     let [first, others @ ..] = &mut machines;
@@ -142,8 +142,23 @@ async fn a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds(
 
     witness.start();
     until_listed(witness, "anchors recover", "Revoked elsewhere").await;
+    machines
+}
+
+#[tokio::test]
+async fn a_recovery_on_a_witness_repeats_a_revocation_that_only_a_gateway_holds() {
+    let [.., witness] = &witness_that_lacks_a_revocation().await;
     witness.run("anchors recover --yes --never-a-cell").await;
     assert!(!witness.run("secrets list DIR").await.contains("leaked"));
+}
+
+#[tokio::test]
+async fn a_recovered_ledger_has_that_revocation_although_the_command_ends_before_it_serves() {
+    let [first, .., witness] = &mut witness_that_lacks_a_revocation().await;
+    let order = "anchors recover --yes --never-a-cell --wait 0s";
+    until(async || !witness.refusal(order).await.contains("no ledger was founded")).await;
+    first.gateway.take().unwrap().kill().await.unwrap();
+    until(async || !witness.run("secrets list DIR").await.contains("leaked")).await;
 }
 
 #[tokio::test]
