@@ -9,6 +9,7 @@ mod steps;
 use std::ops::Range;
 
 use bumpalo::Bump;
+use bumpalo::collections::Vec as BumpVec;
 use bytemuck::{cast_slice, cast_slice_mut};
 use protocol::integrity;
 use serde::Serialize;
@@ -138,28 +139,27 @@ impl DeltaNet {
             let tokens = self.convolve(set, head, recent, (steps, rows), memory);
             let gates = memory.alloc_slice_fill_iter(rows.iter().map(|row| self.gates(head, row)));
             let reads = memory.alloc_slice_fill_default(steps.len() * value_groups);
-            let levels = steps.iter().map(|step| step.level + 1).max().unwrap_or(0);
-            let copies = memory.alloc_slice_fill_default(levels * key_width);
+            let deepest = steps.iter().map(|step| step.level).max().unwrap_or(0);
+            let copies = memory.alloc_slice_fill_default(deepest * key_width);
             // Each 32 columns go through all the steps alone, since they fit in the L1 cache.
             for (group, columns) in state.chunks_mut(key_width).enumerate() {
-                copies[..key_width].copy_from_slice(columns);
+                let mut levels = BumpVec::with_capacity_in(1 + deepest, memory);
+                levels.extend([columns].into_iter().chain(copies.chunks_mut(key_width)));
                 let tokens = tokens.chunks(self.shape.head_groups());
                 for (index, (step, token)) in steps.iter().zip(tokens).enumerate() {
-                    let first = step.level * key_width;
-                    if step.branches {
-                        copies.copy_within(first - key_width..first, first);
+                    if let (true, [.., below, own]) = (step.branches, &mut levels[..=step.level]) {
+                        own.copy_from_slice(below);
                     }
                     let (query, key) = cast_slice(&token[..2 * key_groups]).split_at(key_width);
                     let [decay, beta] = gates[index];
                     reads[index * value_groups + group] = delta_rule::advance(
                         set,
-                        &mut copies[first..][..key_width],
+                        levels[step.level],
                         Update { key, decay, beta },
                         &token[2 * key_groups + group],
                         step.token.map(|_| query),
                     );
                 }
-                columns.copy_from_slice(&copies[..key_width]);
             }
             for (step, read) in steps.iter().zip(reads.chunks_mut(value_groups)) {
                 step.token.inspect(|&token| output(token, read));
