@@ -41,7 +41,7 @@ fn request(schema: Option<&str>, seed: i64) -> Request {
 /// Runs the requests of one account to their ends, and hands each over afresh every `move_every`
 /// tokens. Also returns how many draft tokens were accepted.
 fn serve(requests: &[Request], move_every: usize) -> (Vec<Outcome>, usize) {
-    let mut model = Target::new(Weights::built_in());
+    let mut model = Target::new(Weights::built_in()).never_rewound();
     let probe_text = ProbeText::new(&mut model, 0);
     let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), 200_000);
     let mut engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);

@@ -22,6 +22,8 @@ pub(crate) struct Blocks {
     blocks: Vec<Block>,
     /// The tokens in each.
     pub(crate) tokens: usize,
+    /// Whether it may be rewound by more than one token, as no recurrent model can.
+    pub(crate) can_rewind: bool,
 }
 
 #[derive(Default)]
@@ -35,12 +37,12 @@ struct Block {
 
 impl Blocks {
     pub(crate) fn new(tokens: usize) -> Self {
-        Self { blocks: Vec::new(), tokens }
+        Self { blocks: Vec::new(), tokens, can_rewind: true }
     }
 
-    /// Whether a recurrent model could have the state after a block's first `tokens`.
+    /// Whether it still has the state after a block's first `tokens`.
     fn is_in_reach(&self, block: &Block, tokens: usize) -> bool {
-        self.tokens != RECURRENT_BLOCK_TOKENS || block.entries.len() <= tokens + 1
+        self.can_rewind || block.entries.len() <= tokens + 1
     }
 
     /// The last of the first `cached` entries in `table`, once all of them have been checked.

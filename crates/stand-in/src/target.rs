@@ -45,10 +45,16 @@ impl Target {
         }
     }
 
-    /// A model with the same logits that stands in for a recurrent one. Its blocks are long, and it panics
-    /// if it is rewound by more than a token.
+    /// A model with the same logits that stands in for a recurrent one. Its blocks are long, and it is
+    /// [never rewound](Self::never_rewound).
     pub fn recurrent(weights: Arc<Weights>) -> Self {
-        Self { blocks: Blocks::new(RECURRENT_BLOCK_TOKENS), ..Self::new(weights) }
+        Self { blocks: Blocks::new(RECURRENT_BLOCK_TOKENS), ..Self::new(weights) }.never_rewound()
+    }
+
+    /// The same model, which panics if a block is rewound by more than a token, and not to its start.
+    pub fn never_rewound(mut self) -> Self {
+        self.blocks.can_rewind = false;
+        self
     }
 
     fn run(&mut self, segment: &Segment) -> Tree {

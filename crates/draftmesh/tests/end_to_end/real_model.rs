@@ -27,6 +27,8 @@ use tokio_util::sync::CancellationToken;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 /// Every prompt is longer than this, and no probe is.
 const LONG: usize = 300;
+/// The same for a model whose tokens are bytes.
+const LONG_IN_BYTES: usize = 1200;
 /// A drafter as slow as its target is of no use, so each pass is made to last as long as a large
 /// model's. It is computed all the same.
 const COST: &str = r#"{"pass_ms": 250, "token_ms": 0, "context_token_ms": 0, "cache_tokens": 0}"#;
@@ -37,6 +39,7 @@ const TIMEOUT: Duration = Duration::from_secs(900);
 /// of a patron's text.
 struct Liar {
     honest: CpuDraft,
+    long: usize,
     context_tokens: usize,
     skipped: usize,
     lies: Arc<AtomicUsize>,
@@ -63,7 +66,7 @@ impl DraftModel for Liar {
         for (path, choices) in paths.iter().zip(&mut steps) {
             let position = self.context_tokens + path.len();
             if let Some(last) =
-                choices.last().filter(|_| position > LONG && position.is_multiple_of(3))
+                choices.last().filter(|_| position > self.long && position.is_multiple_of(3))
             {
                 // Its last choice is plausible. Now and then it sends what is no token at all.
                 let token = if position.is_multiple_of(12) { Token(u32::MAX) } else { last.token };
@@ -87,11 +90,16 @@ fn peer(cluster: &Cluster, anchor: usize) -> Command {
 }
 
 /// Returns its task, and a count of its lies.
-fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Arc<AtomicUsize>) {
+fn start_liar(
+    cluster: &Cluster,
+    anchor: usize,
+    file: &Path,
+    long: usize,
+) -> (AbortHandle, Arc<AtomicUsize>) {
     let honest = CpuDraft::load(file, Hardware::new(NonZero::<u16>::MIN)).unwrap();
     let vocabulary = honest.vocabulary_fingerprint();
     let lies = Arc::<AtomicUsize>::default();
-    let liar = Box::new(Liar { honest, context_tokens: 0, skipped: 0, lies: lies.clone() });
+    let liar = Box::new(Liar { honest, long, context_tokens: 0, skipped: 0, lies: lies.clone() });
     let join_token = cluster.manifest().join_token;
     let network = ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap());
     let hello = Hello {
@@ -145,7 +153,7 @@ async fn kill_in_mid_reply(cluster: &Cluster) -> u32 {
     }
 }
 
-async fn serve_through_lies_and_a_kill(file: &str, context_tokens: &str) {
+async fn serve_through_lies_and_a_kill(file: &str, context_tokens: &str, long: usize) {
     let model_flags = ["--threads", "1", "--context-tokens", context_tokens];
     let folder = tempfile::tempdir().unwrap();
     let cost = folder.path().join("cost.json");
@@ -176,7 +184,7 @@ async fn serve_through_lies_and_a_kill(file: &str, context_tokens: &str) {
     administer_the_others("drain").await;
     let honest = || peer(&cluster, 2).args(["--model", file, "--threads", "1"]).spawn().unwrap();
     let _peers = [honest(), honest()];
-    let (liar, lies) = start_liar(&cluster, 2, file.as_ref());
+    let (liar, lies) = start_liar(&cluster, 2, file.as_ref(), long);
     let manifest = cluster.manifest();
     let client = Client::new(&manifest.urls, &manifest.api_keys).asking_for(&manifest.model);
     let drafts = async |kind| {
@@ -217,7 +225,7 @@ async fn long_prompts_equal_the_oracle_through_batching_a_lying_peer_and_a_kille
     let hardware = Hardware::new(NonZero::<u16>::MIN);
     let model = CpuTarget::load(file.trim().as_ref(), &Default::default(), hardware).unwrap();
     assert!(model.tokenizer().encode_chat(&request(0, 0).chat.messages).len() > LONG);
-    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.trim(), "512")).await.unwrap();
+    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.trim(), "512", LONG)).await.unwrap();
 }
 
 /// Its tokens are bytes, so the prompts fill two blocks of 512 and a tail.
@@ -232,5 +240,7 @@ async fn a_model_with_recurrent_state_does_so_too() {
     let settings =
         hub::Settings { assets: Some(scratch.path().into()), ..hub::Settings::from_env() };
     let file = hub::resolve(&folder, &settings).unwrap();
-    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.to_str().unwrap(), "2048")).await.unwrap();
+    timeout(TIMEOUT, serve_through_lies_and_a_kill(file.to_str().unwrap(), "2048", LONG_IN_BYTES))
+        .await
+        .unwrap();
 }

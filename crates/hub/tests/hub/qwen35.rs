@@ -13,7 +13,7 @@ use crate::tokenizers::Style;
 /// Each key serves three values, as in the 27B.
 fn keys(model_type: &str) -> Value {
     json!({
-        "model_type": model_type, "num_hidden_layers": 4, "head_dim": 64, "full_attention_interval": 3,
+        "model_type": model_type, "num_hidden_layers": 2, "head_dim": 64, "full_attention_interval": 2,
         "linear_num_key_heads": 2, "linear_num_value_heads": 6, "linear_key_head_dim": 64,
         "linear_value_head_dim": 32, "num_experts": 8, "num_experts_per_tok": 6,
         "moe_intermediate_size": 64, "shared_expert_intermediate_size": 96,
@@ -33,12 +33,12 @@ pub(crate) fn shapes(config: &Value) -> BTreeMap<String, Vec<usize>> {
     for name in ["model.language_model.norm", "model.visual.merger.norm", "mtp.norm"] {
         add(&format!("{name}.weight"), &[256]);
     }
-    for layer in 0..4 {
+    for layer in 0..2 {
         let mut add = |name: &str, shape: &[usize]| {
             add(&format!("model.language_model.layers.{layer}.{name}"), shape);
         };
         let mixer: &[(_, &[_])] = match layer {
-            2 => &[
+            1 => &[
                 ("self_attn.q_proj.weight", &[512, 256]),
                 ("self_attn.k_proj.weight", &[128, 256]),
                 ("self_attn.v_proj.weight", &[128, 256]),
@@ -110,7 +110,7 @@ fn with_config(change: impl FnOnce(Value) -> Value) -> Files {
 fn the_published_form_of_its_config_gives_the_same_file() {
     let published = with_config(|mut text| {
         let [linear, full] = ["linear_attention", "full_attention"];
-        text["layer_types"] = json!([linear, linear, full, linear]);
+        text["layer_types"] = json!([linear, full]);
         text["full_attention_interval"].take();
         let class = "Qwen3_5ForConditionalGeneration";
         json!({"architectures": [class], "model_type": "qwen3_5", "text_config": text})
@@ -125,7 +125,7 @@ fn settings_that_are_not_computed_are_refused_with_their_cause() {
         ("model_type", json!("qwen4_exp_text"), "qwen4_exp_text"),
         ("output_gate_type", json!("sigmoid"), "output_gate_type"),
         ("attn_output_gate", json!(false), "attn_output_gate"),
-        ("layer_types", json!([linear, linear, full, full]), "layer_types"),
+        ("layer_types", json!([full, linear]), "layer_types"),
         ("full_attention_interval", json!(5), "no layer of attention"),
         ("linear_num_key_heads", json!(4), "uneven"),
         ("linear_key_head_dim", json!(48), "32"),

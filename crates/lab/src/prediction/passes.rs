@@ -62,8 +62,10 @@ pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
     let prefill =
         |part: Range<usize>| [Segment { cached: part.start, tokens: text(part), ..segment(0, 0) }];
 
-    run(model, &prefill(0..cached));
+    run(model, &prefill(0..shape.prompt_tokens));
     let prompt_time = mean((0..4).map(|_| run(model, &prefill(0..shape.prompt_tokens))));
+    // This comes last, since a block that a shorter prompt has overwritten is no longer full.
+    run(model, &prefill(0..cached));
     for block in 0..full_blocks {
         let copy = model.export(BlockId(block as u32));
         for stream in 1..shape.streams {

@@ -233,9 +233,9 @@ pub(super) async fn anchor(
     }
     let weights = weights(MODELS[launch.model]);
     let mut models =
-        Models::new(Box::new(Target::new(weights.clone())), launch.seed).wrapped(|target| {
-            Charged::new(target, Cost::reference(), Pacing::Simulated(clock.clone()))
-        });
+        Models::new(Box::new(Target::new(weights.clone()).never_rewound()), launch.seed).wrapped(
+            |target| Charged::new(target, Cost::reference(), Pacing::Simulated(clock.clone())),
+        );
     // About half of all runs of an anchor draft for themselves, so streams move between both kinds.
     if launch.seed % 7 < 4 {
         let model = StandInBatchDraft::new(weights, StandInBatchDraft::AGREEMENT);
