@@ -66,6 +66,7 @@ since changed; [a table below](#old-words) translates them.
 - [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
+- [recurrent-state.md](recurrent-state.md): how Qwen 3.5's state, which cannot be rewound, is drafted on, shared and mirrored.
 - [runtime-split.md](runtime-split.md): one file for each family, and a runtime that walks its layers.
 - [recorded-settings.md](recorded-settings.md): a fingerprint of arithmetic alone, and the settings that a cluster records.
 
