@@ -57,6 +57,7 @@ Each was converted both by draftmesh and by llama.cpp's converter, and draftmesh
 
 The error did not grow beyond a window's length. With experts, a few positions are off by up to 0.34, as they would be where rounding changes the router's choice.
 Ten chats, with tools and with thinking, had the tokens that `transformers` gives, with two revisions of gpt-oss's template and seven of Gemma's. So had 46 awkward texts.
+The first two models also served a local cluster of three anchors and a peer. Each answered in all three APIs and made a required call. When an anchor was killed during six streams, all six had the text of `draftmesh generate`.
 
 ## What went wrong
 - **`gguf-rs-lib` refuses every real file of gpt-oss,** since its keys have a hyphen. The library is now shown underscores. Replacing it would have meant writing all its checks of hostile files again.
