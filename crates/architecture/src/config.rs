@@ -88,7 +88,7 @@ impl Config {
         refuse([
             (
                 self["quantization_config"]["quant_method"] == "fp8",
-                "a quantized checkpoint in FP8 (give its BF16 edition, or a GGUF)",
+                "a checkpoint in FP8 (give its BF16 edition, or a GGUF)",
             ),
             (
                 is_set("quantization_config"),
