@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use architecture::Architecture;
 use gguf::Gguf;
 use tokenizer::Vocabulary;
 
 use crate::drafters::{Memory, model_bytes};
+use crate::models::unusable;
 
 /// A draft model helps only if it is several times quicker than its target.
 const LEAST_SIZE_RATIO: u64 = 3;
@@ -113,7 +114,10 @@ pub fn context_mib(target: &Path, copies: usize) -> Result<u32> {
 ///
 /// Servers of different releases must agree on this, so the rule never changes.
 pub(crate) fn context_tokens(target: &Path, mib: u32) -> Result<usize> {
-    let architecture = Architecture::read(&mut Gguf::open(target)?)?;
+    let read = Gguf::open(target).and_then(|mut file| Architecture::read(&mut file));
+    // The message already includes its cause.
+    let architecture =
+        read.map_err(|error| anyhow!("{error}")).with_context(|| unusable(target))?;
     Ok(fitting_context(mib, architecture.most_bytes_per_token(), architecture.context_tokens))
 }
 

@@ -124,9 +124,7 @@ impl Choice {
     /// The context that the flags give to --model, if they give any.
     pub fn context(&self) -> Result<Option<usize>> {
         match (self.context_tokens, self.context_mib, &self.model) {
-            (None, Some(mib), Some(path)) => {
-                crate::defaults::context_tokens(path, mib).map(Some).with_context(|| unusable(path))
-            }
+            (None, Some(mib), Some(path)) => crate::defaults::context_tokens(path, mib).map(Some),
             (given, ..) => Ok(given),
         }
     }
@@ -307,6 +305,6 @@ pub fn threads_each(sharers: usize) -> NonZero<u16> {
     NonZero::new((cores / sharers).min(32) as u16).unwrap_or(NonZero::<u16>::MIN)
 }
 
-fn unusable(path: &Path) -> String {
+pub(crate) fn unusable(path: &Path) -> String {
     format!("cannot use --model {}", path.display())
 }
