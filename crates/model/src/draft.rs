@@ -7,11 +7,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Logits, Sampler, Token, Vocabulary};
 
-const MAX_CANDIDATES: usize = 4;
+/// A team of peers goes on from unlikely candidates too, since a token that none foresaw costs a pass.
+const MAX_CANDIDATES: usize = 16;
+/// This many candidates are always given, and others only if their confidence is at least [`NEGLIGIBLE`].
+const FEWEST_CANDIDATES: usize = 4;
+const NEGLIGIBLE: f32 = 0.003;
 /// Turns scores into confidences: a candidate whose score is higher by this much is taken to be `e`
 /// times as likely to be right. It need only be roughly right, since an anchor corrects each peer's
-/// confidence by its reputation.
-const CONFIDENCE_SCALE: f32 = 0.45;
+/// confidence by its reputation. `journal/real-teams.md` says how this and [`TAIL`] were fitted.
+const CONFIDENCE_SCALE: f32 = 0.88;
+/// The tokens beyond the last candidate are together taken to be this many times as likely as it is.
+const TAIL: f32 = 15.0;
 
 /// One candidate for the next token.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,13 +41,19 @@ impl DraftToken {
             return Vec::new();
         }
         let (sampling, logits) = sampler.process(path, logits, index);
-        let leaders = sampling.leaders(&logits, index, MAX_CANDIDATES);
+        Self::with_confidences(&sampling.leaders(&logits, index, MAX_CANDIDATES))
+    }
+
+    fn with_confidences(leaders: &[(Token, f32)]) -> Vec<Self> {
         let odds = |score: f32| ((score - leaders[0].1) / CONFIDENCE_SCALE).exp();
-        let total: f32 = leaders.iter().map(|&(_, score)| odds(score)).sum();
-        leaders
-            .iter()
-            .map(|&(token, score)| Self { token, confidence: odds(score) / total })
-            .collect()
+        let tail = leaders.get(MAX_CANDIDATES - 1).map_or(0.0, |&(_, score)| TAIL * odds(score));
+        let total = tail + leaders.iter().map(|&(_, score)| odds(score)).sum::<f32>();
+        let all =
+            leaders.iter().map(|&(token, score)| Self { token, confidence: odds(score) / total });
+        let mut candidates = Vec::from_iter(all);
+        let likely = candidates.partition_point(|it| it.confidence >= NEGLIGIBLE);
+        candidates.truncate(likely.max(FEWEST_CANDIDATES));
+        candidates
     }
 }
 
@@ -133,5 +145,23 @@ pub trait DraftModel: Send {
             self.draft(step.paths, step.sampler)
         };
         steps.iter_mut().map(draft).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_model_that_is_unsure_offers_more_candidates_and_leaves_a_chance_for_the_rest() {
+        let offered = |gap: f32, count: u32| {
+            let leaders = Vec::from_iter((0..count).map(|rank| (Token(rank), -gap * rank as f32)));
+            let candidates = DraftToken::with_confidences(&leaders);
+            let total: f32 = candidates.iter().map(|it| it.confidence).sum();
+            (candidates.len(), (100.0 * total).round())
+        };
+        assert_eq!(offered(0.0, 16), (16, 52.0));
+        assert_eq!(offered(5.0, 16), (4, 100.0));
+        assert_eq!(offered(0.0, 5), (5, 100.0), "a grammar or top_k has left no other token");
     }
 }

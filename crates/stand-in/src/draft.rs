@@ -95,9 +95,9 @@ impl StandInDraft {
         if let Some(recording) = &self.recording {
             let logits = (&self.logits).into();
             let (sampling, logits) = sampler.process(path, &logits, index);
-            let leaders = sampling.leaders(&logits, index, MAX_CANDIDATES + 1);
             let window = (self.lane.skipped > 0).then_some(self.lane.window);
             let step = recording.step(sampling.key, window, entry.reply_tokens);
+            let leaders = sampling.leaders(&logits, index, step.candidates() + 1);
             return step.replay(leaders.into_iter().map(|(token, _)| token).collect());
         }
         if self.is_lost(sampler, path, index) {

@@ -25,31 +25,35 @@ pub struct Track {
     pub steps: Vec<RecordedStep>,
 }
 
-/// The place of the target's token among four candidates, which is 4 if it was none of them. Then
-/// each one's confidence, in percent.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RecordedStep(u8, [u8; 4]);
+/// The place of the target's token among the candidates, which is their number if it was none of them.
+/// Then each one's confidence, in percent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordedStep(u8, Vec<f32>);
 
 impl RecordedStep {
     /// The step in which a model offered `candidates`, and the target chose `truth`.
     pub fn new(candidates: &[DraftToken], truth: Token) -> Self {
-        let rank = candidates.iter().position(|it| it.token == truth).unwrap_or(4);
-        let percent = |at| candidates.get(at).map_or(0.0, |it: &DraftToken| 100.0 * it.confidence);
-        Self(rank as u8, std::array::from_fn(|at| percent(at).round() as u8))
+        let rank = candidates.iter().position(|it| it.token == truth).unwrap_or(candidates.len());
+        Self(rank as u8, candidates.iter().map(|it| 100.0 * it.confidence).collect())
+    }
+
+    /// How many candidates the model offered.
+    pub(crate) fn candidates(&self) -> usize {
+        self.1.len()
     }
 
     /// The same step with other tokens. `leaders` begin with the one that the target will choose.
-    pub(crate) fn replay(self, mut leaders: Vec<Token>) -> Vec<DraftToken> {
+    pub(crate) fn replay(&self, mut leaders: Vec<Token>) -> Vec<DraftToken> {
         let Self(rank, percents) = self;
         let truth = leaders.remove(0);
         // The stand-in sometimes allows only one token, but a real model that misses still offers some.
-        let others = (0..5).map(Token).filter(|it| *it != truth && !leaders.contains(it));
+        let others = (0..=percents.len() as u32).map(Token);
+        let others = others.filter(|it| *it != truth && !leaders.contains(it));
         leaders.extend(others.collect::<Vec<_>>());
-        if usize::from(rank) <= leaders.len() {
-            leaders.insert(rank.into(), truth);
+        if usize::from(*rank) <= leaders.len() {
+            leaders.insert(usize::from(*rank), truth);
         }
-        let candidate =
-            |(token, percent)| DraftToken { token, confidence: f32::from(percent) / 100.0 };
+        let candidate = |(token, percent)| DraftToken { token, confidence: percent / 100.0 };
         leaders.into_iter().zip(percents).map(candidate).collect()
     }
 }
@@ -70,9 +74,9 @@ impl Recording {
     }
 
     /// The step for the `position`th token of the reply whose noise has this key.
-    pub(crate) fn step(&self, key: u64, window: Option<usize>, position: u32) -> RecordedStep {
+    pub(crate) fn step(&self, key: u64, window: Option<usize>, position: u32) -> &RecordedStep {
         let steps = &track(&self.replies[key as usize % self.replies.len()], window).steps;
-        steps[position as usize % steps.len()]
+        &steps[position as usize % steps.len()]
     }
 }
 
@@ -93,7 +97,7 @@ mod tests {
     fn a_replay_puts_the_targets_token_where_the_recorded_model_had_it() {
         let track = |window, ranks: [u8; 4]| Track {
             window,
-            steps: ranks.map(|rank| RecordedStep(rank, [70, 20, 10, 0])).into(),
+            steps: ranks.map(|rank| RecordedStep(rank, vec![50.0, 25.0, 12.5, 0.0])).into(),
         };
         let tracks = vec![track(Some(64), [4, 4, 0, 2]), track(None, [0, 1, 4, 0])];
         let recording = std::sync::Arc::new(Recording { replies: vec![tracks.clone()] });
