@@ -59,7 +59,7 @@ pub(crate) struct Options {
     /// The threads of the anchor, or of a rival [default: one for each of those cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
-    /// Start peers on these cores: three for every two clients, or as many as fit
+    /// Start as many peers as fit on these cores, up to three for every two clients, or 24 if that is more
     #[arg(long, value_name = "FIRST-LAST")]
     pub(super) peer_cores: Option<Cores>,
     /// The threads and cores of each of those peers
@@ -119,7 +119,7 @@ impl Options {
     /// The cores of each peer on this machine.
     pub(super) fn local_peers(&self, clients: usize) -> Vec<Cores> {
         let groups = self.peer_cores.iter().flat_map(|it| it.groups(self.peer_threads.get()));
-        groups.take(clients * 3 / 2).collect()
+        groups.take(most_peers(clients)).collect()
     }
 
     pub(super) fn measured_tokens(&self, clients: usize) -> u64 {
@@ -133,4 +133,9 @@ impl Options {
     pub(super) fn threads(&self) -> usize {
         self.threads.map_or_else(|| Cores::count_or_all(self.cores.as_ref()), NonZero::get)
     }
+}
+
+/// The most peers that the benchmark allows for so many clients.
+pub(super) fn most_peers(clients: usize) -> usize {
+    (clients * 3 / 2).max(24)
 }

@@ -61,6 +61,8 @@ impl<'a> Ours<'a> {
                 anchor_flags: anchor_flags(options, arm, clients),
                 ..Settings::new(&program, folder)
             };
+            // Each trial founds a new ledger, which a gateway that remembered the last one would not use.
+            let _ = fs::remove_file(folder.join("secrets/gateway-history.json"));
             let data = fs::canonicalize(ledger.path())?.join("anchor-0");
             let rewire = |nodes: &mut [Node]| rewire(nodes, options, arm, &peers, data.clone());
             Cluster::start_rewired(&settings, rewire).await?

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use super::figures::{Side, Trial};
+use super::options::most_peers;
 use crate::bench::statistics::ratio;
 use crate::bench::{Arm, ttft_limits_ms};
 
@@ -127,8 +128,8 @@ fn broken_rules(rounds: &[&Trial], base: Option<&Vec<&Trial>>) -> Vec<String> {
         if seen.replies == 0 {
             broken.push("no reply ended while it was measured, so raise --tokens".into());
         }
-        if anchors.is_some_and(|it| it.peers > 1.5 * *clients as f64) {
-            broken.push("it had more than 1.5 peers for each client".into());
+        if anchors.is_some_and(|it| it.peers > most_peers(*clients) as f64) {
+            broken.push("it had more than 1.5 peers for each client, and more than 24".into());
         }
     }
     if let Some(base) = base {
@@ -186,7 +187,7 @@ mod tests {
         breaks("streams broke", |it| it.seen.broken.push("chat 3".into()));
         breaks("were refused", |it| it.seen.refusals = 1);
         breaks("no reply ended", |it| it.seen.replies = 0);
-        breaks("1.5 peers", |it| it.anchors = Some(Anchors { peers: 13.0, ..Anchors::default() }));
+        breaks("1.5 peers", |it| it.anchors = Some(Anchors { peers: 25.0, ..Anchors::default() }));
         breaks("TTFT at p50 is 601 ms", |it| it.seen.ttft_ms.p50 = 601.0);
     }
 }
