@@ -99,6 +99,9 @@ pub fn start(
     let Models { target, draft_models, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     engine.calibrate(&timed_passes);
+    if target.fills_every_core() {
+        engine.note_that_messages_interrupt();
+    }
     let is_simulated = matches!(model_thread, ModelThread::Simulated(_));
     let runner = Runner::new(target, model_thread);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));

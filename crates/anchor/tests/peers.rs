@@ -125,7 +125,12 @@ fn draft(steps: usize, depth: usize, choices: usize, confidence: f32) -> Message
 fn orders() -> ToPeer {
     let (branch, due_in, interval) = Default::default();
     let orders = Orders { branch, shape: Shape::Chain, steps: u16::MAX, due_in, interval };
-    ToPeer::Job(Job::Renew { version: Position(9), tokens: Vec::new(), orders })
+    ToPeer::Job(Job::Renew {
+        version: Position(9),
+        tokens: Vec::new(),
+        orders,
+        breadth: Default::default(),
+    })
 }
 
 async fn greet<T: Io>(io: T, first: Vec<u8>) -> WebSocketStream<T> {

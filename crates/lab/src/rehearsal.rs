@@ -179,6 +179,7 @@ impl Run {
         }
         for anchor in &mut self.anchors {
             while let Some((peer, slot, job)) = anchor.engine.poll_job() {
+                anchor.messages += 1;
                 self.peers.deliver(peer, ToPeer::job(slot, job), &mut self.events, now);
             }
         }

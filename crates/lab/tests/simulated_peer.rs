@@ -114,7 +114,7 @@ impl Trial {
         let tokens = self.text[self.told..][..tokens].to_vec();
         self.told += tokens.len();
         let (version, orders) = (Position(self.told as u32), self.orders.clone());
-        self.tell(Job::Renew { version, tokens, orders })
+        self.tell(Job::Renew { version, tokens, orders, breadth: Default::default() })
     }
 
     fn tell(&mut self, job: Job) -> &mut Self {

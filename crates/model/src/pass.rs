@@ -125,6 +125,11 @@ pub trait Model: Send {
         }
     }
 
+    /// Whether its passes keep every core busy, so that any other work of this process holds them up.
+    fn fills_every_core(&self) -> bool {
+        false
+    }
+
     /// Calls `job` once with each number below `jobs`. A model with several threads lends them to
     /// this work, since they would otherwise wait for it.
     fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {

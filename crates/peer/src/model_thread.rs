@@ -130,7 +130,7 @@ fn step(slots: &mut Slots, drafts: &mpsc::Sender<Draft>, paid_until: &mut Instan
     // If a draft would fall due during the next step, send it now: that step would not finish in
     // time to be part of it.
     while *paid_until <= now + DRAFT_BURST
-        && let Some(draft) = slots.poll_draft(now + (now - began))
+        && let Some(draft) = slots.poll_draft_before(now - began, now)
     {
         *paid_until = now.max(*paid_until) + DRAFT_GAP;
         // This fails once the connection has ended, and then a message that ends the jobs follows.

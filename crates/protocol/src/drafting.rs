@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use model::{DraftToken, Fingerprint, LogitProcessors, Sampling, Token};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Address, JobId, Position};
 
-/// The version of this protocol. Raise it whenever a message here changes.
+/// The version of this protocol. Raise it whenever a change would break an earlier peer or anchor.
 pub const VERSION: u32 = 3;
 /// The oldest version that an anchor accepts. Such a peer has only the default [`Slot`].
 pub const OLDEST_VERSION: u32 = 2;
@@ -24,7 +24,11 @@ pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
 /// The most steps in one draft.
 pub const MAX_STEPS: usize = 64;
 /// The most choices in one step.
-pub const MAX_CHOICES: usize = 4;
+pub const MAX_CHOICES: usize = 16;
+/// The most that a step may have if the anchor has not said [how many it takes](Breadth::choices).
+pub const USUAL_CHOICES: usize = 4;
+/// The most branches that a peer drafts at once.
+pub const MAX_BRANCHES: usize = 12;
 /// The longest path that a step may follow.
 pub const MAX_DEPTH: usize = 32;
 /// How many of a text's first tokens a peer prefills before it skips to its window.
@@ -228,6 +232,9 @@ pub enum Job {
         tokens: Vec<Token>,
         /// What to draft now.
         orders: Orders,
+        /// Anchors of release 0.3 leave this out, and its peers do not read it.
+        #[serde(deserialize_with = "or_default")]
+        breadth: Breadth,
     },
     /// The job is over.
     Stop,
@@ -260,6 +267,29 @@ pub struct Orders {
     pub interval: Duration,
 }
 
+/// What a peer may draft beyond its [`Orders`]. A peer that ignores this only drafts less.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Breadth {
+    /// How many choices the anchor takes in one step, if that is more than [`USUAL_CHOICES`].
+    pub choices: u8,
+    /// If there are any, draft the continuations of all these. The first is the branch of the orders.
+    pub branches: Vec<Branch>,
+}
+
+/// One way in which a text may go on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Branch {
+    /// The tokens after the end of the text.
+    pub path: Vec<Token>,
+    /// The chance that they are all right.
+    pub chance: f32,
+}
+
+/// Decodes a message's last field, which may be missing.
+fn or_default<'a, D: Deserializer<'a>>(input: D) -> Result<Breadth, D::Error> {
+    Ok(Breadth::deserialize(input).unwrap_or_default())
+}
+
 /// How a peer chooses the next place to draft at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Shape {
@@ -267,4 +297,36 @@ pub enum Shape {
     Chain,
     /// Always extend the likeliest leaves, whichever choices led to them.
     Tree,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    /// The first two variants of a [`Job`], as release 0.3 has them.
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum EarlierJob {
+        Start,
+        Renew(Position, Vec<Token>, Orders),
+    }
+
+    #[test]
+    fn this_release_and_the_last_read_each_others_renewals() {
+        let (branch, due_in) = (vec![Token(7)], Duration::from_millis(9));
+        let orders = Orders { branch, shape: Shape::Chain, steps: 3, due_in, interval: due_in };
+        let (version, tokens) = (Position(5), vec![Token(1)]);
+        let earlier = EarlierJob::Renew(version, tokens.clone(), orders.clone());
+        let job = |breadth| Job::Renew {
+            version,
+            tokens: tokens.clone(),
+            orders: orders.clone(),
+            breadth,
+        };
+        let branches = vec![Branch { path: vec![Token(7)], chance: 0.5 }];
+        let broad = job(Breadth { choices: 16, branches });
+        assert_eq!(decode::<Job>(&encode(&earlier)).unwrap(), job(Breadth::default()));
+        assert_eq!(decode::<EarlierJob>(&encode(&broad)).unwrap(), earlier);
+        assert_eq!(decode::<Job>(&encode(&broad)).unwrap(), broad);
+    }
 }

@@ -159,6 +159,11 @@ impl Model for CpuTarget {
         self.transformer.cache.span_tokens()
     }
 
+    fn fills_every_core(&self) -> bool {
+        let threads = self.transformer.backend.threads.count();
+        std::thread::available_parallelism().is_ok_and(|cores| threads >= cores.get())
+    }
+
     fn weights_fingerprint(&self) -> Fingerprint {
         self.fingerprint
     }

@@ -137,7 +137,7 @@ impl Slots {
         let chunk = if turns.len() > 1 { SHORT_PREFILL_CHUNK } else { PREFILL_CHUNK };
         for (_, index, lane) in turns {
             let drafter = &mut self.drafters[index];
-            if let Some(work) = drafter.step(lane, chunk) {
+            if let Some(work) = drafter.step(lane, chunk, now) {
                 self.running = Some((now, drafter.id, work));
                 return Some((drafter.id, work));
             }
@@ -161,6 +161,8 @@ impl Slots {
                 leaf_cost.learn(work, time);
             }
             lanes.iter_mut().for_each(|lane| lane.end_step(calibration, time));
+            let tasks = lanes.iter_mut().filter_map(|lane| lane.task.as_mut());
+            tasks.for_each(|task| task.stop_if_out_of_time(leaf_cost, now));
         }
     }
 
@@ -172,7 +174,12 @@ impl Slots {
 
     /// A draft to send now. Call it until it returns `None`, since each job sends its own.
     pub fn poll_draft(&mut self, now: Instant) -> Option<Draft> {
-        self.lanes_mut().find_map(|lane| lane.poll_draft(now))
+        self.poll_draft_before(Duration::ZERO, now)
+    }
+
+    /// The same, for a caller that cannot send during a step, and whose next may take this long.
+    pub fn poll_draft_before(&mut self, step: Duration, now: Instant) -> Option<Draft> {
+        self.lanes_mut().find_map(|lane| lane.poll_draft(step, now))
     }
 
     fn lanes_mut(&mut self) -> impl Iterator<Item = &mut Lane> {
@@ -182,13 +189,13 @@ impl Slots {
 
 impl Drafter {
     /// Works for the job in `lane`. One that has nothing to draft still keeps up with its text.
-    fn step(&mut self, lane: usize, chunk: usize) -> Option<StepWork> {
-        let drafted = if self.lanes[lane].can_draft(chunk) { self.draft(chunk) } else { None };
+    fn step(&mut self, lane: usize, chunk: usize, now: Instant) -> Option<StepWork> {
+        let drafted = if self.lanes[lane].can_draft(chunk) { self.draft(chunk, now) } else { None };
         drafted.or_else(|| self.lanes[lane].prefill(&mut *self.model, chunk))
     }
 
     /// Extends the best leaves of all the jobs that have at most `chunk` tokens left to prefill.
-    fn draft(&mut self, chunk: usize) -> Option<StepWork> {
+    fn draft(&mut self, chunk: usize, now: Instant) -> Option<StepWork> {
         let mut leaves: Vec<_> = self.lanes.iter_mut().map(|lane| lane.leaves(chunk)).collect();
         let best = leaves.iter().flatten().map(|leaf| leaf.value).reduce(f32::max)?;
         let (mut work, mut paths) = (StepWork::default(), Vec::new());
@@ -196,11 +203,16 @@ impl Drafter {
             // A job's first step in each pass is always made, since it shows that the peer is alive.
             let is_owed = lane.task.as_ref().is_some_and(|task| !task.has_stepped());
             let worthy = leaves.partition_point(|leaf| leaf.value >= self.leaf_cost.share() * best);
-            leaves.truncate(worthy.max(is_owed.into()));
+            let fitting =
+                lane.task.as_ref().map_or(0, |task| task.leaves_in_time(&self.leaf_cost, now));
+            leaves.truncate(worthy.min(fitting).max(is_owed.into()));
             let (lane_paths, prefilled) = lane.prepare(leaves, &mut *self.model);
             work.prefilled += prefilled;
             work.extended += lane_paths.len();
             paths.push(lane_paths);
+        }
+        if work.extended == 0 {
+            return None;
         }
         let steps = self.lanes.iter_mut().zip(&paths).filter_map(|(lane, paths)| lane.step(paths));
         let choices = self.model.draft_lanes(&mut steps.collect::<Vec<_>>());

@@ -274,6 +274,10 @@ impl Peers {
         self.prober.begin(&mut self.pool, now);
     }
 
+    pub(crate) fn note_that_messages_interrupt(&mut self) {
+        self.pool.messages_interrupt = true;
+    }
+
     pub(crate) fn poll_job(&mut self) -> Option<(PeerId, Slot, Job)> {
         self.pool.outbox.poll()
     }

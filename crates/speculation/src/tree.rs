@@ -143,11 +143,21 @@ impl<T: Default> Tree<T> {
     /// For each node, the product of `factor` over the path from `top` down to it: one for `top`
     /// itself, and zero for a node that is not under it.
     pub(crate) fn products(&self, top: NodeId, factor: impl Fn(&T) -> f32) -> Vec<f32> {
+        self.products_from(&[(top, 1.0)], factor)
+    }
+
+    /// The same from several `tops`, each with a product to start from.
+    pub(crate) fn products_from(
+        &self,
+        tops: &[(NodeId, f32)],
+        factor: impl Fn(&T) -> f32,
+    ) -> Vec<f32> {
         let mut products = vec![0.0; self.len()];
-        products[top.index()] = 1.0;
-        for (index, node) in self.nodes.iter().enumerate().skip(top.index() + 1) {
+        tops.iter().for_each(|&(top, product)| products[top.index()] = product);
+        let first = tops.iter().map(|(top, _)| top.index()).min().unwrap_or(self.len());
+        for (index, node) in self.nodes.iter().enumerate().skip(first + 1) {
             if let Some((parent, _)) = node.edge {
-                products[index] = products[parent.index()] * factor(&node.value);
+                products[index] += products[parent.index()] * factor(&node.value);
             }
         }
         products

@@ -15,8 +15,8 @@ const PLANNING_A_STREAM: Duration = Duration::from_micros(5);
 const PLANNING_WITH_A_PEER: Duration = Duration::from_micros(12);
 
 /// A real model keeps every core busy, so each message of a peer stops one of its threads, and with it the
-/// whole pass. This is what one stream's peer costs a pass. `journal/predicting.md` says how it was estimated.
-const INTERRUPTIONS_BY_A_PEER: Duration = Duration::from_micros(400);
+/// whole pass. `journal/real-teams.md` says how this was estimated.
+const INTERRUPTION: Duration = Duration::from_micros(130);
 
 /// What was measured of a pair of real models, for the stand-in to imitate.
 #[derive(Debug)]
@@ -42,6 +42,8 @@ pub(super) struct Anchor {
     exports: Duration,
     /// Whether its model is taken to run on the cores that also serve the peers.
     shares_cores: bool,
+    /// The messages to and from its peers since its last pass began.
+    pub(super) messages: u32,
 }
 
 enum Running {
@@ -64,6 +66,9 @@ impl Anchor {
             .following(measured.map(|it| it.draft_model.clone()));
         let self_draft = policy.self_draft;
         let mut engine = Engine::new(policy, model.tokenizer(), cache, probe_text);
+        if measured.is_some() {
+            engine.note_that_messages_interrupt();
+        }
         if self_draft {
             engine.use_draft_model(&model::time_draft_passes(&mut draft_model, &clock));
         }
@@ -77,6 +82,7 @@ impl Anchor {
             running: None,
             exports: Duration::ZERO,
             shares_cores: measured.is_some(),
+            messages: 0,
         }
     }
 
@@ -101,10 +107,13 @@ impl Anchor {
         let streams = self.engine.stream_counts().0 as u32;
         let with_peers = streams.min(self.engine.peer_counts().drafting as u32);
         let planning = PLANNING + PLANNING_A_STREAM * streams + PLANNING_WITH_A_PEER * with_peers;
-        let interruptions = INTERRUPTIONS_BY_A_PEER * with_peers * u32::from(self.shares_cores);
         let wait = match running {
             Running::Drafts(_) => planning / 4,
-            Running::Pass(..) => planning.max(self.exports) + interruptions,
+            Running::Pass(..) => {
+                let interruptions =
+                    std::mem::take(&mut self.messages) * u32::from(self.shares_cores);
+                planning.max(self.exports) + INTERRUPTION * interruptions
+            }
         };
         self.running = Some(running);
         Some(now + time + wait)

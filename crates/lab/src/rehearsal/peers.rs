@@ -155,7 +155,8 @@ impl Peers {
         };
         member.wakes = None;
         while let Some(output) = member.peer.poll(now - LATENESS) {
-            let engine = &mut anchors[member.anchor].engine;
+            let Anchor { engine, messages, .. } = &mut anchors[member.anchor];
+            *messages += 1;
             match output {
                 Output::Draft(draft) => engine.peer_drafted(id, &draft, now),
                 Output::Ready(ready) => engine.peer_ready(id, ready, now),

@@ -60,14 +60,14 @@ impl Lane {
                 let sampler = sampler(sampling, processing, vocabulary, &self.text);
                 Some(Task::new(id, sampler, !self.gap.is_empty(), orders, now))
             }
-            (Job::Renew { version, tokens, orders }, Some(mut task))
+            (Job::Renew { version, tokens, orders, breadth }, Some(mut task))
                 if version.index() == self.text.len() + tokens.len() =>
             {
                 if self.known == self.text.len() {
                     self.known += task.computed(&tokens);
                 }
                 self.text.extend(&tokens);
-                task.renew(&tokens, orders, calibration, now);
+                task.renew(&tokens, orders, breadth, calibration, now);
                 Some(task)
             }
             _ => None,
@@ -164,8 +164,11 @@ impl Lane {
         }
     }
 
-    pub(super) fn poll_draft(&mut self, now: Instant) -> Option<Draft> {
-        self.task.as_mut()?.poll_draft(Position::after(&self.text), now)
+    pub(super) fn poll_draft(&mut self, step: Duration, now: Instant) -> Option<Draft> {
+        let task = self.task.as_mut()?;
+        // A job with a deadline makes no step that would pass it, so it need not send before one.
+        let time = if task.has_deadline() { now } else { now + step };
+        task.poll_draft(Position::after(&self.text), time)
     }
 }
 

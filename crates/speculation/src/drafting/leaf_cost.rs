@@ -30,6 +30,13 @@ impl LeafCost {
         self.share.clamp(LEAST_SHARE, MOST_SHARE)
     }
 
+    /// How many leaves a step can extend in this much `time`.
+    pub(super) fn leaves_within(&self, time: Duration) -> usize {
+        let one_leaf = self.one_leaf.unwrap_or(f32::MIN_POSITIVE);
+        let further = time.as_secs_f32() / one_leaf - 1.0;
+        if further < 0.0 { 0 } else { (1.0 + further / self.share.max(f32::EPSILON)) as usize }
+    }
+
     /// Learns from a step that took `time`.
     pub(super) fn learn(&mut self, work: StepWork, time: Duration) {
         let time = time.as_secs_f32().max(f32::MIN_POSITIVE);

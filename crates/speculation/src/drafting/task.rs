@@ -3,14 +3,20 @@
 use std::time::{Duration, Instant};
 
 use model::{DraftToken, Sampler, Token};
-use protocol::drafting::{Draft, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step};
+use protocol::drafting::{
+    Branch, Breadth, Draft, MAX_BRANCHES, MAX_CHOICES, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step,
+    USUAL_CHOICES,
+};
 use protocol::{JobId, Position};
 
+use super::leaf_cost::LeafCost;
 use crate::reputation::{Calibration, Claim};
 use crate::tree::{NodeId, Tree};
 
 /// The most leaves of one job that a step extends.
 const WIDTH: usize = 4;
+/// The same for a member of a team, which may have many branches that are about as likely.
+const WIDTH_IN_TEAM: usize = 8;
 /// A leaf's value is multiplied by this for each level of depth, since there will be time to extend
 /// a deep leaf later.
 const DEPTH_DISCOUNT: f32 = 0.95;
@@ -35,6 +41,10 @@ pub(super) struct Task {
     pub(super) sampler: Sampler,
     pub(super) has_window: bool,
     orders: Orders,
+    /// Where it is to draft. A peer that drafts alone has one branch, with an empty path.
+    branches: Vec<Branch>,
+    /// The most choices that the anchor takes in a step.
+    choices: usize,
     /// It has made a step since its orders came.
     has_stepped: bool,
     due: Instant,
@@ -66,6 +76,16 @@ pub(super) struct Leaf {
     pub(super) value: f32,
 }
 
+/// The branches that an anchor has `listed`, or else the one in its orders, as far as they make sense.
+fn branches(orders: &Orders, mut listed: Vec<Branch>) -> Vec<Branch> {
+    if listed.is_empty() {
+        listed.push(Branch { path: orders.branch.clone(), chance: 1.0 });
+    }
+    listed.truncate(MAX_BRANCHES);
+    listed.retain(|it| it.path.len() <= MAX_DEPTH && it.chance > 0.0 && it.chance <= 1.0);
+    listed
+}
+
 /// Hearing from the anchor, and answering.
 impl Task {
     pub(super) fn new(
@@ -81,6 +101,8 @@ impl Task {
             id,
             sampler,
             has_window,
+            branches: branches(&orders, Vec::new()),
+            choices: USUAL_CHOICES,
             orders,
             has_stepped,
             due,
@@ -105,11 +127,13 @@ impl Task {
         &mut self,
         tokens: &[Token],
         orders: Orders,
+        breadth: Breadth,
         calibration: &mut Calibration,
         now: Instant,
     ) {
         // If a pass has ended while steps were being held for it, the anchor is overestimating its
-        // passes. Holding the next steps too could keep this peer silent for ever.
+        // passes. Holding the next steps too could keep this peer silent for ever. The anchor itself shortens
+        // the deadline of a member that is late.
         let has_missed_pass =
             !tokens.is_empty() && self.due().is_some() && self.orders.interval.is_zero();
         tokens.iter().try_fold(NodeId::ROOT, |place, &truth| {
@@ -130,8 +154,29 @@ impl Task {
             self.tree.nodes().for_each(|node| self.tree[node].extended = false);
             self.unreported.clear();
         }
-        self.due = if has_missed_pass { now } else { now + orders.due_in.min(LONGEST_HOLD) };
+        self.branches = branches(&orders, breadth.branches);
+        self.choices = usize::from(breadth.choices).clamp(USUAL_CHOICES, MAX_CHOICES);
         (self.orders, self.has_stepped, self.can_wait) = (orders, false, false);
+        let holds = self.has_deadline() || !has_missed_pass;
+        self.due = if holds { now + self.orders.due_in.min(LONGEST_HOLD) } else { now };
+    }
+
+    /// A member of a team that holds its steps gets other branches with the next pass. So it sends one
+    /// draft, and begins no step that would end after that is due and keep those branches waiting.
+    pub(super) fn has_deadline(&self) -> bool {
+        self.orders.shape == Shape::Chain && !self.orders.due_in.is_zero()
+    }
+
+    /// The most leaves that a step which began now could extend.
+    pub(super) fn leaves_in_time(&self, cost: &LeafCost, now: Instant) -> usize {
+        if self.has_deadline() { cost.leaves_within(self.due - now) } else { usize::MAX }
+    }
+
+    /// Has the held steps sent at once, if there is no time for another.
+    pub(super) fn stop_if_out_of_time(&mut self, cost: &LeafCost, now: Instant) {
+        if self.has_stepped && self.leaves_in_time(cost, now) == 0 {
+            (self.due, self.can_wait) = (self.due.min(now), false);
+        }
     }
 
     pub(super) fn has_stepped(&self) -> bool {
@@ -188,16 +233,11 @@ impl Task {
     }
 
     fn best_leaves(&mut self) -> Vec<Leaf> {
-        let Orders { branch, shape, steps, .. } = &self.orders;
-        if *steps == 0 || branch.len() > MAX_DEPTH || self.tree.len() > MAX_NODES {
+        if self.orders.steps == 0 || self.tree.len() > MAX_NODES {
             return Vec::new();
         }
-        let top = branch.iter().fold(NodeId::ROOT, |node, &token| self.tree.grow(node, token));
-        let values = self.tree.products(top, |place| match shape {
-            Shape::Chain => f32::from(place.first_choice),
-            Shape::Tree if place.forced => 1.0,
-            Shape::Tree => place.chance * DEPTH_DISCOUNT,
-        });
+        let values = self.values();
+        let Orders { shape, steps, .. } = &self.orders;
         let is_allowed = |it: &Leaf| it.value > 0.0 && self.tree.depth(it.node) <= MAX_DEPTH;
         let open = self.tree.nodes().filter(|&node| !self.tree[node].extended);
         let open = open.map(|node| Leaf { node, value: values[node.index()] });
@@ -208,8 +248,25 @@ impl Task {
             leaves.extend(open.filter(is_allowed).max_by(|a, b| a.value.total_cmp(&b.value)));
         }
         leaves.sort_by(|a, b| b.value.total_cmp(&a.value));
-        leaves.truncate(WIDTH.min(usize::from(*steps)));
+        let width = if *shape == Shape::Tree { WIDTH } else { WIDTH_IN_TEAM };
+        leaves.truncate(width.min(usize::from(*steps)));
         leaves
+    }
+
+    /// What drafting at each node is worth, if its likeliest branch is worth 1.
+    fn values(&mut self) -> Vec<f32> {
+        let likeliest = self.branches.iter().map(|it| it.chance).fold(0.0, f32::max);
+        let tops = Vec::from_iter(self.branches.iter().map(|Branch { path, chance }| {
+            let top = path.iter().fold(NodeId::ROOT, |node, &token| self.tree.grow(node, token));
+            (top, chance / likeliest)
+        }));
+        // A member of a team leaves later choices to the others, unless they would hear of them too late.
+        let is_chain = self.orders.shape == Shape::Chain && !self.has_deadline();
+        self.tree.products_from(&tops, |place| match is_chain {
+            true => f32::from(place.first_choice),
+            false if place.forced => 1.0,
+            false => place.chance * DEPTH_DISCOUNT,
+        })
     }
 
     /// Marks `leaves` as extended. Returns their paths, and how many tokens on those the model must
@@ -245,6 +302,7 @@ impl Task {
         };
         for mut step in std::mem::take(&mut self.running) {
             let Some(leaf) = self.tree.find(&step.path) else { continue };
+            step.choices.truncate(self.choices);
             let unlikely = step.choices.iter().skip(1).position(|choice| choice.confidence < floor);
             step.choices.truncate(unlikely.map_or(usize::MAX, |others| others + 1));
             let mut unclaimed = 1.0_f32;

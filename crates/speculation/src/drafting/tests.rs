@@ -1,5 +1,5 @@
 use model::{Sampling, Token};
-use protocol::drafting::{Orders, Shape};
+use protocol::drafting::{Branch, Breadth, MAX_BRANCHES, MAX_DEPTH, Orders, Shape, USUAL_CHOICES};
 use protocol::{JobId, Position};
 use stand_in::{StandInDraft, Weights};
 
@@ -57,6 +57,12 @@ fn orders(steps: u16) -> Orders {
     Orders { branch, shape: Shape::Tree, steps, due_in, interval }
 }
 
+/// Says that the text is now `text`, of which the peer knew all but `new` tokens.
+fn renewal(text: &[Token], new: usize, orders: Orders, breadth: Breadth) -> Job {
+    let (version, tokens) = (Position::after(text), text[text.len() - new..].to_vec());
+    Job::Renew { version, tokens, orders, breadth }
+}
+
 /// A peer on which a step takes 1 ms for each token with the small drafter, and 10 with the other.
 struct Peer {
     slots: Slots,
@@ -81,8 +87,7 @@ impl Peer {
 
     /// Tells the job in lane 0 that its text is now `text`, of which it knew all but `new` tokens.
     fn renew(&mut self, drafter: DrafterId, text: &[Token], new: usize, steps: u16) {
-        let (version, tokens) = (Position::after(text), text[text.len() - new..].to_vec());
-        let job = Job::Renew { version, tokens, orders: orders(steps) };
+        let job = renewal(text, new, orders(steps), Breadth::default());
         self.slots.handle(Slot { drafter, lane: 0 }, job, self.now);
     }
 
@@ -199,8 +204,7 @@ fn a_peer_whose_held_steps_missed_their_pass_holds_none_for_the_next() {
     peer.start(PERFECT, 0, &text[..5], None);
     let sends = [6, 7].map(|length| {
         let orders = Orders { due_in: Duration::from_secs(5), ..orders(4) };
-        let job =
-            Job::Renew { version: Position(length as u32), tokens: vec![text[length - 1]], orders };
+        let job = renewal(&text[..length], 1, orders, Breadth::default());
         peer.slots.handle(Slot { drafter: PERFECT, lane: 0 }, job, peer.now);
         peer.finish();
         !peer.drafts().is_empty()
@@ -214,7 +218,7 @@ fn once_its_held_draft_has_gone_a_peer_keeps_deep_steps_for_the_next_one() {
     peer.start(PERFECT, 0, &text, None);
     let mut steps_in_each_draft = |steps| {
         let orders = Orders { due_in: Duration::from_millis(1), ..orders(steps) };
-        let job = Job::Renew { version: Position::after(&text), tokens: Vec::new(), orders };
+        let job = renewal(&text, 0, orders, Breadth::default());
         peer.slots.handle(Slot { drafter: PERFECT, lane: 0 }, job, peer.now);
         let drafts = std::iter::from_fn(|| peer.step().map(|_| peer.drafts()));
         Vec::from_iter(drafts.flatten().map(|draft| draft.steps.len()))
@@ -270,4 +274,94 @@ fn a_text_that_is_too_long_for_a_peers_memory_is_drafted_from_a_window() {
             peer.renew(SMALL, &text[..length + 7], 7, 4);
         }
     }
+}
+
+/// A model that always offers eight choices, of which the first is a little the likeliest.
+struct Unsure(StandInDraft);
+
+impl DraftModel for Unsure {
+    fn vocabulary(&self) -> &dyn model::Vocabulary {
+        self.0.vocabulary()
+    }
+
+    fn prefill(&mut self, _: usize, _: &[Token]) {}
+
+    fn skip(&mut self, _: &[Token], _: usize) {}
+
+    fn draft(
+        &mut self,
+        paths: &[Vec<Token>],
+        _: &mut model::Sampler,
+    ) -> Vec<Vec<model::DraftToken>> {
+        let choice = |id| model::DraftToken { token: Token(id), confidence: 0.3 / (1 + id) as f32 };
+        vec![(0..8).map(choice).collect(); paths.len()]
+    }
+}
+
+/// The steps that a member of a team makes, if it may hold them for `due_in` and is given this `breadth`.
+fn members_steps(due_in: Duration, breadth: Breadth) -> Vec<protocol::drafting::Step> {
+    let (mut peer, text) = (Peer::new(), true_text(300, 5));
+    peer.slots.insert(SMALL, Box::new(Unsure(stand_in(0.7))));
+    peer.start(SMALL, 0, &text, None);
+    let orders = Orders { branch: vec![Token(50)], shape: Shape::Chain, due_in, ..orders(24) };
+    peer.slots.handle(
+        Slot { drafter: SMALL, lane: 0 },
+        renewal(&text, 0, orders, breadth),
+        peer.now,
+    );
+    peer.finish();
+    peer.now += due_in;
+    peer.drafts().into_iter().flat_map(|draft| draft.steps).collect()
+}
+
+fn branches(chances: &[f32]) -> Breadth {
+    let branch = |(id, &chance)| Branch { path: vec![Token(id)], chance };
+    Breadth { choices: 0, branches: (50..).zip(chances).map(branch).collect() }
+}
+
+#[test]
+fn a_member_drafts_all_its_branches_and_goes_furthest_along_the_likeliest() {
+    let steps = members_steps(Duration::from_secs(1), branches(&[0.2, 0.1, 0.05]));
+    let on = |id| steps.iter().filter(|step| step.path[0] == Token(id)).count();
+    assert!(on(50) > on(51) && on(51) > on(52) && on(52) > 0, "{steps:?}");
+    assert_eq!(on(50) + on(51) + on(52), steps.len());
+}
+
+#[test]
+fn a_member_follows_later_choices_only_while_it_holds_its_steps() {
+    let takes_a_second_choice = |due_in| {
+        members_steps(due_in, Breadth::default()).iter().any(|it| it.path.contains(&Token(1)))
+    };
+    assert_eq!([0, 1].map(Duration::from_secs).map(takes_a_second_choice), [false, true]);
+}
+
+#[test]
+fn a_peer_sends_no_more_choices_than_its_anchor_has_said_that_it_takes() {
+    let sent = |choices| {
+        members_steps(Duration::ZERO, Breadth { choices, branches: Vec::new() })[0].choices.len()
+    };
+    assert_eq!([0, 6, u8::MAX].map(sent), [USUAL_CHOICES, 6, 8]);
+}
+
+#[test]
+fn branches_that_make_no_sense_or_are_too_many_are_ignored() {
+    let mut senseless = branches(&[f32::NAN, -1.0, f32::INFINITY, 0.5]);
+    senseless.branches[3].path = vec![Token(1); MAX_DEPTH + 1];
+    assert_eq!(members_steps(Duration::from_secs(1), senseless), []);
+    let steps = members_steps(Duration::from_secs(1), branches(&[0.01; 100]));
+    assert_eq!(steps.iter().filter(|step| step.path.len() == 1).count(), MAX_BRANCHES);
+}
+
+#[test]
+fn a_member_ends_its_last_step_by_its_deadline_and_sends_one_draft() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 5));
+    peer.start(PERFECT, 0, &text, None);
+    peer.finish();
+    peer.drafts();
+    let (branch, due_in) = (vec![Token(50)], Duration::from_millis(45));
+    let orders = Orders { branch, shape: Shape::Chain, due_in, ..orders(24) };
+    let job = renewal(&text, 0, orders, Breadth::default());
+    peer.slots.handle(Slot { drafter: PERFECT, lane: 0 }, job, peer.now);
+    let drafts = std::iter::from_fn(|| peer.step().map(|_| peer.drafts().len()));
+    assert_eq!(Vec::from_iter(drafts), [0, 0, 0, 1], "each step takes 10 ms");
 }

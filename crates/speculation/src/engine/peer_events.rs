@@ -38,6 +38,12 @@ impl Engine {
         }
     }
 
+    /// Says that the model keeps every core busy, so that each message to or from a peer holds up a pass.
+    /// Teams are then smaller, and their members send their steps together.
+    pub fn note_that_messages_interrupt(&mut self) {
+        self.peers.note_that_messages_interrupt();
+    }
+
     /// A peer says that it now has these drafters.
     pub fn peer_ready(&mut self, peer: PeerId, ready: Ready, now: Instant) {
         self.peers.set_ready(peer, ready, now);

@@ -19,7 +19,9 @@ use std::time::Instant;
 use self::bids::{Bid, Effect};
 pub(crate) use self::value::Demand;
 use self::value::Offer;
-use super::constants::assignment::{HYSTERESIS, MAX_BIDS, MESSAGE_PRICE, MIN_YIELD};
+use super::constants::assignment::{
+    HELD_MESSAGES, HYSTERESIS, INTERRUPTION_PRICE, MAX_BIDS, MESSAGE_PRICE, MIN_YIELD,
+};
 use super::constants::sharing::IN_ONE_STEP;
 use super::constants::trials;
 use super::drafters::Drafters;
@@ -91,8 +93,11 @@ impl Round<'_> {
     fn price(&self, author: Author, demand: Demand, ready_in: Seconds) -> f32 {
         let Conditions { pass, break_even } = self.conditions;
         let step = self.pool.peer(author.peer).model(author.slot).speed.step;
-        let messages_a_second = pass.0.recip() + demand.outlasts(ready_in) / step.0;
-        MESSAGE_PRICE.0 * messages_a_second / (1.0 - break_even).max(f32::EPSILON)
+        let share_of_time = match self.pool.messages_interrupt {
+            true => INTERRUPTION_PRICE.0 * HELD_MESSAGES / pass.nonzero().0,
+            false => MESSAGE_PRICE.0 * (pass.0.recip() + demand.outlasts(ready_in) / step.0),
+        };
+        share_of_time / (1.0 - break_even).max(f32::EPSILON)
     }
 
     /// Recomputes the value of a stream's jobs. A peer on trial counts for nothing.

@@ -8,6 +8,11 @@ pub(crate) mod assignment {
     /// Chosen. The price that the assignment puts on one message to or from a peer. It decides how
     /// large teams grow. It was picked by comparing rehearsals, and is not a measured cost.
     pub(crate) const MESSAGE_PRICE: Seconds = Seconds(1.5e-6);
+    /// Chosen. The price where the model has every core, so that each message holds up its pass.
+    pub(crate) const INTERRUPTION_PRICE: Seconds = Seconds(100e-6);
+    /// Measured. The messages in each pass of a member of a team that holds its steps. They are its orders
+    /// and its draft, and further orders after a token that no member foresaw.
+    pub(crate) const HELD_MESSAGES: f32 = 2.5;
     /// Chosen. Estimates are noisy, so a change must promise this many times what it gives up.
     pub(crate) const HYSTERESIS: f32 = 1.25;
     /// Chosen. A peer that would add fewer tokens a pass than this is not shown a patron's text.
@@ -40,6 +45,13 @@ pub(crate) mod yields {
     /// Chosen in rehearsals. The same share for the tokens that pay to be verified, from any number of
     /// peers, where a token must be right about a third of the time to pay.
     pub(crate) const CEILING: f32 = 0.6;
+    /// Measured in replays of real drafts. An unlimited team whose members hold their steps yields this many
+    /// times what one of them would.
+    pub(crate) const HELD_TEAM_GAIN: f32 = 1.45;
+    /// Measured likewise. The share of its limit that one real drafter yields, if it keeps up.
+    pub(crate) const ONE_MEMBER: f32 = 0.8;
+    /// Measured likewise. The steps in each pass that it spends on tokens which that pass is already making.
+    pub(crate) const STEPS_BEHIND: f32 = 2.1;
 }
 
 /// Peers that have two jobs at once.
@@ -90,6 +102,14 @@ pub(crate) mod jobs {
     /// Chosen. A peer holds its steps for this share of the running pass, and sends later ones singly.
     /// A pass that ends sooner than expected then loses a step or two, and not the whole draft.
     pub(crate) const HOLD_SHARE: f32 = 0.8;
+    /// Chosen in rehearsals. A member of a team that holds its steps first has this share of each pass.
+    pub(crate) const FIRST_DEADLINE: f32 = 0.95;
+    /// Chosen in rehearsals. That share is multiplied by this when its draft has missed a pass.
+    pub(crate) const DEADLINE_AFTER_A_MISS: f32 = 0.95;
+    /// Chosen in rehearsals. And by this when it was in time, so that about one draft in ten is late.
+    pub(crate) const DEADLINE_AFTER_A_HIT: f32 = 1.005;
+    /// Chosen. The share is never less than this.
+    pub(crate) const EARLIEST_DEADLINE: f32 = 0.5;
     /// Chosen. A peer whose round trip is longer than a pass sends this many drafts in each pass.
     pub(crate) const DRAFTS_FROM_AFAR: f32 = 6.0;
     /// Chosen. A peer is quarantined when it has been silent for this many passes, and for at least
@@ -109,10 +129,13 @@ pub(crate) mod jobs {
     /// Chosen. Moving to another leaf costs a member about one step, so the new leaf must be this
     /// many times as likely as its present one.
     pub(crate) const WORTH_MOVING: f32 = 2.0;
+    /// Chosen. A member must first compute the path to a leaf that another drafted. So it is dealt that leaf
+    /// only if the author has this many times as much to do.
+    pub(crate) const OTHERS_PATH: f32 = 1.3;
     /// Chosen. What a step may be delayed by networks and timers without being overdue.
     pub(crate) const JITTER: Duration = Duration::from_millis(3);
     /// Bound. The most draft tokens that an anchor keeps in one tree.
-    pub(crate) const MAX_TREE_NODES: usize = 1024;
+    pub(crate) const MAX_TREE_NODES: usize = 2048;
 }
 
 /// How peers gain and lose trust.

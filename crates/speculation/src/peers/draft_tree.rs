@@ -334,7 +334,13 @@ mod tests {
         let mut drafts = DraftTree::default();
         assert_eq!(merge(&mut drafts, "ab", 3, &[("", "c")]).unwanted, 1);
         assert_eq!(
-            merge(&mut drafts, "ab", 2, &[("", "{"), ("", ""), ("", "cdefg"), ("q", "r")]).unwanted,
+            merge(
+                &mut drafts,
+                "ab",
+                2,
+                &[("", "{"), ("", ""), ("", "cdefghijklmnopqrs"), ("q", "r")]
+            )
+            .unwanted,
             4
         );
         let chain: Vec<_> = (0..12).map(|depth| (&"aaaaaaaaaaaa"[..depth], "a")).collect();

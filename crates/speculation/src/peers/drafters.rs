@@ -5,14 +5,14 @@ mod scoring;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Draft, Slot};
+use protocol::drafting::{Branch, Draft, Slot};
 use protocol::{Epoch, JobId, JoinTokenId, StreamId};
 
 use self::scoring::Unscored;
 use super::constants::jobs::{PREFILL_MARGIN, SLOW_PREFILL_MARGIN};
 use super::draft_tree::{DraftTree, Node, Sender, StepCounts};
 use super::id::{Author, PeerId};
-use super::job::{DraftJob, Prefill};
+use super::job::{DraftJob, HeldDraft, Prefill};
 use super::pool::Pool;
 use super::prefixes::Prefixes;
 use super::team;
@@ -41,6 +41,8 @@ pub(crate) struct Drafters {
     unscored: Option<Unscored>,
     /// When the stream's last two scored passes ended, the earlier first.
     pass_ends: [Option<Instant>; 2],
+    /// When the running pass should end, if the team's members are to hold their steps for the next.
+    holds_until: Option<Instant>,
 }
 
 /// What a peer must prefill before it can draft for this stream.
@@ -80,13 +82,13 @@ impl Drafters {
         useful.map(|job| job.ready_in(now)).reduce(Seconds::min)
     }
 
-    /// What the best of the peers that are ready would yield alone, and what all would as a team.
-    fn yield_now(&self) -> Yield {
+    /// Whether the peers that are ready would yield more as a team than the best of them would alone.
+    fn is_better_as_team(&self) -> bool {
         let ready = || self.jobs.iter().filter(|job| job.is_ready()).map(|job| job.worth);
-        let mut members: Vec<f32> = ready().map(|it| it.team).filter(|&it| it > 0.0).collect();
-        members.sort_by(|a, b| b.total_cmp(a));
-        let team = if members.len() > 1 { yields::of_team(members.into_iter()) } else { 0.0 };
-        Yield { alone: ready().map(|it| it.alone).fold(0.0, f32::max), team }
+        let mut members: Vec<Yield> = ready().filter(|it| it.team > 0.0).collect();
+        members.sort_by(|a, b| b.team.total_cmp(&a.team));
+        let alone = ready().map(|it| it.alone).fold(0.0, f32::max);
+        members.len() > 1 && yields::of_team(members.into_iter()) > alone
     }
 
     /// A pass is being planned. Draft tokens that arrive from now on are too late for it.
@@ -119,6 +121,7 @@ impl Drafters {
             read_by: BTreeSet::new(),
             unscored: None,
             pass_ends: [None; 2],
+            holds_until: None,
         }
     }
 
@@ -235,6 +238,7 @@ impl Drafters {
         pool: &mut Pool,
         now: Instant,
     ) -> StepCounts {
+        let is_holding = self.is_holding();
         let Self { jobs, team, .. } = self;
         let Some(job) = jobs.iter_mut().find(|job| job.author.peer == peer && job.id == draft.job)
         else {
@@ -254,15 +258,16 @@ impl Drafters {
         }
         let was_ready = job.is_ready();
         job.heard();
-        // Give a team new orders as soon as its tree grows, without waiting for the next pass.
-        if !was_ready || job.own.is_none() {
+        // Give a team new orders as soon as its tree grows, unless it has work for the whole pass.
+        if !was_ready || (job.own.is_none() && !is_holding) {
             let mut changed = if was_ready { Vec::new() } else { self.regroup() };
             let leaves = self.steer(&mut changed, now);
+            if self.is_holding() && !is_holding {
+                changed.extend((0..leaves.len()).filter(|&index| leaves[index].is_some()));
+            }
             changed.sort_unstable();
             changed.dedup();
-            for index in changed {
-                self.send_orders(stream, index, leaves[index], None, Conditions::default(), pool);
-            }
+            self.send_orders(stream, changed, &leaves, None, pool, now);
         }
         counts
     }
@@ -277,9 +282,21 @@ impl Drafters {
         now: Instant,
     ) {
         self.regroup();
-        for (index, leaf) in self.steer(&mut Vec::new(), now).into_iter().enumerate() {
-            self.send_orders(stream, index, leaf, Some(pass_left), conditions, pool);
-        }
+        self.holds_until = pool.messages_interrupt.then(|| now + pass_left);
+        let leaves = self.steer(&mut Vec::new(), now);
+        self.send_orders(
+            stream,
+            0..leaves.len(),
+            &leaves,
+            Some((pass_left, conditions)),
+            pool,
+            now,
+        );
+    }
+
+    /// Whether the team's members hold their steps. They never hold the root's, which all of them wait for.
+    fn is_holding(&self) -> bool {
+        self.holds_until.is_some() && self.team.is_extended(NodeId::ROOT)
     }
 
     /// Lets a team go on from where the anchor's own drafts end, instead of drafting the same tokens.
@@ -296,8 +313,7 @@ impl Drafters {
     /// Forms or dissolves the team, and returns the jobs that joined it.
     fn regroup(&mut self) -> Vec<usize> {
         let is_fit = |job: &DraftJob| job.is_ready() && job.worth.team > 0.0;
-        let Yield { alone, team } = self.yield_now();
-        let as_team = team > alone;
+        let as_team = self.is_better_as_team();
         let mut joined = Vec::new();
         for (index, job) in self.jobs.iter_mut().enumerate() {
             if !as_team || !is_fit(job) {
@@ -325,26 +341,49 @@ impl Drafters {
         leaves
     }
 
+    /// Sends orders to the jobs at `indexes`. `pass` is what is left of a pass that has just begun, if one has.
     fn send_orders(
         &mut self,
         stream: &Stream,
-        index: usize,
-        leaf: Option<NodeId>,
-        pass_left: Option<Duration>,
-        conditions: Conditions,
+        indexes: impl IntoIterator<Item = usize>,
+        leaves: &[Option<NodeId>],
+        pass: Option<(Duration, Conditions)>,
         pool: &mut Pool,
+        now: Instant,
     ) {
-        let job = &mut self.jobs[index];
-        let Author { peer, slot, .. } = job.author;
-        // A peer sends its whole tree again after a change of shape.
-        if std::mem::take(&mut job.has_lost_steps) {
-            pool.outbox.send(peer, slot, job.renew(&stream.text, DraftJob::orders_in_team(None)));
+        let (pass_left, conditions) = pass.unzip();
+        let hold_for = self.holds_until.filter(|_| self.is_holding()).map(|end| end - now);
+        // Members that send each step at once are moved to new leaves as those appear.
+        let mut hands = hold_for.map(|_| team::deal(&self.jobs, &self.team, leaves));
+        for index in indexes {
+            let job = &mut self.jobs[index];
+            let Author { peer, slot, .. } = job.author;
+            // A peer sends its whole tree again after a change of shape.
+            if std::mem::take(&mut job.has_lost_steps) {
+                let rest = DraftJob::orders_in_team(None, Duration::ZERO);
+                pool.outbox.send(peer, slot, job.renew(&stream.text, rest, Vec::new()));
+            }
+            let has_reported =
+                std::mem::replace(&mut job.held_draft, HeldDraft::None) == HeldDraft::Heard;
+            let orders = if job.own.is_some() {
+                job.orders_alone(pass_left, conditions.unwrap_or_default())
+            } else {
+                let hold = hold_for.map_or(Duration::ZERO, |time| job.hold(time));
+                // A member that still owes a step for its leaf is given no more time for it.
+                if leaves[index].is_some() && !hold.is_zero() {
+                    job.held_draft = HeldDraft::Awaited;
+                }
+                let is_new =
+                    |leaf: &NodeId| self.team.tree()[*leaf].holder == Some((job.author, now));
+                if let Some(leaf) = leaves[index].filter(|leaf| has_reported || is_new(leaf)) {
+                    self.team.set_holder(leaf, Some((job.author, now + hold)));
+                }
+                DraftJob::orders_in_team(leaves[index].map(|it| self.team.tree().path(it)), hold)
+            };
+            let hand = hands.as_mut().map(|hands| std::mem::take(&mut hands[index]));
+            let branches: Vec<Branch> = hand.unwrap_or_default();
+            pool.outbox.send(peer, slot, job.renew(&stream.text, orders, branches));
         }
-        let orders = match job.own {
-            Some(_) => job.orders_alone(pass_left, conditions),
-            None => DraftJob::orders_in_team(leaf.map(|leaf| self.team.tree().path(leaf))),
-        };
-        pool.outbox.send(peer, slot, job.renew(&stream.text, orders));
     }
 }
 

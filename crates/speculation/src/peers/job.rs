@@ -3,14 +3,15 @@
 use std::time::{Duration, Instant};
 
 use model::{LogitProcessors, Request, Token};
-use protocol::drafting::{Job, Orders, Processing, Shape};
+use protocol::drafting::{Branch, Breadth, Job, MAX_CHOICES, Orders, Processing, Shape};
 use protocol::{AnchorId, JobId, Position};
 
 use super::draft_tree::DraftTree;
 use super::id::Author;
 use super::yields::{Conditions, Speed, Yield};
 use crate::peers::constants::jobs::{
-    DRAFTS_FROM_AFAR, HOLD_SHARE, JITTER, LONGEST_COMPILE, MIN_TIMEOUT, STEPS, TIMEOUT_PASSES,
+    DEADLINE_AFTER_A_HIT, DEADLINE_AFTER_A_MISS, DRAFTS_FROM_AFAR, EARLIEST_DEADLINE,
+    FIRST_DEADLINE, HOLD_SHARE, JITTER, LONGEST_COMPILE, MIN_TIMEOUT, STEPS, TIMEOUT_PASSES,
 };
 use crate::peers::constants::sharing::IN_TURNS;
 use crate::seconds::Seconds;
@@ -48,6 +49,9 @@ pub(super) struct DraftJob {
     pub(super) is_overtaken: bool,
     /// Its peer is extending a draft token that never reached its own tree, so must be told to start afresh.
     pub(super) has_lost_steps: bool,
+    pub(super) held_draft: HeldDraft,
+    /// For how much of a pass it may hold its steps, as a member of a team.
+    deadline: f32,
     /// How much of the text the peer has been sent.
     told: usize,
     /// How long the anchor has been waiting for a draft from it, counting each pass as one of the
@@ -55,6 +59,15 @@ pub(super) struct DraftJob {
     silence: Seconds,
     /// It was taken out of its team for being overdue, and has not been heard from since.
     stalled: bool,
+}
+
+/// The one draft that a member of a team sends in a pass, if it has been told to hold its steps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum HeldDraft {
+    None,
+    Awaited,
+    /// The member owes no more until its next orders.
+    Heard,
 }
 
 /// A peer's work before its first draft.
@@ -137,6 +150,8 @@ impl DraftJob {
             has_missed: false,
             is_overtaken: false,
             has_lost_steps: false,
+            held_draft: HeldDraft::None,
+            deadline: FIRST_DEADLINE,
             told,
             silence,
             stalled,
@@ -165,12 +180,13 @@ impl DraftJob {
     }
 
     /// The message that brings the peer up to date with the text.
-    pub(super) fn renew(&mut self, text: &[Token], orders: Orders) -> Job {
+    pub(super) fn renew(&mut self, text: &[Token], orders: Orders, branches: Vec<Branch>) -> Job {
         let tokens = text[std::mem::replace(&mut self.told, text.len())..].to_vec();
         // Keep some of the old allowance, since steps made under the last orders may still be on
         // their way.
         self.allowance = (self.allowance + usize::from(orders.steps)).min(2 * usize::from(STEPS));
-        Job::Renew { version: Position::after(text), tokens, orders }
+        let breadth = Breadth { choices: MAX_CHOICES as u8, branches };
+        Job::Renew { version: Position::after(text), tokens, orders, breadth }
     }
 
     /// The orders for a peer that drafts alone: draft a tree, and send it in time for the next
@@ -183,19 +199,36 @@ impl DraftJob {
     ) -> Orders {
         let round_trip = self.speed.round_trip.duration();
         let pass_left = pass_left.filter(|_| self.is_ready());
-        let hold = pass_left.unwrap_or_default().mul_f32(HOLD_SHARE);
-        let due_in = hold.saturating_sub(round_trip + JITTER);
+        let due_in = self.hold(pass_left.unwrap_or_default());
         let is_far = pass_left.is_some_and(|left| left < round_trip);
         let interval =
             if is_far { (conditions.pass / DRAFTS_FROM_AFAR).duration() } else { Duration::ZERO };
         Orders { branch: Vec::new(), shape: Shape::Tree, steps: STEPS, due_in, interval }
     }
 
-    /// The orders for a member of a team: follow first choices from the end of `branch`, and send
-    /// each step at once. With no branch, the peer rests.
-    pub(super) fn orders_in_team(branch: Option<Vec<Token>>) -> Orders {
-        let steps = if branch.is_some() { STEPS } else { 0 };
-        let (due_in, interval) = Default::default();
+    /// How long the peer may hold its steps, if they are to be in time for the pass after this one.
+    pub(super) fn hold(&self, pass_left: Duration) -> Duration {
+        let time = match self.own {
+            Some(_) => pass_left.mul_f32(HOLD_SHARE).saturating_sub(JITTER),
+            None => pass_left.mul_f32(self.deadline),
+        };
+        time.saturating_sub(self.speed.round_trip.duration())
+    }
+
+    /// A pass has just ended. A member whose draft has missed it is given less time from now on.
+    pub(super) fn adjust_deadline(&mut self) {
+        let factor = match self.held_draft {
+            HeldDraft::None => return,
+            HeldDraft::Awaited => DEADLINE_AFTER_A_MISS,
+            HeldDraft::Heard => DEADLINE_AFTER_A_HIT,
+        };
+        self.deadline = (self.deadline * factor).clamp(EARLIEST_DEADLINE, 1.0);
+    }
+
+    /// The orders for a member of a team: go on from the end of `branch`, and hold the steps until they
+    /// are `due_in`. With no branch, the peer rests.
+    pub(super) fn orders_in_team(branch: Option<Vec<Token>>, due_in: Duration) -> Orders {
+        let (steps, interval) = (if branch.is_some() { STEPS } else { 0 }, Duration::ZERO);
         Orders { branch: branch.unwrap_or_default(), shape: Shape::Chain, steps, due_in, interval }
     }
 
@@ -208,6 +241,9 @@ impl DraftJob {
 
     pub(super) fn heard(&mut self) {
         (self.silence, self.prefill, self.stalled) = (Seconds::ZERO, None, false);
+        if self.held_draft == HeldDraft::Awaited {
+            self.held_draft = HeldDraft::Heard;
+        }
     }
 
     /// Whether the peer has prefilled the text, and keeps up with it.

@@ -34,6 +34,8 @@ pub(super) struct Pool {
     windows: WindowCosts,
     /// How long the anchor's model takes over a single token.
     pub(super) shortest_pass: Seconds,
+    /// The model has every core, so each message to or from a peer holds up the running pass.
+    pub(super) messages_interrupt: bool,
     /// The last number that was given out to order a queue.
     queued: u64,
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,

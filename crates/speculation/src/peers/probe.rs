@@ -187,6 +187,7 @@ impl Probe {
                 ProbeState::Failed
             }
             Some(&(next, _)) => ProbeState::Next(Job::Renew {
+                breadth: Default::default(),
                 version: Position::default() + next,
                 tokens: self.text.0.tokens[place..next].to_vec(),
                 orders: orders(round + 1),

@@ -4,12 +4,17 @@
 //! Each member holds one leaf of the team's tree, follows first choices from it, and reports every
 //! step. Whenever a leaf with no holder is clearly likelier than some member's, that member is sent
 //! there. So when a first choice fails, what follows the second has usually been drafted already.
+//!
+//! Where messages hold up the anchor's passes, that would cost more than it gains. The other likely leaves
+//! are then [dealt](deal) out as each pass begins, and each member grows a tree from its share and sends it once.
 
 use std::time::Instant;
 
+use protocol::drafting::{Branch, MAX_BRANCHES};
+
 use super::draft_tree::DraftTree;
-use super::job::DraftJob;
-use crate::peers::constants::jobs::{JITTER, MIN_LEAF_CHANCE, WORTH_MOVING};
+use super::job::{DraftJob, HeldDraft};
+use crate::peers::constants::jobs::{JITTER, MIN_LEAF_CHANCE, OTHERS_PATH, WORTH_MOVING};
 use crate::tree::NodeId;
 
 /// For each job, the leaf that it holds.
@@ -38,7 +43,8 @@ pub(super) fn drop_stalled(
     for (index, (job, held)) in jobs.iter_mut().zip(leaves).enumerate() {
         let timeout = 2 * (job.speed.latency(8) + JITTER);
         let is_overdue = |leaf: &mut NodeId| {
-            team.tree()[*leaf].holder.is_some_and(|(_, since)| now > since + timeout)
+            let holder = team.tree()[*leaf].holder.filter(|_| job.held_draft != HeldDraft::Heard);
+            holder.is_some_and(|(_, since)| now > since + timeout)
         };
         if let Some(leaf) = held.take_if(is_overdue) {
             team.give_up_on(leaf, now);
@@ -59,14 +65,8 @@ pub(super) fn steer(
 ) -> Vec<usize> {
     let chances = team.chances();
     let chance = |node: NodeId| chances[node.index()];
-    let is_open = |&node: &NodeId| {
-        chance(node) >= MIN_LEAF_CHANCE && !team.is_extended(node) && !leaves.contains(&Some(node))
-    };
-    let mut open: Vec<NodeId> = team.tree().nodes().filter(is_open).collect();
-    open.sort_by(|&a, &b| chance(b).total_cmp(&chance(a)));
-
     let mut moved = Vec::new();
-    for leaf in open {
+    for leaf in open_leaves(team, &chances, leaves) {
         let members = jobs.iter().enumerate().filter(|(_, job)| job.own.is_none());
         let gains = members.map(|(index, job)| {
             let at_stake = WORTH_MOVING * leaves[index].map_or(0.0, chance);
@@ -81,4 +81,43 @@ pub(super) fn steer(
         moved.push(index);
     }
     moved
+}
+
+/// Each job's branches: the leaf that it holds, and a share of those that no one does. A leaf goes to the
+/// member that has least to do, and for choice to the one that drafted it, which has computed its path.
+pub(super) fn deal(
+    jobs: &[DraftJob],
+    team: &DraftTree,
+    leaves: &[Option<NodeId>],
+) -> Vec<Vec<Branch>> {
+    let chances = team.chances();
+    let branch = |leaf: NodeId| Branch {
+        path: team.tree().path(leaf),
+        chance: chances[leaf.index()].clamp(f32::MIN_POSITIVE, 1.0),
+    };
+    let mut hands = Vec::from_iter(leaves.iter().map(|leaf| Vec::from_iter(leaf.map(branch))));
+    for leaf in open_leaves(team, &chances, leaves).into_iter().take(MAX_BRANCHES * jobs.len()) {
+        let members =
+            hands.iter_mut().zip(jobs).filter(|(hand, _)| (1..MAX_BRANCHES).contains(&hand.len()));
+        let loads = members.map(|(hand, job)| {
+            // A branch that is four times as likely is drafted about twice as far.
+            let load: f32 = hand.iter().map(|branch| branch.chance.sqrt()).sum();
+            let is_author = team.tree()[leaf].peer() == Some(job.author.peer);
+            (load * job.speed.step.0 * if is_author { 1.0 } else { OTHERS_PATH }, hand)
+        });
+        let Some((_, hand)) = loads.min_by(|a, b| a.0.total_cmp(&b.0)) else { break };
+        hand.push(branch(leaf));
+    }
+    hands
+}
+
+/// The leaves that are worth drafting and that no member holds, likeliest first.
+fn open_leaves(team: &DraftTree, chances: &[f32], held: &[Option<NodeId>]) -> Vec<NodeId> {
+    let chance = |node: NodeId| chances[node.index()];
+    let is_open = |&node: &NodeId| {
+        chance(node) >= MIN_LEAF_CHANCE && !team.is_extended(node) && !held.contains(&Some(node))
+    };
+    let mut open: Vec<NodeId> = team.tree().nodes().filter(is_open).collect();
+    open.sort_by(|&a, &b| chance(b).total_cmp(&chance(a)));
+    open
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::constants::yields::{CEILING, LONGEST_RUN, STEPS_AN_ERROR};
+use super::constants::yields::{
+    CEILING, HELD_TEAM_GAIN, LONGEST_RUN, ONE_MEMBER, STEPS_AN_ERROR, STEPS_BEHIND,
+};
 use crate::seconds::Seconds;
 
 /// How fast a peer is. The anchor times all of it, and never asks the peer.
@@ -45,6 +47,8 @@ pub(crate) struct Yield {
     pub(crate) alone: f32,
     /// The yield of an unlimited team of peers like this one.
     pub(crate) team: f32,
+    /// That team's members hold their steps. Each then drafts a tree, as it would alone.
+    pub(crate) is_held: bool,
 }
 
 impl Yield {
@@ -58,7 +62,12 @@ impl Yield {
     }
 
     pub(crate) fn times(self, factor: f32) -> Self {
-        Self { alone: self.alone * factor, team: self.team * factor }
+        Self { alone: self.alone * factor, team: self.team * factor, ..self }
+    }
+
+    /// The part of [`Self::team`] that one member would yield by itself.
+    fn as_only_member(self) -> f32 {
+        if self.is_held { self.alone.min(self.team) } else { self.team / 2.0 }
     }
 }
 
@@ -76,7 +85,19 @@ impl Ability {
         let in_team = conditions.pass / self.time_in_team(conditions);
         let ceiling = self.ceiling(conditions);
         let team = (delivery * in_team - 1.0).clamp(0.0, delivery * ceiling);
-        Yield { alone: delivery * self.run(ceiling.min(self.longest_run()), conditions), team }
+        let alone = delivery * self.run(ceiling.min(self.longest_run()), conditions);
+        Yield { alone, team, is_held: false }
+    }
+
+    /// The same on an anchor whose teams hold their steps. A real drafter's steps are wide, so its errors
+    /// take few of them. Once it has enough steps in a pass to keep up, only its accuracy counts.
+    pub(crate) fn predict_held(self, delivery: f32, conditions: Conditions) -> Yield {
+        let limit = self.ceiling(conditions).min(self.longest_run());
+        let spare_steps =
+            (conditions.pass - self.speed.round_trip) / self.speed.step - STEPS_BEHIND;
+        let keeping_up = delivery * ONE_MEMBER * limit.min(spare_steps);
+        let alone = self.predict(delivery, conditions).alone.max(keeping_up);
+        Yield { alone, team: alone * HELD_TEAM_GAIN, is_held: true }
     }
 
     /// The right tokens that a peer which drafts alone should have ready for each pass, whether or
@@ -108,7 +129,12 @@ impl Ability {
         let Self { speed, accuracy } = self;
         let wrong = 1.0 - accuracy;
         let change = speed.round_trip + speed.step / 2.0 + speed.prefill * 4.0;
-        speed.step + change * wrong + conditions.pass * (wrong * wrong)
+        speed.step + change * wrong + conditions.pass * (1.0 - self.coverage())
+    }
+
+    /// How often any of a step's choices is right.
+    pub(crate) fn coverage(self) -> f32 {
+        1.0 - (1.0 - self.accuracy).powi(2)
     }
 
     /// How many of its first choices are right for each that is wrong.
@@ -128,10 +154,14 @@ impl Ability {
     }
 }
 
-/// What a team yields, given its members' [`Yield::team`], best first. The `n`th member holds the
-/// `n`th likeliest branch; `n` equal members were measured to reach `n / (n + 1)` of their limit.
-pub(crate) fn of_team(members: impl Iterator<Item = f32>) -> f32 {
-    members.zip(1_u16..).map(|(tokens, n)| tokens / (f32::from(n) * f32::from(n + 1))).sum()
+/// What a team yields, given its members' yields, best first. Each further member holds less likely
+/// branches: `n` equal members were measured to come `(n - 1) / (n + 1)` of the way from one to their limit.
+pub(crate) fn of_team(mut members: impl Iterator<Item = Yield>) -> f32 {
+    let first = members.next().map_or(0.0, Yield::as_only_member);
+    let further = members.zip(2_u16..).map(|(member, n)| {
+        2.0 * (member.team - member.as_only_member()) / (f32::from(n) * f32::from(n + 1))
+    });
+    first + further.sum::<f32>()
 }
 
 /// The share of a stream's time that this many accepted tokens a pass save.
@@ -178,8 +208,33 @@ mod tests {
 
     #[test]
     fn each_further_member_adds_less_to_a_team() {
-        let team = |members| of_team(std::iter::repeat_n(4.0, members));
+        let team = |members| {
+            of_team(std::iter::repeat_n(Yield { team: 4.0, ..Yield::default() }, members))
+        };
         [(1, 2.0), (3, 3.0), (100, 4.0)].into_iter().for_each(|(n, it)| assert_near(team(n), it));
+    }
+
+    #[test]
+    fn a_second_member_that_holds_its_steps_adds_to_the_first_even_on_a_busy_anchor() {
+        let member = predict(FAST, 0.6);
+        assert!(of_team([member; 2].into_iter()) < member.alone);
+        let held = Ability { speed: FAST, accuracy: 0.75 };
+        let held = held.predict_held(1.0, Conditions { break_even: 0.6, ..USUAL });
+        assert!(of_team([held; 2].into_iter()) > 1.1 * held.alone);
+    }
+
+    /// The times and accuracies are those of SmolLM2's 135M and 360M, at one stream and at four.
+    #[test]
+    fn the_more_accurate_of_two_real_drafters_is_expected_to_yield_more_only_if_it_keeps_up() {
+        let is_larger_better = |pass| {
+            let conditions = Conditions { pass: ms(pass), break_even: 0.15 };
+            let [small, large] = [(4.7, 0.63), (8.6, 0.69)].map(|(step, accuracy)| {
+                let speed = Speed { round_trip: ms(1.0), step: ms(step), prefill: ms(1.0) };
+                Ability { speed, accuracy }.predict_held(1.0, conditions).alone
+            });
+            large > small
+        };
+        assert_eq!([26.0, 35.0].map(is_larger_better), [false, true]);
     }
 
     #[test]

@@ -34,7 +34,7 @@ impl Demand {
         let (mut value, mut earlier, mut time) = (0.0, 0.0, self.starts_in);
         while time < Seconds::FOREVER {
             let ready = || offers.iter().filter(|it| it.ready_in <= time).map(|it| it.tokens);
-            let team = yields::of_team(ready().map(|tokens| tokens.team));
+            let team = yields::of_team(ready());
             let speed_up =
                 yields::time_saved(ready().map(|tokens| tokens.alone).fold(team, f32::max));
             value += (speed_up - std::mem::replace(&mut earlier, speed_up)) * self.outlasts(time);

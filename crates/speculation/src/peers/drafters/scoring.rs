@@ -9,6 +9,7 @@ use super::Drafters;
 use crate::peers::constants::trust::{DOUBTFUL_EVIDENCE, GRACE_FOR_WITHHOLDING};
 use crate::peers::draft_tree::{DraftTree, Outcome};
 use crate::peers::id::Author;
+use crate::peers::job::DraftJob;
 use crate::peers::pool::Pool;
 use crate::peers::yields::Conditions;
 use crate::reputation::Failure;
@@ -31,6 +32,7 @@ impl Drafters {
     /// Notes that a pass has added `tokens` to the stream. The last pass's must have been scored.
     pub(in crate::peers) fn verified(&mut self, stream: &Stream, tokens: &[Token], now: Instant) {
         let (tokens, were_forced) = (tokens.to_vec(), stream.sampler.take_were_forced());
+        self.jobs.iter_mut().for_each(DraftJob::adjust_deadline);
         self.unscored = Some(Unscored { tokens, were_forced, verified_at: now, is_planned: false });
     }
 

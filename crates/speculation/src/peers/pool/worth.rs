@@ -33,8 +33,12 @@ impl Pool {
     ) -> Yield {
         let peer = self.peer(author.peer);
         let delivery = peer.models.delivery(peer.model(author.slot));
-        let tokens = self.ability(author, slowdown).predict(delivery, conditions);
-        if slowdown.is_some() { Yield { team: 0.0, ..tokens } } else { tokens }
+        let ability = self.ability(author, slowdown);
+        match slowdown {
+            Some(_) => Yield { team: 0.0, ..ability.predict(delivery, conditions) },
+            None if self.messages_interrupt => ability.predict_held(delivery, conditions),
+            None => ability.predict(delivery, conditions),
+        }
     }
 
     /// What a job is expected to deliver, allowing for the chance that its peer has failed or soon will.
@@ -100,6 +104,14 @@ impl Pool {
                 if peer.is_on_trial() && self.newcomers.is_proven(peer.conduct.served) {
                     self.move_to(author.peer, Stage::Drafting(self.rank(author.peer)));
                 }
+            }
+            // A member that holds its steps is judged by how far it overran the time that it was given.
+            Outcome::Held { time, delivered } if self.messages_interrupt => {
+                let ability = self.ability(author, None);
+                let overrun = Seconds::from(time.saturating_sub(ability.speed.latency(0)));
+                let usual =
+                    ability.coverage() * (1.0 + (overrun / conditions.pass.nonzero()).min(1.0));
+                self.deliver(author, delivered.into(), true, Forecast::usual(usual));
             }
             Outcome::Held { time, delivered } => {
                 // If none of its choices was right, the stream needed a whole pass for that token.
