@@ -48,7 +48,7 @@ def write_texts(flags: argparse.Namespace) -> None:
 
     tokenizer = AutoTokenizer.from_pretrained(flags.model)
     prompts = tomllib.loads(Path(__file__).with_name("prompts.toml").read_text())
-    questions = [first_turn(prompts, number) for number in range(CHATS)]
+    questions = [first_turn(prompts, number) for number in range(flags.chats)]
     settings = {"model": "any", "temperature": 0.7, "max_tokens": REPLY_TOKENS}
     bodies = (settings | {"messages": it, "seed": seed} for seed, it in enumerate(questions))
     replies = subprocess.check_output(
@@ -131,6 +131,7 @@ def main() -> None:
     verbs = parser.add_subparsers(required=True)
     texts, reference, scoring = map(verbs.add_parser, ["texts", "reference", "score"])
     texts.add_argument("--draftmesh", default="target/release/draftmesh")
+    texts.add_argument("--chats", type=int, default=CHATS, help="how many to write")
     for verb, run in [(texts, write_texts), (reference, write_reference), (scoring, score)]:
         verb.add_argument("folder", type=Path)
         verb.set_defaults(run=run)

@@ -1,13 +1,15 @@
-//! What is chosen for a new cluster whose operator names only a model: its draft model, and its context.
+//! What is chosen for a new cluster whose operator names only a model: its weights' format, its draft model,
+//! and its context.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use architecture::Architecture;
 use gguf::Gguf;
 use tokenizer::Vocabulary;
 
 use crate::drafters::{Memory, model_bytes};
+use crate::models::{WeightsFormat, hub_settings};
 
 /// A draft model helps only if it is several times quicker than its target.
 const LEAST_SIZE_RATIO: u64 = 3;
@@ -50,12 +52,43 @@ const fn sibling(
     Sibling { families, tokens, name, megabytes }
 }
 
+/// Replaces a new cluster's `model` with the file to load, of which this machine is to hold so many `copies`. A
+/// checkpoint is converted to the format that suits its size. This says which that is, and why.
+pub fn convert(model: &mut PathBuf, copies: usize) -> Result<WeightsFormat> {
+    let settings =
+        hub::Settings { rounding: None, ..hub_settings(WeightsFormat::EightBit, copies) };
+    let file = hub::resolve(model, &settings)
+        .with_context(|| format!("cannot use --model {}", model.display()))?;
+    let format = WeightsFormat::of(&file);
+    if !model.as_os_str().to_string_lossy().ends_with(".gguf") && file != *model {
+        eprintln!("{}", reason_for(format));
+    }
+    *model = file;
+    Ok(format)
+}
+
+fn reason_for(format: WeightsFormat) -> String {
+    let billions = hub::Rounding::LARGE_MODEL_WEIGHTS / 1_000_000_000;
+    match format {
+        WeightsFormat::EightBit => format!(
+            "Chose 8-bit weights, which are the more exact. 4-bit ones are chosen only for a model with over {billions} \
+             billion weights that are not in MXFP4. `--weights-format 4-bit` would nearly halve the memory."
+        ),
+        WeightsFormat::FourBit => format!(
+            "Chose 4-bit weights, because the model has over {billions} billion. They take little over half the memory \
+             and are quicker to read, but `--weights-format 8-bit` is more exact. Other commands that name this model, \
+             such as `generate`, need `--weights-format 4-bit` to give this cluster's text."
+        ),
+    }
+}
+
 /// Fetches a draft model for the `target` file that was `given` by a name on the hub, and says what it chose.
 /// Drafts are never needed, so a failure is only reported. A model that was given by its path gets none,
 /// since its operator may want no download.
 pub fn draft_model(given: &Path, target: &Path) -> Option<PathBuf> {
     hub::repository(given)?;
-    let fetch = |name: &str| Ok(hub::resolve(name.as_ref(), &crate::models::hub_settings(1))?);
+    let fetch =
+        |name: &str| Ok(hub::resolve(name.as_ref(), &hub_settings(WeightsFormat::EightBit, 1))?);
     let (chosen, report) = choose_draft_model(target, model_bytes(target), fetch);
     eprintln!("{report}");
     chosen

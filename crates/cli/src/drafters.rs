@@ -46,6 +46,11 @@ impl Share {
             );
             return Vec::new();
         }
+        // No copy could be much smaller, and a terminal of release 0.3 would download the file in vain.
+        if hub::has_four_bits(target) {
+            tracing::info!("terminals are not offered the model, whose weights have 4 bits");
+            return Vec::new();
+        }
         let copy = copy().inspect_err(|error| {
             tracing::warn!("cannot make a smaller copy of the model for terminals: {error:#}");
         });

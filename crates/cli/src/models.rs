@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use chat_template::NoCallFormat;
+use clap::ValueEnum;
 use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model, SettingValues};
 use runtime::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
@@ -31,9 +32,9 @@ pub struct Choice {
     /// Give a chat as many tokens as fit in this much KV cache, from 8192 to the model's limit. `init` and `up` set this for a new cluster
     #[arg(long, value_name = "MiB")]
     pub context_mib: Option<u32>,
-    /// The format to which --model's safetensors are converted. A GGUF file keeps its own
-    #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
-    pub weights_format: WeightsFormat,
+    /// The format to which --model's safetensors are converted. A GGUF file keeps its own [default: 8-bit; a new cluster of `up` chooses by the model's size]
+    #[arg(long, value_name = "FORMAT", value_enum)]
+    pub weights_format: Option<WeightsFormat>,
     /// A Jinja chat template for --model, instead of the one in its file
     #[arg(long, value_name = "FILE", requires = "model")]
     pub chat_template: Option<PathBuf>,
@@ -53,12 +54,50 @@ pub struct Choice {
 }
 
 /// The formats to which a checkpoint can be converted.
-#[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum WeightsFormat {
     /// Rotated, and rounded to 8 bits
     #[default]
     #[value(name = "8-bit")]
     EightBit,
+    /// Rotated, and mostly rounded to 4 bits. It takes little over half the memory, and is less exact
+    #[value(name = "4-bit")]
+    FourBit,
+}
+
+impl WeightsFormat {
+    /// The format of a converted `file`. Any other file counts as 8-bit, which is never recorded.
+    pub fn of(file: &Path) -> Self {
+        if hub::has_four_bits(file) { Self::FourBit } else { Self::EightBit }
+    }
+
+    /// Its name as a setting, unless it is the format that release 0.3.0 implied.
+    pub fn recorded(self) -> Option<String> {
+        (self != Self::EightBit).then(|| self.to_string())
+    }
+}
+
+impl std::fmt::Display for WeightsFormat {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no value is skipped").get_name())
+    }
+}
+
+impl std::str::FromStr for WeightsFormat {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        ValueEnum::from_str(name, false).map_err(|_| anyhow!("{name} is not a format of weights"))
+    }
+}
+
+impl From<WeightsFormat> for hub::Rounding {
+    fn from(format: WeightsFormat) -> Self {
+        match format {
+            WeightsFormat::EightBit => Self::EightBits,
+            WeightsFormat::FourBit => Self::FourBits,
+        }
+    }
 }
 
 /// The flags that size a real model's KV cache.
@@ -118,7 +157,7 @@ pub struct Loaded {
 impl Choice {
     /// Replaces --model with the file to load. See [`resolve`].
     pub fn resolve(&mut self) -> Result<()> {
-        resolve("--model", &mut self.model)
+        resolve_as("--model", &mut self.model, self.weights_format.unwrap_or_default(), 1)
     }
 
     /// The context that the flags give to --model, if they give any.
@@ -207,9 +246,8 @@ impl Choice {
     /// The settings that a cluster records with this model, besides its context. Any that has the value
     /// which release 0.3.0 implied is left out, so adding a setting changes no existing record.
     pub fn recorded_settings(&self) -> SettingValues {
-        let format = match self.weights_format {
-            WeightsFormat::EightBit => None,
-        };
+        // The file decides, since an anchor is often given one that another command has converted.
+        let format = self.model.as_deref().and_then(|file| WeightsFormat::of(file).recorded());
         let template =
             self.template_text.as_ref().map(|it| blake3::hash(it.as_bytes()).to_string());
         let values = [("weights-format", format), ("chat-template", template)].into_iter();
@@ -226,26 +264,27 @@ impl Choice {
 /// Replaces a Hugging Face name or a folder of safetensors with a GGUF file, which is downloaded or
 /// converted the first time. Any other path is left as it is. An error calls the model `flag`.
 pub fn resolve<'a>(flag: &str, models: impl IntoIterator<Item = &'a mut PathBuf>) -> Result<()> {
-    resolve_copies(flag, models, 1)
+    resolve_as(flag, models, WeightsFormat::EightBit, 1)
 }
 
-/// The same, if this machine is to hold so many `copies` of each model.
-pub fn resolve_copies<'a>(
+/// The same in any `format`, if this machine is to hold so many `copies` of each model.
+pub fn resolve_as<'a>(
     flag: &str,
     models: impl IntoIterator<Item = &'a mut PathBuf>,
+    format: WeightsFormat,
     copies: usize,
 ) -> Result<()> {
     for model in models {
-        *model = hub::resolve(model, &hub_settings(copies))
+        *model = hub::resolve(model, &hub_settings(format, copies))
             .with_context(|| format!("cannot use {flag} {}", model.display()))?;
     }
     Ok(())
 }
 
 /// The environment's settings, which also refuse to download a model unless so many `copies` fit in memory.
-pub fn hub_settings(copies: usize) -> hub::Settings {
+pub fn hub_settings(format: WeightsFormat, copies: usize) -> hub::Settings {
     let memory = Memory::known().map(|it| it.total / copies.max(1) as u64);
-    hub::Settings { memory, ..hub::Settings::from_env() }
+    hub::Settings { memory, rounding: Some(format.into()), ..hub::Settings::from_env() }
 }
 
 fn cpu_target(

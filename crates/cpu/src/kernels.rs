@@ -34,12 +34,15 @@ macro_rules! vectorize {
 mod amx;
 pub(crate) mod attention;
 mod checksum;
+pub(crate) mod codebook;
 pub(crate) mod delta_rule;
 pub(crate) mod elementwise;
 pub(crate) mod five_bit_matmul;
 pub(crate) mod five_bit_words;
 mod instructions;
 pub(crate) mod matmul;
+#[cfg(target_arch = "x86_64")]
+mod narrow_four_bits;
 #[cfg(target_arch = "x86_64")]
 mod narrow_matmul;
 mod rotated_matmul;

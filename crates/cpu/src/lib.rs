@@ -31,6 +31,7 @@ pub use kv_cache::{BLOCK_TOKENS, Block, KvCache, Slot};
 pub use loader::Loader;
 pub use matrix::Matrix;
 pub use matrix::five_bits::{five_bit_row_bytes, round_to_five_bits};
+pub use matrix::four_bits::round_to_four_bits;
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
 pub use ops::attention::{AttentionPlan, AttentionShape, AttentionStep, Heads, Projected};
 pub use ops::delta_net::{DeltaNet, DeltaShape};

@@ -81,7 +81,7 @@ impl Loader {
         // The matrices of one step share their inputs, which are rotated or not.
         let is_rotated = matrices.iter().any(|it| it.encoding.is_rotated());
         if matrices.iter().any(|it| it.encoding.is_rotated() != is_rotated) {
-            return Err(Error::Unsupported("a mix of the type I8 or I16 with others".into()));
+            return Err(Error::Unsupported("a mix of the type I8, I16 or I32 with others".into()));
         }
         Ok(Backend { threads, instructions, verifies: false, arena: Arc::new(arena), is_rotated })
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod five_bits;
 pub(crate) mod format;
+pub(crate) mod four_bits;
 pub(crate) mod pack;
 pub(crate) mod rotated;
 
@@ -13,7 +14,9 @@ use memmap2::MmapMut;
 
 use self::format::{Format, Scaling, Strip};
 use crate::kernels::rotation::BLOCK_GROUPS;
-use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, five_bit_words, matmul};
+use crate::kernels::{
+    Floats, GROUP, InstructionSet, Line, checksum, codebook, five_bit_words, matmul,
+};
 use crate::threads::Threads;
 
 /// How a matrix's weights are quantized.
@@ -24,6 +27,8 @@ pub(crate) enum Encoding {
     Rotated,
     /// As [`five_bits`] describes.
     FiveBits,
+    /// As [`four_bits`] describes.
+    FourBits,
 }
 
 impl Encoding {
@@ -33,6 +38,7 @@ impl Encoding {
         match kind {
             GGUFTensorType::I8 => Some(Self::Rotated),
             GGUFTensorType::I16 => Some(Self::FiveBits),
+            GGUFTensorType::I32 => Some(Self::FourBits),
             _ => Format::of(kind).or(rounded).map(Self::Gguf),
         }
     }
@@ -47,6 +53,7 @@ impl Encoding {
             Self::Gguf(_) => columns,
             Self::Rotated => rotated::rotated_row_bytes(columns),
             Self::FiveBits => five_bits::five_bit_row_bytes(columns) / size_of::<i16>(),
+            Self::FourBits => four_bits::row_bytes(columns) / size_of::<i32>(),
         }
     }
 
@@ -56,6 +63,7 @@ impl Encoding {
             Self::Gguf(_) => row_length,
             Self::Rotated => rotated::columns(rotated::BITS, row_length),
             Self::FiveBits => rotated::columns(five_bit_words::BITS, row_length * size_of::<i16>()),
+            Self::FourBits => four_bits::columns(row_length * size_of::<i32>()),
         }
     }
 
@@ -63,7 +71,7 @@ impl Encoding {
     pub(crate) fn block_groups(self) -> usize {
         match self {
             Self::Gguf(format) => format.header_groups(),
-            Self::Rotated | Self::FiveBits => BLOCK_GROUPS,
+            Self::Rotated | Self::FiveBits | Self::FourBits => BLOCK_GROUPS,
         }
     }
 
@@ -72,6 +80,7 @@ impl Encoding {
             Self::Gguf(format) => format.strip_lines(groups),
             Self::Rotated => rotated::strip_lines(rotated::BITS, groups),
             Self::FiveBits => rotated::strip_lines(five_bit_words::BITS, groups),
+            Self::FourBits => rotated::strip_lines(codebook::BITS, groups),
         }
     }
 
@@ -81,6 +90,7 @@ impl Encoding {
             Self::Gguf(format) => pack::pack_row(format, bytes, row, strip),
             Self::Rotated => rotated::pack_row(bytes, row, strip),
             Self::FiveBits => five_bits::pack_row(bytes, row, strip),
+            Self::FourBits => four_bits::pack_row(bytes, row, strip),
         }
     }
 
@@ -100,6 +110,7 @@ impl Encoding {
             }
             Self::Rotated => rotated::unpack_row(set, lines, row, weights),
             Self::FiveBits => five_bits::unpack_row(set, lines, row, weights),
+            Self::FourBits => four_bits::unpack_row(set, lines, row, weights),
         }
     }
 
@@ -108,6 +119,7 @@ impl Encoding {
             Self::Gguf(format) => format.file_bytes(groups),
             Self::Rotated => rotated::rotated_row_bytes(groups * GROUP),
             Self::FiveBits => five_bits::five_bit_row_bytes(groups * GROUP),
+            Self::FourBits => four_bits::row_bytes(groups * GROUP),
         }
     }
 }
@@ -164,6 +176,7 @@ impl Matrix {
             Encoding::Gguf(format) => format as usize,
             Encoding::Rotated => Format::ALL.len(),
             Encoding::FiveBits => Format::ALL.len() + 1,
+            Encoding::FourBits => Format::ALL.len() + 2,
         };
         [encoding, self.groups.start, self.groups.end, self.strips]
     }

@@ -12,7 +12,7 @@ mod sample;
 
 use self::grid::{Grid, MANY_CELLS};
 use self::inputs::Inputs;
-use crate::kernels::rotated_product::{multiply_five_bits, multiply_rotated};
+use crate::kernels::rotated_product::{multiply_five_bits, multiply_four_bits, multiply_rotated};
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, checksum, elementwise, matmul};
 use crate::matrix::format::Strip;
@@ -239,6 +239,11 @@ impl Backend {
             Encoding::Rotated => {
                 let inputs = inputs.blocks.cells(blocks);
                 let found = multiply_rotated(set, lines, inputs, cells, self.verifies);
+                self.verify(|_| found == Some(matrix.checksums[index]));
+            }
+            Encoding::FourBits => {
+                let inputs = inputs.blocks.cells(blocks);
+                let found = multiply_four_bits(set, lines, inputs, cells, self.verifies);
                 self.verify(|_| found == Some(matrix.checksums[index]));
             }
             Encoding::FiveBits => {

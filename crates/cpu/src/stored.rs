@@ -9,11 +9,11 @@ use gguf_rs_lib::format::GGUFTensorType;
 use crate::kernels::{Floats, GROUP, InstructionSet, Line};
 use crate::matrix::Encoding;
 use crate::matrix::pack::round_to_q8_0;
-use crate::{round_to_five_bits, round_to_rotated};
+use crate::{round_to_five_bits, round_to_four_bits, round_to_rotated};
 use gguf::{Entry, Error, Gguf, Tensor, floats};
 
 /// How a conversion stores a tensor. A file cannot mix rotated formats with GGUF's own.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WeightFormat {
     /// In single precision.
     Floats,
@@ -21,6 +21,8 @@ pub enum WeightFormat {
     EightBits,
     /// Rotated, as most matrices of a model's smaller copy are.
     FiveBits,
+    /// Rotated, as most matrices of a large target are.
+    FourBits,
     /// In GGUF's own format of 8 bits.
     Q8_0,
 }
@@ -32,23 +34,33 @@ impl WeightFormat {
             Self::Floats => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
             Self::EightBits => round_to_rotated(values, shape[0]),
             Self::FiveBits => round_to_five_bits(values, shape[0]),
+            Self::FourBits => round_to_four_bits(values, shape[0], &[]),
             Self::Q8_0 => round_to_q8_0(values),
         }
     }
 
     /// What a file's header says of such a tensor.
     pub fn entry<'a>(self, name: &'a str, shape: &[usize]) -> Entry<'a> {
-        let kind = match self {
-            Self::Floats => GGUFTensorType::F32,
-            Self::EightBits => GGUFTensorType::I8,
-            Self::FiveBits => GGUFTensorType::I16,
-            Self::Q8_0 => GGUFTensorType::Q8_0,
-        };
-        let mut shape = shape.to_vec();
+        let (kind, mut shape) = (self.kind(), shape.to_vec());
         if let (Some(encoding), Some(columns)) = (Encoding::of(kind), shape.first_mut()) {
             *columns = encoding.row_length(*columns);
         }
         Entry::new(name, shape, kind)
+    }
+
+    /// Whether any tensor of a `file` is stored so.
+    pub fn is_in(self, file: &Gguf) -> bool {
+        file.tensors.values().any(|tensor| tensor.kind == self.kind())
+    }
+
+    fn kind(self) -> GGUFTensorType {
+        match self {
+            Self::Floats => GGUFTensorType::F32,
+            Self::EightBits => GGUFTensorType::I8,
+            Self::FiveBits => GGUFTensorType::I16,
+            Self::FourBits => GGUFTensorType::I32,
+            Self::Q8_0 => GGUFTensorType::Q8_0,
+        }
     }
 }
 

@@ -86,8 +86,8 @@ pub enum Error {
     /// It would not fit in memory.
     #[error(
         "it needs at least {:.1} GiB of memory, and this machine has {:.1} GiB for it, so it was not \
-         downloaded; choose a smaller model, or a GGUF file with fewer bits. To prepare it for a larger \
-         machine, download it yourself and give its path", gib(*.needed), gib(*.present)
+         downloaded; choose a smaller model, `--weights-format 4-bit`, or a GGUF file with fewer bits. To \
+         prepare it for a larger machine, download it yourself and give its path", gib(*.needed), gib(*.present)
     )]
     TooLarge {
         /// The bytes of memory that it needs.

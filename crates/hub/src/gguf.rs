@@ -1,4 +1,4 @@
-//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 bits. Experts that are in
+//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 or 4 bits. Experts that are in
 //! MXFP4 stay so, and the other matrices of such a model are in Q8_0, which multiplies the same inputs.
 //!
 //! The bytes depend on the checkpoint's contents alone, since anchors serve together only if their
@@ -8,19 +8,20 @@
 mod layout;
 mod metadata;
 mod mxfp4;
+mod outliers;
 mod rounding;
 mod smaller;
 mod writer;
 
 use std::path::{Path, PathBuf};
 
-use architecture::{Origin, Weight};
-use cpu::WeightFormat;
+use architecture::{OUTPUT, Origin, Weight};
+use cpu::{WeightFormat, round_to_four_bits};
 use gguf::Entry;
 use gguf_rs_lib::format::{GGUFTensorType, Metadata};
-use rayon::prelude::*;
 
-pub use self::rounding::Rounding;
+use self::layout::Source;
+pub use self::rounding::{Rounding, has_four_bits};
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
 pub use self::writer::Writer;
 use crate::checkpoint::Checkpoint;
@@ -30,8 +31,6 @@ use crate::{Error, files};
 const VERSION: u32 = 4;
 /// The version that the previous release wrote. The backend runs such a file as that release did.
 const EARLIER_VERSION: u32 = 3;
-/// A thread converts the rows of one attention head at a time, and this many are held in memory.
-const RUNS_AT_ONCE: usize = 64;
 
 /// What to do if the only conversion of a model is one that the previous release made.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,15 +40,32 @@ pub(crate) enum Earlier {
 }
 
 /// Finds a model's conversion in its `folder`, or has `convert` write one. Clients ask for a model by
-/// its file's name.
+/// its file's name. If no `rounding` is given, the model that `describe` reads gets [the usual one](Rounding::usual).
 pub(crate) fn convert_once(
-    folder: &Path,
-    model: &str,
-    earlier: Earlier,
-    convert: impl FnOnce(&Path) -> Result<(), Error>,
+    (folder, model): (&Path, &str),
+    (earlier, rounding): (Earlier, Option<Rounding>),
+    describe: impl Fn() -> Result<Checkpoint, Error>,
+    convert: impl FnOnce(&Checkpoint, Rounding, &Path) -> Result<(), Error>,
 ) -> Result<PathBuf, Error> {
-    let [old, new] = [EARLIER_VERSION, VERSION]
-        .map(|version| folder.join(format!("v{version}")).join(format!("{model}.gguf")));
+    let path = |version, rounding| {
+        let suffix = match rounding {
+            Rounding::EightBits => String::new(),
+            other => format!("-{}-bit", other.bits()),
+        };
+        folder.join(format!("v{version}{suffix}")).join(format!("{model}.gguf"))
+    };
+    // The checkpoint may have been deleted since it was converted.
+    let is_converted =
+        |&it: &Rounding| [EARLIER_VERSION, VERSION].iter().any(|&v| path(v, it).exists());
+    let converted = || [Rounding::EightBits, Rounding::FourBits].into_iter().find(is_converted);
+    let usual = || {
+        describe()
+            .map(|it| Rounding::usual(&it.conversion))
+            .or_else(|error| converted().ok_or(error))
+    };
+    let rounding = rounding.map_or_else(usual, Ok)?;
+
+    let [old, new] = [EARLIER_VERSION, VERSION].map(|version| path(version, rounding));
     if earlier == Earlier::Keep && old.exists() && !new.exists() {
         tracing::warn!(
             "{} is the previous release's conversion, and gives that release's text; see \"Converted \
@@ -58,50 +74,62 @@ pub(crate) fn convert_once(
         );
         return Ok(old);
     }
-    files::make_once(&new, convert).map(|()| new)
+    files::make_once(&new, |part| convert(&describe()?, rounding, part)).map(|()| new)
 }
 
-pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
-    let weights = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
+pub(crate) fn write(checkpoint: &Checkpoint, rounding: Rounding, path: &Path) -> Result<(), Error> {
+    let sources = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
     let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let format =
-        |weight: &Weight| match Rounding::EightBits.format(&weight.name, &weight.shape, false) {
-            WeightFormat::EightBits if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
-            format => format,
-        };
-    let entries = Vec::from_iter(weights.iter().map(|(it, _)| match it.origin {
+    let is_tied = sources.iter().all(|it| it.weight.name != OUTPUT);
+    let format = |weight: &Weight| match rounding.format(&weight.name, &weight.shape, is_tied) {
+        WeightFormat::Floats => WeightFormat::Floats,
+        _ if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
+        format => format,
+    };
+    let entries = Vec::from_iter(sources.iter().map(|Source { weight: it, .. }| match it.origin {
         Origin::Mxfp4 { .. } => Entry::new(&it.name, it.shape.clone(), GGUFTensorType::MXFP4),
         _ => format(it).entry(&it.name, &it.shape),
     }));
-    let mut writer = Writer::create(path, "converting the model to 8 bits", &metadata, &entries)?;
+    let task = format!("converting the model to {} bits", rounding.bits());
+    let mut writer = Writer::create(path, &task, &metadata, &entries)?;
 
     // Rayon's global pool would keep its threads for as long as the process runs.
     let threads = rayon::ThreadPoolBuilder::new().build();
     let threads = threads.map_err(|error| Error::Io(path.into(), std::io::Error::other(error)))?;
-    for (weight, tensors) in &weights {
-        match &weight.origin {
-            Origin::Computed(values) => {
-                writer.put(&format(weight).encode(values, &weight.shape))?
-            }
-            &Origin::Mxfp4 { is_interleaved, .. } => {
-                let tensors = [&tensors[0], &tensors[1]];
-                mxfp4::write(&mut writer, tensors, &weight.shape, is_interleaved)?;
-            }
-            &Origin::Saved { change, rows: each, .. } => {
-                let runs = tensors.iter().flat_map(|it| it.runs(each).map(move |rows| (it, rows)));
-                for runs in Vec::from_iter(runs).chunks(RUNS_AT_ONCE) {
-                    let encoded = runs.par_iter().map(|(tensor, rows)| {
-                        let values = change(tensor.read(rows.clone())?, weight.shape[0]);
-                        Ok(format(weight).encode(&values, &weight.shape))
-                    });
-                    let encoded: Vec<Result<_, Error>> = threads.install(|| encoded.collect());
-                    encoded.into_iter().try_for_each(|bytes| writer.put(&bytes?))?;
-                }
-            }
+    let write_each = || {
+        sources.iter().try_for_each(|source| {
+            write_tensor(&mut writer, source, format(&source.weight), &sources)?;
+            writer.align()
+        })
+    };
+    threads.install(write_each)
+}
+
+fn write_tensor(
+    writer: &mut Writer,
+    source: &Source,
+    format: WeightFormat,
+    all: &[Source],
+) -> Result<(), Error> {
+    let Source { weight, tensors } = source;
+    match &weight.origin {
+        Origin::Computed(values) => writer.put(&format.encode(values, &weight.shape)),
+        &Origin::Mxfp4 { is_interleaved, .. } => {
+            mxfp4::write(writer, [&tensors[0], &tensors[1]], &weight.shape, is_interleaved)
         }
-        writer.align()?;
+        Origin::Saved { .. } if format == WeightFormat::FourBits => {
+            let outliers = outliers::of_inputs(weight, all)?;
+            let encode = |values: Vec<f32>, expert: usize| {
+                let outliers = outliers.get(expert).map_or(&[][..], |it| it);
+                round_to_four_bits(&values, weight.shape[0], outliers)
+            };
+            source.map_runs(encode, |bytes| writer.put(&bytes))
+        }
+        Origin::Saved { .. } => source.map_runs(
+            |values, _| format.encode(&values, &weight.shape),
+            |bytes| writer.put(&bytes),
+        ),
     }
-    Ok(())
 }
 
 /// The keys and the tensors that the conversion of a checkpoint would have. Its `folder` needs no weights.

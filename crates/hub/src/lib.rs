@@ -29,7 +29,7 @@ use std::time::Duration;
 use checkpoint::Checkpoint;
 pub use error::Error;
 use gguf::Earlier;
-pub use gguf::{Rounding, SMALLER_COPY_VERSION, Writer, outline, smaller_copy};
+pub use gguf::{Rounding, SMALLER_COPY_VERSION, Writer, has_four_bits, outline, smaller_copy};
 use name::Name;
 use repository::Repository;
 pub use settings::Settings;
@@ -113,13 +113,14 @@ fn fetch(name: &Name, earlier: Earlier, settings: &Settings) -> Result<PathBuf, 
         if let Some(file) = &name.file {
             return repository.gguf(file);
         }
-        gguf::convert_once(own_files, name.model(), earlier, |part| {
-            let snapshot = repository.description()?;
-            // This refuses a model that cannot be run, before any weights are downloaded.
-            let checkpoint = Checkpoint::read(&snapshot, repository.has(checkpoint::WEIGHTS)?)?;
-            settings.check_memory(checkpoint.conversion.least_bytes())?;
+        // This refuses a model that cannot be run, before any weights are downloaded.
+        let describe =
+            || Checkpoint::read(&repository.description()?, repository.has(checkpoint::WEIGHTS)?);
+        let (place, rules) = ((own_files, name.model()), (earlier, settings.rounding));
+        gguf::convert_once(place, rules, describe, |checkpoint, rounding, part| {
+            settings.check_memory(rounding.least_bytes(&checkpoint.conversion))?;
             repository.weights(&checkpoint.shards)?;
-            gguf::write(&checkpoint, part)
+            gguf::write(checkpoint, rounding, part)
         })
     })
 }
@@ -158,8 +159,10 @@ fn convert_folder(folder: &Path, earlier: Earlier, settings: &Settings) -> Resul
     let before = stamp()?;
     let name = folder.file_name().map_or("model".into(), |name| name.to_string_lossy());
     let own_files = settings.converted()?.join("folders").join(&before);
-    gguf::convert_once(&own_files, &name, earlier, |part| {
-        gguf::write(&Checkpoint::read(&folder, folder.join(checkpoint::WEIGHTS).exists())?, part)?;
+    let describe = || Checkpoint::read(&folder, folder.join(checkpoint::WEIGHTS).exists());
+    let (place, rules) = ((&*own_files, &*name), (earlier, settings.rounding));
+    gguf::convert_once(place, rules, describe, |checkpoint, rounding, part| {
+        gguf::write(checkpoint, rounding, part)?;
         if stamp()? == before { Ok(()) } else { Err(Error::Changed) }
     })
 }

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::Error;
+use crate::{Error, Rounding};
 
 const USUAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Twice the window in which huggingface.co counts requests.
@@ -37,6 +37,8 @@ pub struct Settings {
     pub longest_wait: Duration,
     /// The bytes of memory that a model may take. One that needs more is not downloaded.
     pub memory: Option<u64>,
+    /// How a checkpoint is rounded. With `None`, its size decides.
+    pub rounding: Option<Rounding>,
 }
 
 impl Settings {
@@ -78,6 +80,7 @@ impl Settings {
             metadata_timeout: seconds("HF_HUB_ETAG_TIMEOUT").unwrap_or(timeout),
             longest_wait: LONGEST_WAIT,
             memory: None,
+            rounding: Some(Rounding::EightBits),
         }
     }
 

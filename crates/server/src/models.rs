@@ -10,6 +10,7 @@ use std::time::Duration;
 use anchor::DRAFT_MODELS;
 use anyhow::{Context, Result, bail, ensure};
 use cli::drafters::{MAX_DRAFT_MODELS, parts};
+use cli::models::WeightsFormat;
 use futures::future::{join_all, try_join_all};
 use link::Links;
 use model::Fingerprint;
@@ -45,6 +46,9 @@ pub(crate) struct TargetFlags {
     /// A smaller model of its family. Give up to four [default: the present ones, if they have its vocabulary]
     #[arg(long, value_name = "MODEL")]
     draft_model: Vec<PathBuf>,
+    /// The format to which MODEL's safetensors are converted. A GGUF file keeps its own
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
+    weights_format: WeightsFormat,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -171,7 +175,8 @@ pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<
 
 /// Changes the target model of a cluster, or of some cells of a service in turn.
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
-    convert_afresh([&mut flags.file].into_iter().chain(&mut flags.draft_model))?;
+    convert_afresh([&mut flags.file], flags.weights_format)?;
+    convert_afresh(&mut flags.draft_model, WeightsFormat::EightBit)?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
     let turns = flags.cluster.turns().await?;
     cell_by_cell::take_turns(&turns, async |turn| {
@@ -201,9 +206,12 @@ pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
 
 /// A change of model lets the running replies finish, so it is when an earlier release's conversions
 /// can be replaced.
-fn convert_afresh<'a>(models: impl Iterator<Item = &'a mut PathBuf>) -> Result<()> {
+fn convert_afresh<'a>(
+    models: impl IntoIterator<Item = &'a mut PathBuf>,
+    format: WeightsFormat,
+) -> Result<()> {
     for model in models {
-        *model = hub::resolve_afresh(model, &cli::models::hub_settings(1))
+        *model = hub::resolve_afresh(model, &cli::models::hub_settings(format, 1))
             .with_context(|| format!("cannot use the model {}", model.display()))?;
     }
     Ok(())

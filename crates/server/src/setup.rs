@@ -150,6 +150,8 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     if let Some((target, anchor)) = cluster.model.as_deref().zip(settings["anchor"].as_table_mut())
     {
         anchor.insert("context-mib".into(), cli::defaults::context_mib(target, 1)?.into());
+        let format = cli::models::WeightsFormat::of(target).recorded();
+        anchor.extend(format.map(|it| ("weights-format".into(), it.into())));
     }
     cluster.start(&settings).await?;
     let links = waiting::links(&secrets)?;

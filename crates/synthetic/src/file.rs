@@ -15,7 +15,7 @@ pub(crate) struct Output {
     #[arg(value_name = "OUTPUT")]
     path: PathBuf,
     /// The bits of most weights
-    #[arg(long, value_name = "8|5", default_value = "8", value_parser = rounding)]
+    #[arg(long, value_name = "8|5|4", default_value = "8", value_parser = rounding)]
     bits: Rounding,
 }
 
@@ -52,6 +52,7 @@ fn rounding(bits: &str) -> Result<Rounding, &'static str> {
     match bits {
         "8" => Ok(Rounding::EightBits),
         "5" => Ok(Rounding::FiveBits),
-        _ => Err("give 8 or 5"),
+        "4" => Ok(Rounding::FourBits),
+        _ => Err("give 8, 5 or 4"),
     }
 }

@@ -57,7 +57,7 @@ fn multiply_tile<S: Instructions, const TOKENS: usize>(
                 add_dots(simd, (weights, 0), (&signed, group), &mut dots);
                 add_dots(simd, (weights, 1), (&signed, group), &mut dots);
             }
-            let sweep = Sweep::new(Block::new(&lines[..HEADER_LINES], lines), index == 0, 1);
+            let sweep = Sweep::new(Block::new(lines, lines), index == 0, 1);
             for token in 0..TOKENS {
                 sweep.add_scaled(dots[token], &inputs[token], &mut outputs[token]);
             }

@@ -1,11 +1,11 @@
 //! The few operations that differ between instruction sets. All of them are exact.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x16, i16x32, i32x16};
+use fearless_simd::{f32x16, i16x32, i32x16, u8x64};
 use half::slice::HalfFloatSliceExt;
 
 #[cfg(target_arch = "x86_64")]
-pub(super) use self::x86::pair_products;
+pub(super) use self::x86::{pair_products, unsigned_pair_products};
 use super::Line;
 
 pub(super) trait Instructions: Simd {
@@ -31,6 +31,14 @@ pub(super) trait Instructions: Simd {
     /// In each lane, adds the dot product of four unsigned `inputs` with four signed `weights`. These
     /// must keep to the [limit on pairs](crate::matrix::rotated).
     fn add_quad(self, sums: i32x16<Self>, inputs: i32, weights: i32x16<Self>) -> i32x16<Self>;
+
+    /// Replaces each byte by the entry of `table` that its low four bits select. The table has its 16 entries
+    /// four times over.
+    #[inline(always)]
+    fn look_up(self, table: &Line, indexes: i32x16<Self>) -> i32x16<Self> {
+        let table: u8x64<Self> = table.words(self).bitcast();
+        table.swizzle_dyn_within_blocks((indexes & 0x0f0f_0f0f).bitcast::<u8x64<Self>>()).bitcast()
+    }
 
     fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self>;
 
@@ -178,6 +186,12 @@ mod x86 {
             dot_512(self, sums.into(), inputs, weights.into()).simd_into(self)
         }
 
+        /// This shuffle reads six bits of each byte, so it needs no mask.
+        #[inline(always)]
+        fn look_up(self, table: &Line, indexes: i32x16<Self>) -> i32x16<Self> {
+            look_up_512(self, table.words(self).into(), indexes.into()).simd_into(self)
+        }
+
         #[inline(always)]
         fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self> {
             widen_512(self, bytemuck::cast(*halves)).simd_into(self)
@@ -237,6 +251,25 @@ mod x86 {
         let low = i16x16::simd_from(simd, limited_pairs_256(simd, inputs, low.into()));
         low.combine(limited_pairs_256(simd, inputs, high.into()))
     }
+
+    /// The same for `weights` that are unsigned and less than 128, and signed `inputs`.
+    #[inline(always)]
+    pub(crate) fn unsigned_pair_products(
+        simd: Avx2,
+        weights: i32x16<Avx2>,
+        inputs: i32,
+    ) -> i16x32<Avx2> {
+        let (low, high) = weights.split();
+        let low = i16x16::simd_from(simd, pairs_256(simd, 7, low.into(), inputs));
+        low.combine(pairs_256(simd, 7, high.into(), inputs))
+    }
+
+    kernel!(
+        #[inline(always)]
+        fn look_up_512(simd: Avx512, table: __m512i, indexes: __m512i) -> __m512i {
+            _mm512_permutexvar_epi8(indexes, table)
+        }
+    );
 
     kernel!(
         #[inline(always)]

@@ -12,7 +12,7 @@ use super::checksum::Fletcher;
 use super::instructions::pair_products;
 use super::rotated_matmul::{self, Sweep};
 use super::rotation::{BLOCK_GROUPS, Rounded, ZEROS};
-use crate::matrix::rotated::Block;
+use crate::matrix::rotated::{BITS, Block};
 
 const TILE_TOKENS: usize = 2;
 /// Finding the offsets costs as much as one more token, which fewer tokens than this do not repay.
@@ -32,13 +32,15 @@ pub(super) fn add_block(
 ) {
     let tokens = outputs.len();
     if tokens < LEAST_TOKENS {
-        return rotated_matmul::add_block(simd, block, is_first, inputs, outputs, checksum);
+        return rotated_matmul::add_block::<_, BITS>(
+            simd, block, is_first, inputs, outputs, checksum,
+        );
     }
     let zero = [i16x32::splat(simd, 0); 2];
     let (mut offsets, whole) = ([zero; BLOCK_GROUPS], tokens - tokens % TILE_TOKENS);
     let sweep = &mut Sweep::new(block, is_first, 1 + 2 * tokens.div_ceil(TILE_TOKENS));
     vectorize!(simd, {
-        for (offsets, weights) in offsets.iter_mut().zip(block.groups) {
+        for (offsets, weights) in offsets.iter_mut().zip(block.groups::<BITS>()) {
             sweep.prefetch(simd);
             for [low, high] in weights {
                 offsets[0] -= pair_products(simd, ZEROS, low.words(simd));
@@ -87,7 +89,7 @@ fn dot_products<const TOKENS: usize>(
     half: usize,
 ) -> [i32x16<Avx2>; TOKENS] {
     let mut dots = [i32x16::splat(simd, 0); TOKENS];
-    for (group, weights) in (0..BLOCK_GROUPS).zip(sweep.block.groups) {
+    for (group, weights) in (0..BLOCK_GROUPS).zip(sweep.block.groups::<BITS>()) {
         sweep.prefetch(simd);
         let mut sums = [offsets[group][half]; TOKENS];
         for (quad, weights) in weights.iter().enumerate() {

@@ -9,17 +9,18 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
 use super::checksum::Fletcher;
+use super::codebook::{self, levels};
 use super::rotation::{BLOCK_GROUPS, Rounded};
 use super::{Floats, Instructions, Line};
-use crate::matrix::rotated::{BLOCK_LINES, Block, GROUP_LINES};
+use crate::matrix::rotated::{BLOCK_LINES, Block};
 
 /// Adds a block's products to `outputs`, or overwrites them if it `is_first`, and adds its lines to the
-/// `checksum`.
+/// `checksum`. Its weights have 8 `BITS`, or 4.
 ///
 /// The block stays in the L1 cache while the tiles of tokens take their turns. Each tile prefetches its
 /// share of the next block, so a pass takes the greater of its memory time and its arithmetic time.
 #[inline(always)]
-pub(super) fn add_block<S: Instructions>(
+pub(super) fn add_block<S: Instructions, const BITS: usize>(
     simd: S,
     block: Block,
     is_first: bool,
@@ -29,21 +30,24 @@ pub(super) fn add_block<S: Instructions>(
 ) {
     let tiles = inputs.len().div_ceil(S::TILE_TOKENS);
     let (sweep, last) = (&mut Sweep::new(block, is_first, tiles), (tiles - 1) * S::TILE_TOKENS);
-    kernel(S::TILE_TOKENS, false)(simd, sweep, &inputs[..last], &mut outputs[..last], None);
-    let add_last_tile = kernel(inputs.len() - last, checksum.is_some());
+    if last > 0 {
+        let add_full_tiles = kernel::<S, BITS>(S::TILE_TOKENS, false);
+        add_full_tiles(simd, sweep, &inputs[..last], &mut outputs[..last], None);
+    }
+    let add_last_tile = kernel::<S, BITS>(inputs.len() - last, checksum.is_some());
     add_last_tile(simd, sweep, &inputs[last..], &mut outputs[last..], checksum);
 }
 
 type Kernel<S> = fn(S, &mut Sweep, &[Rounded], &mut [Floats], Option<&mut Fletcher>);
 
 /// [`add_tiles`], compiled for tiles of this many tokens.
-fn kernel<S: Instructions>(tokens: usize, verifies: bool) -> Kernel<S> {
+fn kernel<S: Instructions, const BITS: usize>(tokens: usize, verifies: bool) -> Kernel<S> {
     macro_rules! by_tokens {
         ($($tokens:literal)*) => {
             match tokens {
                 $($tokens if const { $tokens <= S::TILE_TOKENS } => match verifies {
-                    true => add_tiles::<S, $tokens, true>,
-                    false => add_tiles::<S, $tokens, false>,
+                    true => add_tiles::<S, BITS, $tokens, true>,
+                    false => add_tiles::<S, BITS, $tokens, false>,
                 },)*
                 _ => unreachable!(),
             }
@@ -53,7 +57,7 @@ fn kernel<S: Instructions>(tokens: usize, verifies: bool) -> Kernel<S> {
 }
 
 /// Adds a block's products to `outputs`, which are a whole number of tiles.
-fn add_tiles<S: Instructions, const TOKENS: usize, const VERIFIES: bool>(
+fn add_tiles<S: Instructions, const BITS: usize, const TOKENS: usize, const VERIFIES: bool>(
     simd: S,
     shared: &mut Sweep,
     inputs: &[Rounded],
@@ -70,7 +74,7 @@ fn add_tiles<S: Instructions, const TOKENS: usize, const VERIFIES: bool>(
         let outputs = outputs.as_chunks_mut::<TOKENS>().0;
         for (inputs, outputs) in inputs.as_chunks::<TOKENS>().0.iter().zip(outputs) {
             let mut dots = [sweep.offsets(simd); TOKENS];
-            for (group, quads) in (0..BLOCK_GROUPS).zip(sweep.block.groups) {
+            for (group, words) in (0..BLOCK_GROUPS).zip(sweep.block.groups::<BITS>()) {
                 sweep.prefetch(simd);
                 if TOKENS == BLOCK_GROUPS {
                     // Another core may have the inputs. Each group fetches a token's, two tiles ahead.
@@ -79,18 +83,24 @@ fn add_tiles<S: Instructions, const TOKENS: usize, const VERIFIES: bool>(
                         simd.prefetch_near(ahead.wrapping_add(line));
                     }
                 }
-                for (quad, [low, high]) in quads.iter().enumerate() {
+                for (word, [low, high]) in words.iter().enumerate() {
                     let (low, high) = (low.words(simd), high.words(simd));
                     if VERIFIES {
                         running.add(low);
                         running.add(high);
                     }
-                    for (dots, input) in dots.iter_mut().zip(inputs) {
-                        let input = input.quads[group][quad];
-                        *dots = [
-                            simd.add_quad(dots[0], input, low),
-                            simd.add_quad(dots[1], input, high),
-                        ];
+                    for quad in 0..8 / BITS {
+                        let (low, high) = match BITS {
+                            codebook::BITS => (levels(simd, low, quad), levels(simd, high, quad)),
+                            _ => (low, high),
+                        };
+                        for (dots, input) in dots.iter_mut().zip(inputs) {
+                            let input = input.quads[group][word * 8 / BITS + quad];
+                            *dots = [
+                                simd.add_quad(dots[0], input, low),
+                                simd.add_quad(dots[1], input, high),
+                            ];
+                        }
                     }
                 }
             }
@@ -113,6 +123,7 @@ pub(super) struct Sweep<'a> {
     /// last read them.
     is_first: bool,
     next_prefetch: *const Line,
+    prefetch_end: *const Line,
     lines_per_prefetch: usize,
 }
 
@@ -120,18 +131,20 @@ impl<'a> Sweep<'a> {
     /// Each of the `tiles` is to call [`Self::prefetch`] once for each group.
     #[inline(always)]
     pub(super) fn new(block: Block<'a>, is_first: bool, tiles: usize) -> Self {
+        // The distance is that of a block of 8 bits, however many lines this one has.
+        let next_prefetch = block.stored.as_ptr().wrapping_add(BLOCK_LINES);
         Self {
             block,
             is_first,
-            next_prefetch: block.next,
-            lines_per_prefetch: (GROUP_LINES + 1).div_ceil(tiles),
+            next_prefetch,
+            prefetch_end: next_prefetch.wrapping_add(block.stored.len()),
+            lines_per_prefetch: block.stored.len().div_ceil(BLOCK_GROUPS * tiles),
         }
     }
 
     #[inline(always)]
     pub(super) fn prefetch<S: Instructions>(&mut self, simd: S) {
-        let next_block_end = self.block.next.wrapping_add(BLOCK_LINES);
-        let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch).min(next_block_end);
+        let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch).min(self.prefetch_end);
         while self.next_prefetch < end {
             simd.prefetch_near(self.next_prefetch);
             self.next_prefetch = self.next_prefetch.wrapping_add(1);

@@ -4,9 +4,14 @@ use bytemuck::Zeroable;
 
 use super::checksum::Fletcher;
 use super::five_bit_matmul::{self, FEW_TOKENS, PACKED_LINES};
-use super::rotation::Rounded;
-use super::{Floats, InstructionSet, Line, rotated_matmul};
-use crate::matrix::rotated::{BLOCK_LINES, Block};
+use super::rotation::{BLOCK_GROUPS, Rounded};
+use super::{Floats, InstructionSet, Line, codebook, rotated_matmul};
+use crate::matrix::rotated::{BITS, BLOCK_LINES, Block, strip_lines};
+
+/// With AVX-512, weights of 4 bits are widened for this many tokens. A Zen 4 looks up levels beside its
+/// multiplications for nothing, and loses 3% by widening here. A Xeon uses the same ports for both.
+#[cfg(target_arch = "x86_64")]
+const MANY_TOKENS: usize = 96;
 
 /// Does what [`rotated_matmul::add_block`] does.
 pub(super) type AddBlock<'a> =
@@ -24,22 +29,86 @@ pub(crate) fn multiply_rotated(
     outputs: &mut [Floats],
     verifies: bool,
 ) -> Option<u64> {
-    with_kernel(set, |add_block| add_blocks(add_block, strip, inputs, outputs, verifies))
+    with_kernel(set, |add_block| add_blocks(add_block, BITS, strip, inputs, outputs, verifies))
 }
 
 pub(super) fn add_blocks(
     add_block: AddBlock,
+    bits: usize,
     strip: &[Line],
     inputs: &[Rounded],
     outputs: &mut [Floats],
     verifies: bool,
 ) -> Option<u64> {
     let mut checksum = verifies.then(Fletcher::default);
-    let blocks = strip.chunks(BLOCK_LINES).zip(inputs.chunks(outputs.len()));
+    let blocks = strip.chunks(strip_lines(bits, BLOCK_GROUPS)).zip(inputs.chunks(outputs.len()));
     for (index, (lines, inputs)) in blocks.enumerate() {
         add_block(Block::new(lines, lines), index == 0, inputs, outputs, checksum.as_mut());
     }
     checksum.map(Fletcher::finish)
+}
+
+/// Like [`multiply_rotated`], for weights of 4 bits. Every tile of a few tokens looks up their levels. For many
+/// tokens that is done once, by widening each block to 8 bits.
+pub(crate) fn multiply_four_bits(
+    set: InstructionSet,
+    strip: &[Line],
+    inputs: &[Rounded],
+    outputs: &mut [Floats],
+    verifies: bool,
+) -> Option<u64> {
+    let tokens = outputs.len();
+    let mut run = |add_block: AddBlock| {
+        add_blocks(add_block, codebook::BITS, strip, inputs, outputs, verifies)
+    };
+    match set.0 {
+        #[cfg(target_arch = "x86_64")]
+        super::Level::Avx2(simd) => {
+            use super::narrow_four_bits::{TILE_TOKENS, add_packed_block, add_widened_block};
+            if tokens <= TILE_TOKENS {
+                return run(&mut |block, is_first, inputs, outputs, checksum| {
+                    add_packed_block(simd, block, is_first, inputs, outputs);
+                    add_to_checksum(set, block, checksum);
+                });
+            }
+            let room = &mut [Line::zeroed(); BLOCK_LINES];
+            run(&mut |block, is_first, inputs, outputs, checksum| {
+                add_widened_block(simd, (block, room), is_first, inputs, outputs);
+                add_to_checksum(set, block, checksum);
+            })
+        }
+        #[cfg(target_arch = "x86_64")]
+        super::Level::Avx512(simd) if tokens < MANY_TOKENS => {
+            run(&mut |block, is_first, inputs, outputs, checksum| {
+                let add_block = rotated_matmul::add_block::<_, { codebook::BITS }>;
+                add_block(simd, block, is_first, inputs, outputs, checksum);
+            })
+        }
+        _ => with_kernel(set, |add_block| {
+            let room = &mut [Line::zeroed(); BLOCK_LINES];
+            run(&mut |block, is_first, inputs, outputs, checksum| {
+                let wide = Block::new(widen_four_bits(set, block.lines, room), block.lines);
+                add_block(wide, is_first, inputs, outputs, None);
+                add_to_checksum(set, block, checksum);
+            })
+        }),
+    }
+}
+
+#[inline(always)]
+fn add_to_checksum(set: InstructionSet, block: Block, checksum: Option<&mut Fletcher>) {
+    if let Some(checksum) = checksum {
+        dispatch!(set, simd => vectorize!(simd, checksum.add_lines(simd, block.lines)));
+    }
+}
+
+/// Turns a block of 4 bits into one of 8 with the same weights, which it returns.
+pub(crate) fn widen_four_bits<'a>(
+    set: InstructionSet,
+    block: &[Line],
+    room: &'a mut [Line; BLOCK_LINES],
+) -> &'a [Line] {
+    dispatch!(set, simd => codebook::widen::<_, 0>(simd, block, room))
 }
 
 /// Like [`multiply_rotated`], for weights of 5 bits.
@@ -78,6 +147,6 @@ fn with_kernel<R>(set: InstructionSet, work: impl FnOnce(AddBlock) -> R) -> R {
         }
         #[cfg(target_arch = "x86_64")]
         super::Level::Avx2(simd) => with!(super::narrow_matmul::add_block, simd),
-        _ => dispatch!(set, simd => with!(rotated_matmul::add_block, simd)),
+        _ => dispatch!(set, simd => with!(rotated_matmul::add_block::<_, BITS>, simd)),
     }
 }

@@ -3,13 +3,17 @@
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use model::noise::{bell, hash};
 
-use super::rotated_product::{add_blocks, multiply_five_bits, multiply_rotated};
+use super::rotated_product::{
+    add_blocks, multiply_five_bits, multiply_four_bits, multiply_rotated, widen_four_bits,
+};
 use super::rotation::{self, BLOCK_GROUPS, Rounded};
 use super::tiles::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
-use super::{Floats, GROUP, InstructionSet, Line, checksum, five_bit_matmul, tile_matmul};
+use super::{
+    Floats, GROUP, InstructionSet, Line, checksum, codebook, five_bit_matmul, tile_matmul,
+};
 use crate::matrix::Encoding;
-use crate::matrix::rotated::BLOCK_LINES;
-use crate::{round_to_five_bits, round_to_rotated};
+use crate::matrix::rotated::{BITS, BLOCK_LINES, strip_lines};
+use crate::{round_to_five_bits, round_to_four_bits, round_to_rotated};
 
 /// AMX's instructions, as Intel's manual defines them.
 struct SoftwareTiles([[[u8; TILE_ROW_BYTES]; TILE_ROWS]; 8]);
@@ -72,6 +76,7 @@ fn product(strip: &[Line], inputs: &[Rounded], tokens: usize) -> Vec<Floats> {
         &mut |block, is_first, inputs, outputs, checksum| {
             tile_matmul::add_block(simd, tiles, block, is_first, inputs, outputs, checksum);
         },
+        BITS,
         strip,
         inputs,
         &mut modelled,
@@ -109,6 +114,75 @@ fn weights_of_five_bits_give_the_product_of_their_widened_form_and_it_is_near_th
         }
         expected
     });
+}
+
+/// The product of a strip of 4 bits, for which every kernel must give that of its widened form, and find its checksum.
+fn four_bit_product(strip: &[Line], inputs: &[Rounded], tokens: usize) -> Vec<Floats> {
+    let (mut widened, mut room) = (Vec::new(), [Line::zeroed(); BLOCK_LINES]);
+    for block in strip.chunks(strip_lines(codebook::BITS, BLOCK_GROUPS)) {
+        widened.extend(widen_four_bits(InstructionSet::portable(), block, &mut room));
+    }
+    let expected = product(&widened, inputs, tokens);
+    for set in InstructionSet::available().into_iter().chain(InstructionSet::named("amx")) {
+        for sum in [None, Some(checksum(set, strip))] {
+            let mut found = vec![Floats([f32::NAN; GROUP]); tokens];
+            assert_eq!(multiply_four_bits(set, strip, inputs, &mut found, sum.is_some()), sum);
+            assert!(cast_slice::<_, u32>(&found) == cast_slice::<_, u32>(&expected), "{set:?}");
+        }
+    }
+    expected
+}
+
+#[test]
+fn weights_of_four_bits_give_the_product_of_their_widened_form_and_it_is_near_that_of_floats() {
+    assert_products_are_near(0.16, |weights, groups, inputs, tokens| {
+        let rows = round_to_four_bits(weights, groups * GROUP, &[]);
+        four_bit_product(&pack(Encoding::FourBits, &rows, groups), inputs, tokens)
+    });
+}
+
+/// The outlier of the inputs is nearly all of their length, so its column's error is nearly all of the product's.
+#[test]
+fn weights_of_four_bits_are_three_times_as_near_if_the_outlier_is_named() {
+    assert_products_are_near(0.05, |weights, groups, inputs, tokens| {
+        let rows = round_to_four_bits(weights, groups * GROUP, &[7]);
+        four_bit_product(&pack(Encoding::FourBits, &rows, groups), inputs, tokens)
+    });
+}
+
+/// Equal inputs and the greatest level give the largest sums that any file can.
+#[test]
+fn no_sum_of_four_bits_overflows_for_few_tokens_or_many() {
+    let (mut values, mut input) = ([Floats([1.0; GROUP]); BLOCK_GROUPS], [Rounded::zeroed()]);
+    rotation::restore_weights(InstructionSet::best(), &mut values);
+    rotation::round(InstructionSet::best(), &values, &mut input, 1);
+    for (indexes, level) in [(0x77, 20.0), (0xff, -20.0)] {
+        // The scale is 1.
+        let row = [&1_f32.to_le_bytes()[..], &[indexes; 128]].concat();
+        let strip = pack(Encoding::FourBits, &row.repeat(GROUP), BLOCK_GROUPS);
+        for tokens in [1, 4, 5, 100] {
+            let found = four_bit_product(&strip, &input.repeat(tokens), tokens)[0].0[0];
+            assert!((found / (level * 256.0 * 256.0) - 1.0).abs() < 0.02, "{found}");
+        }
+    }
+}
+
+#[test]
+fn every_instruction_set_rounds_weights_and_inputs_alike() {
+    let group = |index: u64| Floats(std::array::from_fn(|lane| bell(hash(index, lane as u64))));
+    for (seed, groups) in (0..64).zip((1..=BLOCK_GROUPS as u64).cycle()) {
+        let block = Vec::from_iter((0..groups).map(|it| group(seed * 8 + it)));
+        let rounded = |set| {
+            let (scale, mut indexes) =
+                (codebook::best_scale(set, &block), [[0; GROUP]; BLOCK_GROUPS]);
+            let mut input = [Rounded::zeroed()];
+            codebook::round(set, &block, scale.to_f32(), &mut indexes);
+            rotation::round(set, &block, &mut input, 1);
+            (scale, indexes, cast_slice::<_, u8>(&input).to_vec())
+        };
+        let expected = rounded(InstructionSet::portable());
+        assert!(InstructionSet::available().into_iter().all(|set| rounded(set) == expected));
+    }
 }
 
 /// `product` gets the weights, their number of groups, the inputs and their number of tokens.

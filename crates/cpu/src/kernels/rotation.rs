@@ -6,8 +6,9 @@
 
 use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x16, i32x16};
+use fearless_simd::{f32x16, i16x16, i32x16};
 
+use super::codebook::PEAK;
 use super::{Floats, GROUP, InstructionSet};
 
 /// The groups that are rotated together and share a scale. A row's last block may have fewer.
@@ -22,6 +23,11 @@ pub(crate) const WEIGHT_LENGTH: i16 = i16::MAX / INPUT_LENGTH;
 /// Rounding 16 values adds at most 2 to their length. The rest is for the errors of floats.
 pub(crate) const ROUNDING_LENGTH: f32 = 2.01;
 
+/// The groups that AVX2 adds up in one 16-bit sum, if the weights have 4 bits.
+pub(super) const RUN_GROUPS: usize = 2;
+// Sixteen inputs add up to at most four times their length.
+const _: () = assert!(RUN_GROUPS * 4 * INPUT_LENGTH as usize * PEAK as usize <= i16::MAX as usize);
+
 /// Four inputs that are zero, as they are stored.
 pub(super) const ZEROS: i32 = i32::from_ne_bytes([128; 4]);
 
@@ -32,7 +38,9 @@ pub(crate) struct Rounded {
     /// The values, from -127 to 127, plus 128. They are packed four to a word.
     pub(super) quads: [[i32; GROUP / 4]; BLOCK_GROUPS],
     pub(super) scale: f32,
-    padding: [u8; 60],
+    /// What corrects each run's two 16-bit sums for weights that are stored plus [`PEAK`].
+    pub(super) run_offsets: [i32; BLOCK_GROUPS / RUN_GROUPS],
+    padding: [u8; 44],
 }
 
 impl Default for Rounded {
@@ -159,12 +167,22 @@ fn round_block<S: Simd>(simd: S, values: &[Floats], block: &mut Rounded) {
         greatest_length(simd, values, inverse) / (f32::from(INPUT_LENGTH) - ROUNDING_LENGTH);
     let inverse = f32x16::splat(simd, inverse / excess.max(1.0));
     block.scale = largest * (1.0 / 127.0) * excess.max(1.0);
-    for (group, quads) in values.iter().zip(&mut block.quads) {
-        let [low, high] = group.load(simd);
-        let low: i32x16<S> = (low * inverse).round_ties_even().to_int();
-        let (low, high) =
-            low.saturating_narrow((high * inverse).round_ties_even().to_int()).split();
-        *quads = bytemuck::cast((low.saturating_narrow(high) ^ i8::MIN).to_array());
+    let runs = values.chunks(RUN_GROUPS).zip(block.quads.chunks_mut(RUN_GROUPS));
+    for ((groups, quads), offsets) in runs.zip(&mut block.run_offsets) {
+        let mut sums = i16x16::splat(simd, 0);
+        for (group, quads) in groups.iter().zip(quads) {
+            let [low, high] = group.load(simd);
+            let low: i32x16<S> = (low * inverse).round_ties_even().to_int();
+            let (low, high) =
+                low.saturating_narrow((high * inverse).round_ties_even().to_int()).split();
+            *quads = bytemuck::cast((low.saturating_narrow(high) ^ i8::MIN).to_array());
+            sums += low + high;
+        }
+        let (low, high) = sums.split();
+        let sums = (low + high) * i16::from(-PEAK);
+        let sums = sums + sums.rotate_elements_left::<4>();
+        let sums = sums + sums.rotate_elements_left::<1>();
+        *offsets = bytemuck::cast([sums[0], sums[2]]);
     }
 }
 

@@ -10,7 +10,7 @@ use super::rotated_matmul::{self, Sweep};
 use super::rotation::{BLOCK, BLOCK_GROUPS, Rounded};
 use super::tiles::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
 use super::{Floats, GROUP, Instructions, Line};
-use crate::matrix::rotated::Block;
+use crate::matrix::rotated::{BITS, Block};
 
 /// A tile takes as long for one token as for 16, so fewer than this many are left to the vectors.
 const LEAST_TOKENS: usize = 4;
@@ -28,8 +28,10 @@ pub(super) fn add_block<S: Instructions>(
     outputs: &mut [Floats],
     checksum: Option<&mut Fletcher>,
 ) {
-    if block.groups.len() < BLOCK_GROUPS || inputs.len() < LEAST_TOKENS {
-        return rotated_matmul::add_block(simd, block, is_first, inputs, outputs, checksum);
+    if block.groups::<BITS>().len() < BLOCK_GROUPS || inputs.len() < LEAST_TOKENS {
+        return rotated_matmul::add_block::<_, BITS>(
+            simd, block, is_first, inputs, outputs, checksum,
+        );
     }
     vectorize!(simd, {
         let mut sweep = Sweep::new(block, is_first, inputs.len().div_ceil(2 * TILE_ROWS));
@@ -71,7 +73,8 @@ fn dot_products<S: Instructions>(
     tiles.zero::<2>();
     tiles.zero::<3>();
     for column in (0..BLOCK).step_by(TILE_ROW_BYTES) {
-        let weights: &[u8] = cast_slice(&sweep.block.groups[column / GROUP..BLOCK_GROUPS]);
+        let weights: &[u8] =
+            cast_slice(&sweep.block.groups::<BITS>()[column / GROUP..BLOCK_GROUPS]);
         tiles.load::<4, INPUT_STRIDE>(&inputs[column..]);
         tiles.load::<6, PAIR_STRIDE>(weights);
         tiles.add_product::<0, 4, 6>();

@@ -18,7 +18,7 @@ use crate::kernels::{Floats, GROUP, InstructionSet, Line};
 pub(crate) const BITS: usize = 8;
 pub(super) const SCALE_BYTES: usize = size_of::<bf16>();
 /// With smaller weights, the squares that make up a length would underflow.
-pub(super) const LEAST_SCALE: f32 = 1e-18;
+pub(crate) const LEAST_SCALE: f32 = 1e-18;
 pub(crate) const HEADER_LINES: usize = 2;
 pub(crate) const GROUP_LINES: usize = 2 * BITS;
 pub(crate) const BLOCK_LINES: usize = strip_lines(BITS, BLOCK_GROUPS);
@@ -30,19 +30,22 @@ pub(crate) struct Block<'a> {
     pub(crate) lines: &'a [Line],
     /// A word's upper half is the row's scale, and its lower half is minus the sum of the row's quants.
     pub(crate) header: &'a [Line; HEADER_LINES],
-    /// A word has the quants of four neighbouring columns.
-    pub(crate) groups: &'a [[[Line; 2]; GROUP / 4]],
-    /// Where the next block is stored, for prefetching.
-    pub(crate) next: *const Line,
+    /// The lines that the strip has for this block, which show where the next one is.
+    pub(crate) stored: &'a [Line],
 }
 
 impl<'a> Block<'a> {
     /// The `lines` are those that are `stored` in the strip, or were widened from them.
     #[inline(always)]
-    pub(crate) fn new(lines: &'a [Line], stored: &[Line]) -> Self {
-        let (header, quants) = lines.split_first_chunk().expect("a block has a header");
-        let groups = quants.as_chunks().0.as_chunks().0;
-        Self { lines, header, groups, next: stored.as_ptr_range().end }
+    pub(crate) fn new(lines: &'a [Line], stored: &'a [Line]) -> Self {
+        Self { lines, header: lines.first_chunk().expect("a block has a header"), stored }
+    }
+
+    /// The words of each group, if a weight has this many bits. With 8, a word has the quants of four
+    /// neighbouring columns.
+    #[inline(always)]
+    pub(crate) fn groups<const BITS: usize>(self) -> &'a [[[Line; 2]; BITS]] {
+        self.lines[HEADER_LINES..].as_chunks().0.as_chunks().0
     }
 }
 

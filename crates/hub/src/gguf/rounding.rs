@@ -1,7 +1,10 @@
 //! Which format each of a model's tensors gets.
 
-use architecture::{EMBEDDING, is_quantized};
+use std::path::Path;
+
+use architecture::{Conversion, EMBEDDING, is_quantized};
 use cpu::WeightFormat;
+use gguf::Gguf;
 
 /// How finely a model's matrices are rounded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,9 +13,15 @@ pub enum Rounding {
     EightBits,
     /// Most have 5 bits.
     FiveBits,
+    /// Most have 4 bits.
+    FourBits,
 }
 
 impl Rounding {
+    /// A model with more weights than this is usually rounded to 4 bits. A smaller one suffers more from that,
+    /// and fits in a server's memory anyway.
+    pub const LARGE_MODEL_WEIGHTS: u64 = 16_000_000_000;
+
     /// The format of one tensor. If the model `is_tied`, its embedding is its output matrix too.
     pub fn format(self, name: &str, shape: &[usize], is_tied: bool) -> WeightFormat {
         if !is_quantized(name, shape) || !shape[0].is_multiple_of(32) {
@@ -23,7 +32,33 @@ impl Rounding {
             || is_tied && name == EMBEDDING;
         match self {
             Self::FiveBits if !is_sensitive => WeightFormat::FiveBits,
+            Self::FourBits if !is_sensitive => WeightFormat::FourBits,
             _ => WeightFormat::EightBits,
         }
     }
+
+    /// The bits of most weights.
+    pub fn bits(self) -> u64 {
+        match self {
+            Self::EightBits => 8,
+            Self::FiveBits => 5,
+            Self::FourBits => 4,
+        }
+    }
+
+    /// What a model gets if the choice is left open.
+    pub(crate) fn usual(conversion: &Conversion) -> Self {
+        let is_large = !conversion.is_mxfp4 && conversion.least_bytes() > Self::LARGE_MODEL_WEIGHTS;
+        if is_large { Self::FourBits } else { Self::EightBits }
+    }
+
+    /// About the size of a conversion. Rounding does not change a model whose experts are in MXFP4.
+    pub(crate) fn least_bytes(self, conversion: &Conversion) -> u64 {
+        conversion.least_bytes() / 8 * if conversion.is_mxfp4 { 8 } else { self.bits() }
+    }
+}
+
+/// Whether `file` is a model that has [weights of 4 bits](Rounding::FourBits), which release 0.3 cannot load.
+pub fn has_four_bits(file: &Path) -> bool {
+    Gguf::open(file).is_ok_and(|file| WeightFormat::FourBits.is_in(&file))
 }

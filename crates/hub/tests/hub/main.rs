@@ -6,6 +6,7 @@ mod downloads;
 mod exact;
 mod families;
 mod folders;
+mod four_bits;
 mod gpt_oss_and_gemma4;
 mod mock;
 mod qwen35;
@@ -17,7 +18,7 @@ use std::num::NonZero;
 use std::path::Path;
 use std::time::Duration;
 
-use draftmesh_hub::Settings;
+use draftmesh_hub::{Rounding, Settings};
 use model::{Model, Scores, Segment, Token, block_table};
 use runtime::{CpuTarget, Hardware};
 
@@ -34,6 +35,7 @@ fn offline(folder: &Path) -> Settings {
         metadata_timeout: Duration::from_secs(120),
         longest_wait: Duration::from_secs(120),
         memory: None,
+        rounding: Some(Rounding::EightBits),
     }
 }
 

@@ -89,7 +89,13 @@ impl Flags {
         // The demo has an anchor of its own.
         let copies = self.anchors.saturating_mul(self.topology.cell_count()).saturating_add(1);
         let given = self.choice.model.clone();
-        cli::models::resolve_copies("--model", &mut self.choice.model, copies)?;
+        if let Some(model) = &mut self.choice.model {
+            let given = self.choice.weights_format;
+            let choose = || given.map_or_else(|| defaults::convert(model, copies), Ok);
+            let kept = kept_choice(&self.data, "weights-format", choose)?;
+            let format = *self.choice.weights_format.insert(given.or(kept).unwrap_or_default());
+            cli::models::resolve_as("--model", [model], format, copies)?;
+        }
         cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
         let Some((given, target)) = given.zip(self.choice.model.as_deref()) else { return Ok(()) };
         if self.draft_model.is_empty() && !self.no_draft_model {
@@ -97,7 +103,7 @@ impl Flags {
         }
         if self.choice.context_tokens.is_none() && self.choice.context_mib.is_none() {
             self.choice.context_mib =
-                kept_context_mib(&self.data, || defaults::context_mib(target, copies))?;
+                kept_choice(&self.data, "context-mib", || defaults::context_mib(target, copies))?;
         }
         Ok(())
     }
@@ -182,19 +188,22 @@ impl Flags {
     }
 }
 
-/// The `--context-mib` that was chosen when the cluster in `data` was new, if any was. A ledger is tied to
-/// its context, so a change in the machine's memory must not change it.
-fn kept_context_mib(data: &Path, choose: impl FnOnce() -> Result<u32>) -> Result<Option<u32>> {
-    let file = data.join("context-mib");
+/// The value of a `flag` that was chosen when the cluster in `data` was new, if any was. A ledger is tied to
+/// its model and its context, so a change in the machine's memory or in a default must not change them.
+fn kept_choice<T>(data: &Path, flag: &str, choose: impl FnOnce() -> Result<T>) -> Result<Option<T>>
+where
+    T: ToString + std::str::FromStr<Err: Into<anyhow::Error>>,
+{
+    let file = data.join(flag);
     let unusable = || format!("--data: cannot use {}", file.display());
     if data.join("anchor-0").exists() {
-        let read = || anyhow::Ok(text_file::read(&file)?.trim().parse()?);
+        let read = || text_file::read(&file)?.trim().parse().map_err(Into::into);
         return file.exists().then(read).transpose().with_context(unusable);
     }
-    let mib = choose()?;
+    let value = choose()?;
     std::fs::create_dir_all(data).with_context(unusable)?;
-    secrets::write_public(&file, &mib.to_string()).with_context(unusable)?;
-    Ok(Some(mib))
+    secrets::write_public(&file, &value.to_string()).with_context(unusable)?;
+    Ok(Some(value))
 }
 
 /// As many of the smallest of `models` as each of `peers` can hold, if together they take a third of
@@ -281,10 +290,10 @@ mod tests {
     #[test]
     fn only_a_new_cluster_has_its_context_chosen() {
         let [new, earlier] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        assert_eq!(kept_context_mib(new.path(), || Ok(700)).unwrap(), Some(700));
+        assert_eq!(kept_choice(new.path(), "context-mib", || Ok(700)).unwrap(), Some(700));
         for (data, expected) in [(new, Some(700)), (earlier, None)] {
             std::fs::create_dir(data.path().join("anchor-0")).unwrap();
-            assert_eq!(kept_context_mib(data.path(), || Ok(900)).unwrap(), expected);
+            assert_eq!(kept_choice(data.path(), "context-mib", || Ok(900)).unwrap(), expected);
         }
     }
 }

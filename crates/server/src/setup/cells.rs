@@ -46,6 +46,9 @@ pub(crate) struct NewCell {
     /// The model that it serves [default: this server's, with its draft models]
     #[arg(long, value_name = "MODEL")]
     model: Option<PathBuf>,
+    /// The format to which --model's safetensors are converted. A GGUF file keeps its own
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t, requires = "model")]
+    weights_format: cli::models::WeightsFormat,
     /// A smaller model of the same family as --model. Give up to four
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
@@ -168,7 +171,7 @@ impl NewCell {
             ensure!(installation::has_model(own), "this machine has no model, so give --model");
             return Ok(None);
         }
-        cli::models::resolve("--model", &mut self.model)?;
+        cli::models::resolve_as("--model", &mut self.model, self.weights_format, 1)?;
         cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
         models::check_family(self.model.as_deref(), &self.draft_model)?;
         models::files(self.model.as_deref(), &self.draft_model).map(Some)

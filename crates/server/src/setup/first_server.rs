@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cli::drafters::Share;
+use cli::models::WeightsFormat;
 use futures::future::join_all;
 use link::Links;
 use protocol::maintenance::Request;
@@ -49,6 +50,10 @@ pub(super) struct FirstServer {
     /// The model that answers. docs/real-models.md says which ones work
     #[arg(long, required_unless_present = "stand_in", value_name = "MODEL")]
     pub model: Option<PathBuf>,
+    /// The format to which --model's safetensors are converted. A GGUF file keeps its own [default: by the
+    /// model's size; for `restore`, what the backup's cluster began with]
+    #[arg(long, value_name = "FORMAT", value_enum)]
+    pub weights_format: Option<WeightsFormat>,
     // No model's file is needed with this. It is off because the answers are nonsense. Turn it on
     // to try the installation. The gain was not measured. See journal/stand-in.md.
     /// Run the stand-in model instead, whose answers are nonsense
@@ -82,7 +87,11 @@ impl FirstServer {
     /// Downloads or converts the models that need it. The other servers get the files from this one.
     pub(super) fn resolve_models(&mut self) -> Result<()> {
         let given = self.model.clone();
-        cli::models::resolve("--model", &mut self.model)?;
+        match (self.weights_format, &mut self.model) {
+            (Some(format), model) => cli::models::resolve_as("--model", model, format, 1)?,
+            (None, Some(model)) => drop(cli::defaults::convert(model, 1)?),
+            (None, None) => {}
+        }
         if self.share_model.is_none() && given.as_deref().is_some_and(cli::drafters::is_public) {
             self.public_model = self.model.as_deref().and_then(cli::drafters::shareable_digest);
         }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cli::models::WeightsFormat;
 use jiff::Timestamp;
 use link::{Links, Tcp};
 use protocol::usage::{Day, latest_copies};
@@ -71,9 +72,10 @@ pub(crate) struct Restore {
 }
 
 pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
-    flags.cluster.resolve_models()?;
     let backup = Backup::load(&flags.file);
     let backup = backup.with_context(|| format!("cannot restore {}", flags.file.display()))?;
+    flags.cluster.weights_format.get_or_insert(saved_format(backup.text_of(SETTINGS))?);
+    flags.cluster.resolve_models()?;
     match &flags.secrets {
         Some(path) if flags.only_usage => {
             only_usage::restore(&backup, path, &flags.replace_day).await
@@ -81,6 +83,13 @@ pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
         Some(path) => flags.restore_folder(&backup, path).await,
         None => flags.restore_cluster(&backup).await,
     }
+}
+
+/// The format of weights in a backup's `settings`. A cluster that names none has 8 bits, whatever its model's size.
+fn saved_format(settings: &str) -> Result<WeightsFormat> {
+    let settings: Table = settings.parse().unwrap_or_default();
+    let name = settings.get("anchor").and_then(|anchor| anchor.get("weights-format")?.as_str());
+    name.map_or(Ok(WeightsFormat::EightBit), str::parse)
 }
 
 impl Restore {
