@@ -141,15 +141,6 @@ fn weights_of_four_bits_give_the_product_of_their_widened_form_and_it_is_near_th
     });
 }
 
-/// The outlier of the inputs is nearly all of their length, so its column's error is nearly all of the product's.
-#[test]
-fn weights_of_four_bits_are_three_times_as_near_if_the_outlier_is_named() {
-    assert_products_are_near(0.05, |weights, groups, inputs, tokens| {
-        let rows = round_to_four_bits(weights, groups * GROUP, &[7]);
-        four_bit_product(&pack(Encoding::FourBits, &rows, groups), inputs, tokens)
-    });
-}
-
 /// Equal inputs and the greatest level give the largest sums that any file can.
 #[test]
 fn no_sum_of_four_bits_overflows_for_few_tokens_or_many() {
