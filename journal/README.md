@@ -59,6 +59,7 @@ since changed; [a table below](#old-words) translates them.
 - [rotated-weights.md](rotated-weights.md): the 8-bit format of converted models, its kernels, and how near they come to the processor's limit.
 - [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
 - [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits, and in which format.
+- [four-bit-weights.md](four-bit-weights.md): the 4-bit format of large targets, the few neurons that caused a third of its error, and why further tokens are no cheaper.
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
 - [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
 - [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.

@@ -167,7 +167,27 @@ impl Memory {
 
 #[cfg(test)]
 mod tests {
+    use cpu::WeightFormat;
+
     use super::*;
+    use crate::models::Choice;
+
+    #[test]
+    fn a_target_of_four_bits_is_recorded_as_such_and_is_not_offered_to_terminals() {
+        let folder = tempfile::tempdir().unwrap();
+        for (format, recorded) in
+            [(WeightFormat::EightBits, None), (WeightFormat::FourBits, Some("4-bit"))]
+        {
+            let (file, entries) =
+                (folder.path().join("model.gguf"), [format.entry("matrix", &[256, 1])]);
+            let mut writer = hub::Writer::create(&file, "", &Default::default(), &entries).unwrap();
+            writer.put(&format.encode(&[1.0; 256], &[256, 1])).unwrap();
+            let settings =
+                Choice { model: Some(file.clone()), ..Choice::default() }.recorded_settings();
+            assert_eq!(settings.get("weights-format").map(String::as_str), recorded);
+            assert_eq!(Share::All.files(&file, || Ok(None)).is_empty(), recorded.is_some());
+        }
+    }
 
     #[test]
     fn a_target_is_shared_as_far_as_its_operator_and_its_files_allow() {

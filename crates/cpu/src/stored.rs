@@ -30,11 +30,21 @@ pub enum WeightFormat {
 impl WeightFormat {
     /// The bytes of some whole rows of a tensor of this `shape`.
     pub fn encode(self, values: &[f32], shape: &[usize]) -> Vec<u8> {
+        self.encode_with_outliers(values, shape, &[])
+    }
+
+    /// The same, but with 4 bits the columns of the `outliers` are [made more exact](round_to_four_bits).
+    pub fn encode_with_outliers(
+        self,
+        values: &[f32],
+        shape: &[usize],
+        outliers: &[usize],
+    ) -> Vec<u8> {
         match self {
             Self::Floats => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
             Self::EightBits => round_to_rotated(values, shape[0]),
             Self::FiveBits => round_to_five_bits(values, shape[0]),
-            Self::FourBits => round_to_four_bits(values, shape[0], &[]),
+            Self::FourBits => round_to_four_bits(values, shape[0], outliers),
             Self::Q8_0 => round_to_q8_0(values),
         }
     }

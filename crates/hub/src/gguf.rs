@@ -16,11 +16,12 @@ mod writer;
 use std::path::{Path, PathBuf};
 
 use architecture::{OUTPUT, Origin, Weight};
-use cpu::{WeightFormat, round_to_four_bits};
+use cpu::WeightFormat;
 use gguf::Entry;
 use gguf_rs_lib::format::{GGUFTensorType, Metadata};
 
 use self::layout::Source;
+pub use self::outliers::outlier_neurons;
 pub use self::rounding::{Rounding, has_four_bits};
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
 pub use self::writer::Writer;
@@ -117,18 +118,20 @@ fn write_tensor(
         &Origin::Mxfp4 { is_interleaved, .. } => {
             mxfp4::write(writer, [&tensors[0], &tensors[1]], &weight.shape, is_interleaved)
         }
-        Origin::Saved { .. } if format == WeightFormat::FourBits => {
-            let outliers = outliers::of_inputs(weight, all)?;
+        Origin::Saved { .. } => {
+            let outliers = match format {
+                WeightFormat::FourBits => outliers::of_inputs(weight, all)?,
+                _ => Vec::new(),
+            };
             let encode = |values: Vec<f32>, expert: usize| {
-                let outliers = outliers.get(expert).map_or(&[][..], |it| it);
-                round_to_four_bits(&values, weight.shape[0], outliers)
+                format.encode_with_outliers(
+                    &values,
+                    &weight.shape,
+                    outliers.get(expert).map_or(&[], |it| it),
+                )
             };
             source.map_runs(encode, |bytes| writer.put(&bytes))
         }
-        Origin::Saved { .. } => source.map_runs(
-            |values, _| format.encode(&values, &weight.shape),
-            |bytes| writer.put(&bytes),
-        ),
     }
 }
 

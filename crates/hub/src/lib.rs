@@ -29,7 +29,9 @@ use std::time::Duration;
 use checkpoint::Checkpoint;
 pub use error::Error;
 use gguf::Earlier;
-pub use gguf::{Rounding, SMALLER_COPY_VERSION, Writer, has_four_bits, outline, smaller_copy};
+pub use gguf::{
+    Rounding, SMALLER_COPY_VERSION, Writer, has_four_bits, outlier_neurons, outline, smaller_copy,
+};
 use name::Name;
 use repository::Repository;
 pub use settings::Settings;

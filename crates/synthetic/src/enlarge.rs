@@ -76,10 +76,14 @@ pub(crate) fn run(flags: &Flags) -> Result<()> {
         let router = routers.iter().find(|it| it.name == name && it.shape == shape);
         let router =
             router.with_context(|| format!("--routers has no {name} that fits this model"))?;
-        tensors.push(Tensor { name, shape, rows: Box::new(|| Ok(router.read(0..router.rows())?)) });
+        let rows = Box::new(|| Ok(router.read(0..router.rows())?));
+        tensors.push(Tensor { name, shape, outliers: Vec::new(), rows });
     }
     let plan = Plan { flags, head_width: attention.head_width, experts };
-    tensors.extend(StoredTensor::all(&small).map(|tensor| plan.enlarge(tensor)));
+    for tensor in StoredTensor::all(&small) {
+        let outliers = outliers(&small, &tensor, flags.neuron_copies.get())?;
+        tensors.push(plan.enlarge(tensor, outliers));
+    }
 
     let mut keys = small.metadata.clone();
     set(&mut keys, "attention.head_count", heads);
@@ -95,12 +99,28 @@ pub(crate) fn run(flags: &Flags) -> Result<()> {
     flags.output.write(&keys, tensors)
 }
 
+/// If a `tensor` is a down projection, the columns that all `copies` of its outlier neurons will have.
+fn outliers(small: &Gguf, tensor: &StoredTensor, copies: usize) -> Result<Vec<usize>> {
+    let Some(layer) = tensor.name.strip_suffix("ffn_down.weight") else { return Ok(Vec::new()) };
+    let read = |part: &str| {
+        let name = format!("{layer}ffn_{part}.weight");
+        let found = StoredTensor::all(small)
+            .find(|it| it.name == name)
+            .with_context(|| format!("the model has no {name}"))?;
+        anyhow::Ok(found.read(0..found.rows())?)
+    };
+    let neurons = hub::outlier_neurons(&read("gate")?, &read("up")?, tensor.rows());
+    Ok((0..copies)
+        .flat_map(|copy| neurons.iter().map(move |it| copy * tensor.shape[0] + it))
+        .collect())
+}
+
 fn set(keys: &mut Metadata, key: &str, size: usize) {
     keys.insert(format!("llama.{key}"), MetadataValue::U32(size as u32));
 }
 
 impl Plan<'_> {
-    fn enlarge<'a>(&self, tensor: StoredTensor<'a>) -> Tensor<'a> {
+    fn enlarge<'a>(&self, tensor: StoredTensor<'a>, outliers: Vec<usize>) -> Tensor<'a> {
         let Flags { query_copies, kv_copies, neuron_copies, .. } = *self.flags;
         let part = tensor.name.rsplit('.').nth(1).unwrap_or_default();
         // Which dimension grows, in runs of how many rows or columns, and by what factor.
@@ -130,6 +150,6 @@ impl Plan<'_> {
             let copied = values.chunks(run).flat_map(|run| std::iter::repeat_n(run, copies));
             Ok(copied.flatten().map(|value| value * scale).collect())
         };
-        Tensor { name, shape, rows: Box::new(rows) }
+        Tensor { name, shape, outliers, rows: Box::new(rows) }
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Tensor<'a> {
     pub(crate) name: String,
     /// The number of columns comes first.
     pub(crate) shape: Vec<usize>,
+    /// The columns whose inputs may be massive.
+    pub(crate) outliers: Vec<usize>,
     /// Makes its first rows. They are repeated until the tensor is full.
     pub(crate) rows: Box<dyn FnOnce() -> Result<Vec<f32>> + 'a>,
 }
@@ -38,7 +40,7 @@ impl Output {
         for (tensor, bytes) in tensors.into_iter().zip(sizes) {
             let format = format(&tensor);
             let rows = (tensor.rows)().with_context(|| tensor.name.clone())?;
-            let rows = format.encode(&rows, &tensor.shape);
+            let rows = format.encode_with_outliers(&rows, &tensor.shape, &tensor.outliers);
             for first in (0..bytes).step_by(rows.len()) {
                 writer.put(&rows[..rows.len().min(bytes - first)])?;
             }

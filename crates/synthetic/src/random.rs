@@ -49,6 +49,7 @@ pub(crate) fn run(flags: &Flags) -> Result<()> {
     let tensor = |(weight, seed): (Weight, u64)| Tensor {
         name: weight.name.clone(),
         shape: weight.shape.clone(),
+        outliers: Vec::new(),
         rows: Box::new(move || Ok(rows(weight, seed))),
     };
     flags.output.write(&keys, weights.into_iter().zip(0..).map(tensor).collect())

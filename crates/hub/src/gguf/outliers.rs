@@ -40,6 +40,13 @@ pub(super) fn of_inputs(weight: &Weight, all: &[Source]) -> Result<Vec<Vec<usize
     Ok(networks.map(|(gate, up)| outliers(gate, up)).collect())
 }
 
+/// The outliers of one network, from the weights of its `gate` and `up`, whose rows have this `width`.
+pub fn outlier_neurons(gate: &[f32], up: &[f32], width: usize) -> Vec<usize> {
+    let [gate, up] = [gate, up].map(|it| Vec::from_iter(it.chunks(width).map(squared_length)));
+    outliers(&gate, &up)
+}
+
+/// The same, from the squared lengths of their rows.
 fn outliers(gate: &[f32], up: &[f32]) -> Vec<usize> {
     let sizes = gate.iter().zip(up).map(|(gate, up)| gate * up);
     let least = LEAST_RATIO * sizes.clone().sum::<f32>() / gate.len() as f32;

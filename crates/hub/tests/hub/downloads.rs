@@ -241,6 +241,21 @@ fn a_model_that_cannot_fit_in_memory_is_refused_before_its_weights_are_downloade
     assert_eq!(hub.state().sent, 0);
 }
 
+/// The memory that a model is refused for shows which format it would have got.
+#[test]
+fn a_model_of_over_16_billion_weights_gets_four_bits_only_if_the_choice_is_left_open() {
+    for (neurons, rounding, needed) in [
+        (9 << 20, None, "13.8 GiB"),
+        (12 << 20, None, "9.3 GiB"),
+        (12 << 20, Some(draftmesh_hub::Rounding::EightBits), "18.3 GiB"),
+    ] {
+        let mut hub =
+            Mock::start(with(llama(), "config.json", "intermediate_size", neurons.into()));
+        (hub.settings.memory, hub.settings.rounding) = (Some(4 << 30), rounding);
+        assert_fails(&hub, NAME, &format!("needs at least {needed}"));
+    }
+}
+
 #[test]
 fn only_weights_that_the_hub_serves_without_a_token_are_public() {
     for is_gated in [false, true] {

@@ -10,6 +10,7 @@ use safetensors::tensor::{Dtype, SafeTensors};
 use serde_json::json;
 
 use crate::checkpoints::{Files, HIDDEN, WIDTH, checkpoint, encode, llama, random, save};
+use crate::mock::Mock;
 use crate::tokenizers::Style;
 use crate::{load, logits_after, offline, relative_error};
 
@@ -110,4 +111,14 @@ fn a_small_model_gets_eight_bits_if_the_choice_is_left_open() {
     let scratch = tempfile::tempdir().unwrap();
     let [eight, _] = conversions(&llama(), scratch.path());
     assert_eq!(convert(scratch.path(), None), eight);
+}
+
+#[test]
+fn a_conversion_is_found_with_the_choice_left_open_after_its_download_was_deleted() {
+    let mut hub = Mock::start(llama());
+    hub.settings.rounding = Some(Rounding::FourBits);
+    let file = hub.resolve("owner/tiny").unwrap();
+    fs::remove_dir_all(hub.settings.downloads.as_ref().unwrap()).unwrap();
+    (hub.settings.rounding, hub.settings.is_offline) = (None, true);
+    assert_eq!(hub.resolve("owner/tiny"), Ok(file));
 }

@@ -386,3 +386,16 @@ fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
     Restrictions::from(in_force).impose(&mut settings, "", "the lost cluster")?;
     Ok(settings)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restored_cluster_has_the_format_of_weights_that_its_settings_name_or_else_eight_bits() {
+        let with = |line: &str| saved_format(&format!("[anchor]\n{line}")).ok();
+        assert_eq!(with("weights-format = '4-bit'"), Some(WeightsFormat::FourBit));
+        assert_eq!(with("id = 0"), Some(WeightsFormat::EightBit));
+        assert_eq!(with("weights-format = '3-bit'"), None);
+    }
+}
