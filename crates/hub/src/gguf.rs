@@ -15,7 +15,7 @@ mod writer;
 
 use std::path::{Path, PathBuf};
 
-use architecture::{OUTPUT, Origin, Weight};
+use architecture::{Origin, Weight};
 use cpu::WeightFormat;
 use gguf::Entry;
 use gguf_rs_lib::format::{GGUFTensorType, Metadata};
@@ -81,8 +81,8 @@ pub(crate) fn convert_once(
 pub(crate) fn write(checkpoint: &Checkpoint, rounding: Rounding, path: &Path) -> Result<(), Error> {
     let sources = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
     let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let is_tied = sources.iter().all(|it| it.weight.name != OUTPUT);
-    let format = |weight: &Weight| match rounding.format(&weight.name, &weight.shape, is_tied) {
+    let formats = rounding.formats(&Vec::from_iter(sources.iter().map(|it| &*it.weight.name)));
+    let format = |weight: &Weight| match formats(&weight.name, &weight.shape) {
         WeightFormat::Floats => WeightFormat::Floats,
         _ if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
         format => format,

@@ -5,7 +5,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use architecture::OUTPUT;
 use gguf_rs_lib::format::Metadata;
 use hub::{Rounding, Writer};
 
@@ -31,8 +30,8 @@ pub(crate) struct Tensor<'a> {
 
 impl Output {
     pub(crate) fn write(&self, keys: &Metadata, tensors: Vec<Tensor>) -> Result<()> {
-        let is_tied = tensors.iter().all(|it| it.name != OUTPUT);
-        let format = |it: &Tensor| self.bits.format(&it.name, &it.shape, is_tied);
+        let formats = self.bits.formats(&Vec::from_iter(tensors.iter().map(|it| &*it.name)));
+        let format = |it: &Tensor| formats(&it.name, &it.shape);
         let entries =
             Vec::from_iter(tensors.iter().map(|it| format(it).entry(&it.name, &it.shape)));
         let mut writer = Writer::create(&self.path, "writing the model", keys, &entries)?;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use architecture::{Conversion, EMBEDDING, is_quantized};
+use architecture::{Conversion, EMBEDDING, OUTPUT, is_quantized};
 use cpu::WeightFormat;
 use gguf::Gguf;
 
@@ -22,18 +22,28 @@ impl Rounding {
     /// and fits in a server's memory anyway.
     pub const LARGE_MODEL_WEIGHTS: u64 = 16_000_000_000;
 
-    /// The format of one tensor. If the model `is_tied`, its embedding is its output matrix too.
-    pub fn format(self, name: &str, shape: &[usize], is_tied: bool) -> WeightFormat {
-        if !is_quantized(name, shape) || !shape[0].is_multiple_of(32) {
-            return WeightFormat::Floats;
-        }
-        // These small matrices gain the most agreement with the target for each byte that they are given.
-        let is_sensitive = matches!(name.rsplit('.').nth(1), Some("output" | "attn_v"))
-            || is_tied && name == EMBEDDING;
-        match self {
-            Self::FiveBits if !is_sensitive => WeightFormat::FiveBits,
-            Self::FourBits if !is_sensitive => WeightFormat::FourBits,
-            _ => WeightFormat::EightBits,
+    /// For a model whose tensors have these `names`, gives the format of each from its name and its shape.
+    pub fn formats(self, names: &[&str]) -> impl Fn(&str, &[usize]) -> WeightFormat + use<> {
+        let is_expert = |name: &str| name.ends_with("_exps.weight");
+        let (is_tied, is_mixture) =
+            (!names.contains(&OUTPUT), names.iter().copied().any(is_expert));
+        move |name, shape| {
+            // These small matrices gain the most accuracy for each byte that they are given.
+            let is_sensitive = matches!(
+                name.rsplit('.').nth(1),
+                Some("output" | "attn_v" | "ssm_alpha" | "ssm_beta")
+            ) || is_tied && name == EMBEDDING;
+            match self {
+                _ if !is_quantized(name, shape) || !shape[0].is_multiple_of(32) => {
+                    WeightFormat::Floats
+                }
+                Self::FiveBits if !is_sensitive => WeightFormat::FiveBits,
+                // A mixture's other matrices are a twentieth of it, but would cause two fifths of its error.
+                Self::FourBits if !is_sensitive && (!is_mixture || is_expert(name)) => {
+                    WeightFormat::FourBits
+                }
+                _ => WeightFormat::EightBits,
+            }
         }
     }
 

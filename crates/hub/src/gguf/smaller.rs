@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use architecture::OUTPUT;
 use cpu::StoredTensor;
 use gguf::Gguf;
 
@@ -41,8 +40,9 @@ fn write(model: &Gguf, path: &Path) -> Result<(), Error> {
     }
     // A terminal's KV cache then takes half the memory.
     metadata::ask_for_int8_cache(&mut keys);
-    let is_tied = !model.has_tensor(OUTPUT);
-    let format = |it: &StoredTensor| Rounding::FiveBits.format(it.name, &it.shape, is_tied);
+    let formats =
+        Rounding::FiveBits.formats(&Vec::from_iter(StoredTensor::all(model).map(|it| it.name)));
+    let format = |it: &StoredTensor| formats(it.name, &it.shape);
     let entries =
         Vec::from_iter(StoredTensor::all(model).map(|it| format(&it).entry(it.name, &it.shape)));
     let mut writer = Writer::create(path, "making a smaller copy of the model", &keys, &entries)?;

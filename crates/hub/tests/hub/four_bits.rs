@@ -65,6 +65,19 @@ fn a_model_in_four_bits_is_much_smaller_and_has_nearly_the_same_logits() {
 }
 
 #[test]
+fn a_mixture_has_four_bits_only_in_its_experts() {
+    for (files, is_mixture) in [(llama(), false), (mixture("mixtral"), true)] {
+        let scratch = tempfile::tempdir().unwrap();
+        let files = conversions(&files, scratch.path());
+        for (part, is_kept) in [("attn_v", true), ("attn_q", is_mixture)] {
+            let [exact, found] =
+                files.each_ref().map(|it| weights(it, &format!("blk.0.{part}.weight")));
+            assert_eq!(exact == found, is_kept, "{part}");
+        }
+    }
+}
+
+#[test]
 fn only_the_column_of_a_neuron_with_long_rows_is_made_more_exact() {
     const NEURON: usize = 100;
     let fused_row = (2 * 2 + 1) * HIDDEN + NEURON;
