@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::Norm;
-use super::inputs::Inputs;
+use super::inputs::{Inputs, Rounding};
 use super::router::Routing;
 use crate::kernels::{Floats, elementwise, even_ranges};
 use crate::{Activation, Backend, Matrix};
@@ -20,13 +20,13 @@ const JOBS_PER_THREAD: usize = 32;
 /// Reading a strip takes about as long as multiplying this many tokens by it.
 const STRIP_TOKENS: usize = 6;
 
-/// Gives each step of any model a number of its own.
-static STEPS: AtomicU64 = AtomicU64::new(0);
+/// Gives each layer that any model runs a number of its own.
+static RUNS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
-    /// The inputs that this thread made last, with the numbers of their step and their expert. A thread's
-    /// next job is usually of the same expert. Making them where they are used needs no step of its own.
-    static INPUTS: RefCell<(Option<(u64, usize)>, Inputs)> = RefCell::default();
+    /// The inputs that this thread gathered last, with the numbers of their run and their expert. A thread's
+    /// next job is usually of the same expert. Gathering them where they are used needs no step of its own.
+    static GATHERED: RefCell<(Option<(u64, usize)>, Inputs)> = RefCell::default();
 }
 
 /// Many small feed-forward networks, of which a router chooses a few for each token.
@@ -67,6 +67,8 @@ pub struct ExpertOutputs {
     /// For each expert, a [grid](crate::Grid) with a token for each of its rows.
     hidden: Vec<Floats>,
     products: Vec<Floats>,
+    /// Each expert's `hidden`, rounded.
+    rounded: Vec<Inputs>,
 }
 
 #[derive(Default)]
@@ -89,39 +91,38 @@ impl Mixture {
         inputs: &Inputs,
         outputs: &mut ExpertOutputs,
     ) {
-        let ExpertOutputs { routing, rows, hidden, products } = outputs;
+        let ExpertOutputs { routing, rows, hidden, products, rounded } = outputs;
         routing.route(backend, self, norm, residual);
         rows.assign(self, routing);
 
         let Expert { gate, down, .. } = &self.experts[0];
-        let select = |own: Range<usize>, made: &mut Inputs| made.select(inputs, &rows.tokens[own]);
-        rows.for_each_strip(
-            backend,
-            gate.strips,
-            hidden,
-            select,
-            |expert, strip, inputs, cells| {
+        let run = RUNS.fetch_add(1, Relaxed);
+        rows.for_each_strip(backend, gate.strips, hidden, |expert, strip, cells| {
+            GATHERED.with_borrow_mut(|(owner, gathered)| {
+                if owner.replace((run, expert)) != Some((run, expert)) {
+                    gathered.select(inputs, &rows.tokens[rows.of_experts[expert].clone()]);
+                }
                 let Expert { gate, up, biases, .. } = &self.experts[expert];
                 let biases = biases.as_ref().map(|[gate, up, _]| [&gate[strip], &up[strip]]);
-                backend.gate_strip([gate, up], biases, self.activation, strip, inputs, cells);
-            },
-        );
-        let round = |own: Range<usize>, made: &mut Inputs| {
-            made.round_alone(backend, grid(hidden, gate.strips, &own), own.len());
-        };
-        rows.for_each_strip(
-            backend,
-            down.strips,
-            products,
-            round,
-            |expert, strip, inputs, cells| {
-                let Expert { down, biases, .. } = &self.experts[expert];
-                backend.multiply_strip(down, strip, inputs, cells);
-                if let Some([.., down]) = biases {
-                    elementwise::add(backend.instructions, std::iter::repeat(&down[strip]), cells);
-                }
-            },
-        );
+                backend.gate_strip([gate, up], biases, self.activation, strip, gathered, cells);
+            });
+        });
+
+        rounded.resize_with(self.experts.len(), Inputs::default);
+        let mut jobs = Vec::new();
+        for (rounded, own) in rounded.iter_mut().zip(&rows.of_experts).filter(|it| !it.1.is_empty())
+        {
+            rounded.plan_rounding(backend, grid(hidden, gate.strips, own), own.len(), &mut jobs);
+        }
+        Rounding::run(backend, true, &mut jobs);
+
+        rows.for_each_strip(backend, down.strips, products, |expert, strip, cells| {
+            let Expert { down, biases, .. } = &self.experts[expert];
+            backend.multiply_strip(down, strip, &rounded[expert], cells);
+            if let Some([.., down]) = biases {
+                elementwise::add(backend.instructions, std::iter::repeat(&down[strip]), cells);
+            }
+        });
     }
 
     /// Adds the `outputs` of a token's experts to its `row` of the residual stream.
@@ -169,15 +170,13 @@ impl Rows {
         }
     }
 
-    /// Fills every expert's grid of `cells` in one step. `work` gets an expert's number, a strip's, and the
-    /// inputs that `make` has made for that expert's rows.
+    /// Fills every expert's grid of `cells` in one step. `work` gets an expert's number and a strip's.
     fn for_each_strip(
         &self,
         backend: &Backend,
         strips: usize,
         cells: &mut Vec<Floats>,
-        make: impl Fn(Range<usize>, &mut Inputs) + Sync,
-        work: impl Fn(usize, usize, &Inputs, &mut [Floats]) + Sync,
+        work: impl Fn(usize, usize, &mut [Floats]) + Sync,
     ) {
         cells.resize(cells.len().max(strips * self.tokens.len()), Floats::default());
         let chosen = self.of_experts.iter().enumerate().filter(|(_, rows)| !rows.is_empty());
@@ -191,18 +190,10 @@ impl Rows {
                 (expert, strips.start, cells.expect("each row has cells"))
             }));
         }
-        let step = STEPS.fetch_add(1, Relaxed);
         backend.threads.for_each_chunk(&mut jobs, 1, |_, job| {
             let (expert, first, ref mut cells) = job[0];
-            let rows = &self.of_experts[expert];
-            INPUTS.with_borrow_mut(|(made_for, inputs)| {
-                if made_for.replace((step, expert)) != Some((step, expert)) {
-                    make(rows.clone(), inputs);
-                }
-                for (strip, cells) in (first..).zip(cells.chunks_mut(rows.len())) {
-                    work(expert, strip, inputs, cells);
-                }
-            });
+            let strips = (first..).zip(cells.chunks_mut(self.of_experts[expert].len()));
+            strips.for_each(|(strip, cells)| work(expert, strip, cells));
         });
     }
 }

@@ -23,6 +23,13 @@ pub(super) enum TokenRun<'a> {
     Blocks(Vec<&'a mut [Rounded]>),
 }
 
+/// A part of the work of rounding a grid.
+pub(super) enum Rounding<'a> {
+    Groups(&'a [Floats], &'a mut [Quants]),
+    /// Some tokens of one block. The number is that of all the grid's tokens.
+    Blocks(&'a [Floats], &'a mut [Rounded], usize),
+}
+
 impl Inputs {
     pub(super) fn tokens(&self) -> usize {
         self.groups.tokens().max(self.blocks.tokens())
@@ -32,18 +39,6 @@ impl Inputs {
     pub(super) fn select(&mut self, all: &Self, tokens: &[usize]) {
         self.groups.select(&all.groups, tokens);
         self.blocks.select(&all.blocks, tokens);
-    }
-
-    /// Becomes `values`, rounded by this thread alone. They are the cells of a grid of so many `tokens`.
-    pub(super) fn round_alone(&mut self, backend: &Backend, values: &[Floats], tokens: usize) {
-        let (set, groups) = (backend.instructions, values.len() / tokens);
-        if !backend.is_rotated {
-            return elementwise::quantize(set, values, self.groups.reshape(groups, tokens));
-        }
-        let blocks = self.blocks.reshape(groups.div_ceil(BLOCK_GROUPS), tokens).chunks_mut(tokens);
-        for (cells, values) in blocks.zip(values.chunks(BLOCK_GROUPS * tokens)) {
-            rotation::round(set, values, cells, tokens);
-        }
     }
 
     /// Takes a new shape, and lends out its cells in runs of `each` tokens.
@@ -65,23 +60,42 @@ impl Inputs {
 
     /// Becomes `values`, rounded.
     pub fn round(&mut self, backend: &Backend, values: &Grid<Floats>) {
-        let (set, groups, tokens) = (backend.instructions, values.groups(), values.tokens());
-        let is_large = groups * tokens >= MANY_CELLS;
+        let (cells, mut jobs) = (values.cells(0..values.groups()), Vec::new());
+        self.plan_rounding(backend, cells, values.tokens(), &mut jobs);
+        Rounding::run(backend, cells.len() >= MANY_CELLS, &mut jobs);
+    }
+
+    /// Adds the `jobs` that make it `values`, which are the cells of a grid of so many `tokens`.
+    pub(super) fn plan_rounding<'a>(
+        &'a mut self,
+        backend: &Backend,
+        values: &'a [Floats],
+        tokens: usize,
+        jobs: &mut Vec<Rounding<'a>>,
+    ) {
+        let (groups, size) = (values.len() / tokens, BLOCK_GROUPS * JOB_TOKENS);
         if !backend.is_rotated {
-            let cells = self.groups.reshape(groups, tokens);
-            return backend.threads.for_each_chunk_if(is_large, cells, tokens, |group, cells| {
-                elementwise::quantize(set, values.group(group), cells);
-            });
+            let parts =
+                values.chunks(size).zip(self.groups.reshape(groups, tokens).chunks_mut(size));
+            return jobs.extend(parts.map(|(values, cells)| Rounding::Groups(values, cells)));
         }
         let blocks = self.blocks.reshape(groups.div_ceil(BLOCK_GROUPS), tokens).chunks_mut(tokens);
-        let mut jobs = Vec::new();
-        for (cells, values) in blocks.zip(values.cells(0..groups).chunks(BLOCK_GROUPS * tokens)) {
+        for (cells, values) in blocks.zip(values.chunks(BLOCK_GROUPS * tokens)) {
             let runs = (0..).step_by(JOB_TOKENS).zip(cells.chunks_mut(JOB_TOKENS));
-            jobs.extend(runs.map(|(first, cells)| (&values[first..], cells)));
+            jobs.extend(
+                runs.map(|(first, cells)| Rounding::Blocks(&values[first..], cells, tokens)),
+            );
         }
-        backend.threads.for_each_chunk_if(is_large, &mut jobs, 1, |_, job| {
-            let (values, cells) = &mut job[0];
-            rotation::round(set, values, cells, tokens);
+    }
+}
+
+impl Rounding<'_> {
+    /// Runs `jobs` as one step, which is shared if it `is_large`.
+    pub(super) fn run(backend: &Backend, is_large: bool, jobs: &mut [Self]) {
+        let set = backend.instructions;
+        backend.threads.for_each_chunk_if(is_large, jobs, 1, |_, job| match &mut job[0] {
+            Self::Groups(values, cells) => elementwise::quantize(set, values, &mut **cells),
+            Self::Blocks(values, cells, tokens) => rotation::round(set, values, cells, *tokens),
         });
     }
 }
