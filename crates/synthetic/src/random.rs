@@ -16,9 +16,12 @@ use crate::file::{Output, Tensor};
 const DISTINCT_ROWS: usize = 521;
 /// The embedding has more, since tokens that share a row would choose the same experts.
 const DISTINCT_TOKENS: usize = 16_411;
-/// The standard deviation of a weight. The embedding's is 1, so it outweighs what the layers add, and
-/// a token's experts are as good as independent of its neighbours'.
+/// The standard deviation of a weight. The embedding's is 1.
 const SPREAD: f32 = 0.02;
+/// That of the matrices that add to the residual stream. It is so small that the embedding outweighs all the
+/// layers, and different tokens' experts are as good as independent. With [`SPREAD`], attention's average of
+/// the context would grow from layer to layer, and every token would choose much the same experts.
+const OUTPUT_SPREAD: f32 = 0.0002;
 
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -61,8 +64,11 @@ fn rows(Weight { name, shape, origin }: Weight, seed: u64) -> Vec<f32> {
     if name.ends_with("norm.weight") {
         return vec![1.0; shape[0]];
     }
-    let (most, spread) =
-        if name == EMBEDDING { (DISTINCT_TOKENS, 1.0) } else { (DISTINCT_ROWS, SPREAD) };
+    let is_output = ["attn_output", "ssm_out", "ffn_down"].iter().any(|it| name.contains(it));
+    let (most, spread) = match name == EMBEDDING {
+        true => (DISTINCT_TOKENS, 1.0),
+        false => (DISTINCT_ROWS, if is_output { OUTPUT_SPREAD } else { SPREAD }),
+    };
     let count = shape[0] * most.min(shape[1..].iter().product());
     let values = StandardNormal.sample_iter(StdRng::seed_from_u64(seed));
     values.map(|value: f32| value * spread).take(count).collect()
