@@ -30,6 +30,10 @@ const EAGER_POLLS: usize = 256;
 /// a core that has gone idle is slow to wake, above all in a virtual machine.
 const STAY_AWAKE: Duration = Duration::from_millis(2);
 
+/// A team's step that waits for memory is dealt to at most this many threads, while the rest help the other
+/// team. More would share the same bandwidth, and spend longer waiting (journal/overlapping-attention.md).
+const READERS: usize = 6;
+
 /// How many teams [`Threads::in_teams`] makes.
 pub const TEAMS: usize = 2;
 
@@ -39,6 +43,8 @@ thread_local! {
     static POOL: RefCell<Option<Pool>> = const { RefCell::new(None) };
     /// The team whose steps this thread deals out, during [`Threads::in_teams`].
     static TEAM: Cell<Option<usize>> = const { Cell::new(None) };
+    /// Whether the steps that it deals out wait for memory, during [`Threads::reading`].
+    static IS_READING: Cell<bool> = const { Cell::new(false) };
 }
 
 /// How many threads a model runs on, the calling one included.
@@ -68,6 +74,8 @@ struct Queue {
     finished: Vec<Padded<AtomicUsize>>,
     /// The [`Step`] that is running, or null.
     step: Padded<AtomicPtr<()>>,
+    /// Whether that step was dealt only to the first [`READERS`] members.
+    is_narrow: AtomicBool,
 }
 
 /// Keeps a value in cache lines of its own.
@@ -136,6 +144,13 @@ impl Threads {
             TEAM.set(None);
             result.unwrap_or_else(|panic| resume_unwind(panic));
         });
+    }
+
+    /// Runs `work`, whose steps wait for memory more than for arithmetic.
+    pub(crate) fn reading(self, work: impl FnOnce()) {
+        IS_READING.set(true);
+        work();
+        IS_READING.set(false);
     }
 
     /// Helps the other team until `poll` returns something.
@@ -242,8 +257,11 @@ impl Shared {
             return (0..jobs).for_each(work);
         }
         let goal = queue.all_finished().wrapping_add(jobs);
-        let start =
-            |member: usize| (jobs as u64 * member as u64).div_ceil(queue.ranges.len() as u64);
+        let members = queue.ranges.len();
+        let dealt =
+            if IS_READING.get() && TEAM.get().is_some() { members.min(READERS) } else { members };
+        queue.is_narrow.store(dealt < members, Relaxed);
+        let start = |member: usize| (jobs as u64 * member.min(dealt) as u64).div_ceil(dealt as u64);
         for (member, range) in queue.ranges.iter().enumerate() {
             range.0.store(start(member) << 32 | start(member + 1), Release);
         }
@@ -282,10 +300,11 @@ impl Shared {
     }
 
     /// Runs a job of either team, unless the thread has only begun to wait. Its own team's next step is
-    /// usually a moment away, and the other team's inputs are not in its cache.
+    /// usually a moment away, and the other team's inputs are not in its cache. A narrow step comes last.
     fn help_or_wait(&self, thread: usize, polls: usize) {
         let help = |team: &Queue| team.run_job(thread % team.members.len());
-        if polls < EAGER_POLLS || !self.teams.iter().any(help) {
+        let mut wide = self.teams.iter().filter(|team| !team.is_narrow.load(Relaxed));
+        if polls < EAGER_POLLS || !(wide.any(help) || self.teams.iter().any(help)) {
             wait(polls);
         }
     }
@@ -297,6 +316,7 @@ impl Queue {
             ranges: members.clone().map(|_| Padded::default()).collect(),
             finished: members.clone().map(|_| Padded::default()).collect(),
             step: Padded::default(),
+            is_narrow: false.into(),
             members,
         }
     }
@@ -335,63 +355,4 @@ fn wait(polls: usize) {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::Barrier;
-
-    use super::*;
-
-    fn threads(count: u16) -> Threads {
-        Threads::new(NonZero::new(count).unwrap())
-    }
-
-    /// Runs steps of many shapes, with further steps inside them.
-    fn assert_each_item_is_visited_once(threads: Threads) {
-        for length in (0..2000).map(|step| step * 37 % 900) {
-            let (mut items, size) = (vec![0; length], 1 + length % 5);
-            threads.for_each_chunk(&mut items, size, |outer, chunk| {
-                threads.for_each_chunk(chunk, 1, |inner, item| item[0] += 1 + outer * size + inner);
-            });
-            assert!(items.into_iter().eq(1..=length));
-        }
-    }
-
-    #[test]
-    fn each_chunk_is_run_once_however_many_threads_are_awake_or_calling() {
-        let threads = threads(4);
-        assert_each_item_is_visited_once(threads);
-        thread::scope(|scope| {
-            scope.spawn(|| assert_each_item_is_visited_once(threads));
-            threads.run(|| assert_each_item_is_visited_once(threads));
-        });
-    }
-
-    #[test]
-    fn each_chunk_is_run_once_while_two_teams_run_steps_and_help_each_other() {
-        for threads in [1, 2, 5].map(threads) {
-            let work = |rounds: &mut usize| {
-                (0..*rounds).for_each(|_| assert_each_item_is_visited_once(threads));
-            };
-            threads.run(|| threads.in_teams(&mut [1, 2], work));
-        }
-    }
-
-    #[test]
-    fn a_panic_on_any_thread_reaches_the_caller_after_the_other_jobs_have_ended() {
-        // The barrier holds each thread to one job.
-        let (threads, barrier) = (threads(3), Barrier::new(3));
-        for failing in 0..3_usize {
-            let mut has_ended = [false; 3];
-            let work = |job, has_ended: &mut [bool]| {
-                barrier.wait();
-                if job == failing {
-                    resume_unwind(Box::new(job));
-                }
-                has_ended[0] = true;
-            };
-            let pass = || threads.run(|| threads.for_each_chunk(&mut has_ended, 1, work));
-            let panic = catch_unwind(AssertUnwindSafe(pass)).unwrap_err();
-            assert_eq!(panic.downcast_ref(), Some(&failing));
-            assert_eq!(has_ended, [0, 1, 2].map(|job| job != failing));
-        }
-    }
-}
+mod tests;

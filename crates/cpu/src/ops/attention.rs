@@ -143,12 +143,15 @@ impl<'a> AttentionPlan<'a> {
                     writes.iter().map(|it| pages[self.index(it.block)].split_off(heads.len()));
                 (memory.alloc_slice_fill_iter(cells), memory.alloc_slice_fill_iter(own))
             }));
-            self.backend.threads.for_each_chunk(claims, 1, |job, claim| {
-                let ((cells, own), job) = (&mut claim[0], &self.jobs[job]);
-                job_memory::lend(|memory| {
-                    let task = Task { plan: self, step, memory };
-                    task.run(job, &earlier[job.earlier_cells.clone()], &pages, own, cells);
-                });
+            let threads = self.backend.threads;
+            threads.reading(|| {
+                threads.for_each_chunk(claims, 1, |job, claim| {
+                    let ((cells, own), job) = (&mut claim[0], &self.jobs[job]);
+                    job_memory::lend(|memory| {
+                        let task = Task { plan: self, step, memory };
+                        task.run(job, &earlier[job.earlier_cells.clone()], &pages, own, cells);
+                    });
+                })
             });
         });
     }

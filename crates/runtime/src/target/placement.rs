@@ -38,7 +38,9 @@ pub(super) fn place<'a>(
 ) -> (Vec<Input<'a>>, Vec<Output>) {
     let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
     let (mut used_slots, mut first_logits) = (0, 0);
-    for (Segment { cached, tokens, drafts, samples, .. }, table) in batch.iter().zip(tables) {
+    for segment in order(batch) {
+        let (Segment { cached, tokens, drafts, samples, .. }, table) =
+            (&batch[segment], &tables[segment]);
         inputs.extend(Input::text(table, *cached, tokens, *samples));
         let (known, first_node) = (cached + tokens.len(), inputs.len());
         let mut last_in_table = None;
@@ -56,10 +58,20 @@ pub(super) fn place<'a>(
         }
         first_logits += usize::from(*samples);
         let slots = inputs[first_node..].iter().map(|node| node.path.last().copied()).collect();
-        outputs.push(Output { table: table.to_vec(), known, slots, first_logits });
+        outputs.push((segment, Output { table: table.to_vec(), known, slots, first_logits }));
         first_logits += drafts.len();
     }
-    (inputs, outputs)
+    outputs.sort_unstable_by_key(|&(segment, _)| segment);
+    (inputs, outputs.into_iter().map(|(_, output)| output).collect())
+}
+
+/// The segments with the most tokens go in the middle. Those with few read the most of the KV cache for each
+/// token, so each half of the pass then reads about as much, and can do so while the other half multiplies.
+fn order(batch: &[Segment]) -> Vec<usize> {
+    let mut rising = Vec::from_iter(0..batch.len());
+    rising.sort_by_key(|&segment| batch[segment].tokens.len() + batch[segment].drafts.len());
+    let falling = rising.iter().skip(1).step_by(2).rev();
+    rising.iter().step_by(2).chain(falling).copied().collect()
 }
 
 impl Output {
@@ -78,5 +90,21 @@ impl Output {
         (self.known..).zip(path).filter_map(|(position, &node)| {
             Some((Slot::in_scratch(self.slots[node]?), Slot::in_table(&self.table, position)))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::Token;
+
+    use super::*;
+
+    #[test]
+    fn a_prompt_is_placed_between_two_halves_of_the_decoding_streams() {
+        let batch = [1, 1, 1, 1, 9].map(|length| {
+            let (tokens, drafts) = (vec![Token(0); length], Vec::new());
+            Segment { blocks: Vec::new(), cached: 0, tokens, drafts, samples: true }
+        });
+        assert_eq!(order(&batch), [0, 2, 4, 3, 1]);
     }
 }

@@ -17,6 +17,8 @@ const RUN_QUERIES: RangeInclusive<usize> = 24..=48;
 const JOB_SCORES: usize = 32 << 10;
 /// A step has at least this many jobs for each thread if it can, so that the threads end together.
 pub(super) const JOBS_PER_THREAD: usize = 8;
+/// It has this many if it can have them by giving each job fewer KV heads, which repeats no work.
+const SMALL_JOBS_PER_THREAD: usize = 32;
 
 /// Consecutive tokens of one sequence.
 pub(super) struct Run {
@@ -53,7 +55,7 @@ pub(super) fn divide(
         let run = sequence.len().min(longest_run);
         let context = sequence[sequence.len() - 1].position() + BLOCK_TOKENS;
         let that_fit = JOB_SCORES / (run * sharing * context.min(shape.precision.span_tokens()));
-        let most = that_fit.min(for_each_thread / (run * JOBS_PER_THREAD)).max(1);
+        let most = that_fit.min(for_each_thread / (run * SMALL_JOBS_PER_THREAD)).max(1);
         for heads in even_ranges(shape.kv_heads, most) {
             jobs.extend((first_run..runs.len()).map(|run| RunJob {
                 run,
