@@ -76,7 +76,7 @@ Each figure is the processor time of one thread with AVX-512, as the mean of 12 
 |---|---|---|---|
 | 1 | 0 | 45 | 32 |
 | 32 | 0 | 591 | 180 |
-| 32 | 3 | 1,402 | 290 |
+| 32 | 3 | 1,402 | 260 |
 
 One core is limited by arithmetic in the larger passes. In an earlier profile of the second, products of matrices took over half of the time, and the states about a quarter. With 133 streams of two blocks each, the process grew by 4.3 GB, of which their blocks account for 4.1 GB.
 
