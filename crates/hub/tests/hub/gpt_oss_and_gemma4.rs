@@ -242,7 +242,7 @@ fn whatever_is_not_computed_is_named() {
         (&oss, "swiglu_alpha", json!(1.0), "swiglu_alpha"),
         (&oss, "attention_bias", json!(false), "attention_bias"),
         (&oss, "layer_types", json!(["full_attention", "sliding_attention"]), "layer_types"),
-        (&oss, "quantization_config", json!({"quant_method": "fp8"}), "a checkpoint in FP8"),
+        (&oss, "quantization_config", json!({"quant_method": "fp8"}), "checkpoint in FP8"),
         (&oss, "quantization_config", json!({"quant_method": "mxfp4"}), "gate_up_proj_blocks"),
         (&gemma, "quantization_config", json!({"quant_method": "mxfp4"}), "a quantized checkpoint"),
         (&gemma, "use_bidirectional_attention", json!("all"), "use_bidirectional_attention"),
