@@ -15,7 +15,7 @@ use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use protocol::AnchorId;
-use protocol::report::{Report, Supplement};
+use protocol::report::{PeersGain, Report, Supplement};
 use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -174,6 +174,11 @@ impl Connection {
                 Some(report) = next_result(&mut self.reports) => {
                     if let Some((request_id, report)) = report {
                         self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
+                        if let Some(gain) = report.work.peers_gain
+                            && self.link_version >= PeersGain::LINK_VERSION
+                        {
+                            self.send(ToGateway::PeersGain(gain)).await?;
+                        }
                         self.send(ToGateway::Report { request_id, report: report.into() }).await?;
                     }
                 }

@@ -255,6 +255,7 @@ struct PeerServer {
     admission: watch::Sender<Admission>,
     meter: CostMeter,
     events: mpsc::Sender<PeerEvent>,
+    ping_counts: connection::PingCounts,
     drafts: Counter,
     closed: Labelled<Counter>,
 }
@@ -366,6 +367,7 @@ impl PeerServer {
             admission: watch::Sender::default(),
             meter,
             events,
+            ping_counts: Default::default(),
             drafts,
             closed,
         }

@@ -345,6 +345,21 @@ async fn an_idle_peer_stays_while_it_answers_pings_and_goes_soon_after_it_stops(
 }
 
 #[tokio::test(start_paused = true)]
+async fn peers_that_all_fall_silent_are_kept_for_longer_than_those_beside_one_that_answers() {
+    for (does_one_answer, seconds) in [(false, 15..20), (true, 0..5)] {
+        let (mut anchor, mut peers) = (Anchor::new(20), Vec::new());
+        for _ in 0..20 {
+            peers.push(anchor.join().await);
+        }
+        if let Some((mut socket, outbox)) = peers.pop_if(|_| does_one_answer) {
+            tokio::spawn(async move { (hear(&mut socket).await, outbox) });
+        }
+        let time = anchor.time_to_leave().await;
+        assert!(seconds.contains(&time.as_secs()), "{time:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_never_reads_cannot_pass_for_alive() {
     let mut anchor = Anchor::new(1);
     let (mut socket, outbox) = anchor.join().await;

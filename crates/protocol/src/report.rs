@@ -180,6 +180,45 @@ pub struct WorkReport {
     pub peers: Vec<(String, PeerStats)>,
     /// Every join token that a peer has come with.
     pub join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
+    /// What its peers have gained, if that has been measured. It travels in a message of its own.
+    #[serde(skip)]
+    pub peers_gain: Option<PeersGain>,
+}
+
+/// How much faster an anchor's peers have made its latest replies than it would have alone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeersGain {
+    /// The time per output token without them, divided by that with them.
+    pub speed_up: f32,
+    /// Two standard errors of that.
+    pub margin: f32,
+    /// How many times as long their work makes its passes.
+    pub slowdown: f32,
+    /// Whether it shows them chats now.
+    pub verdict: PeersVerdict,
+}
+
+impl PeersGain {
+    /// The first link version that carries it.
+    pub const LINK_VERSION: u8 = 16;
+}
+
+/// Whether an anchor expects its peers to make replies faster, and if not, why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PeersVerdict {
+    /// No peer has passed its probe.
+    #[default]
+    NoPeers,
+    /// They would supply too few tokens.
+    TooFewOrSlow,
+    /// Verifying a draft token costs nearly as much as it saves.
+    DraftsTooDear,
+    /// The anchor's own drafts do as well.
+    OwnDraftsSuffice,
+    /// Their work lengthens its passes by as much as their drafts save.
+    SlowTheAnchor,
+    /// They should make replies faster.
+    Useful,
 }
 
 /// Where the time of some passes went, in seconds, and how many tokens they produced.

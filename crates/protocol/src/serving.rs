@@ -29,7 +29,7 @@ use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::history::History;
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
-use crate::report::{GatewayReport, Report, Supplement};
+use crate::report::{GatewayReport, PeersGain, Report, Supplement};
 use crate::terminals::{ListRequest, ListRow, ListSource};
 use crate::{
     AccountId, Address, AnchorId, CallerId, ChatTurn, Epoch, Position, Privacy, Site, StreamId,
@@ -508,6 +508,8 @@ pub enum ToGateway {
     ChangingModel(bool),
     /// The summaries of the replies that finish in the `Deliveries` that follow. From link version 16 on.
     Summaries(Vec<(StreamId, Summary)>),
+    /// Belongs to the `Report` that follows. From link version 16 on.
+    PeersGain(PeersGain),
 }
 
 /// How an anchor is doing.

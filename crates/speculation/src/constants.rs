@@ -49,16 +49,14 @@ pub(crate) mod passes {
     pub(crate) const LEAST_NET_SHARE: f32 = 0.05;
     /// Chosen in rehearsals. Where peers give a stream nearly all its tokens, this share of the anchor's own
     /// drafts for it would only repeat theirs.
-    pub(crate) const PEERS_OVERLAP: f32 = 0.65;
+    pub(crate) const PEERS_OVERLAP: f32 = 0.8;
+    /// Chosen in rehearsals. Half of that share applies where peers give it this many tokens a pass. A slower peer
+    /// loses little by being overtaken, so the share falls with the square of the tokens.
+    pub(crate) const HALF_OVERLAP: f32 = 1.4;
     /// Measured. What each stream that has a peer adds to the time between two passes, in which the model waits.
     pub(crate) const JOB_PRICE: Seconds = Seconds(25e-6);
-    /// Chosen. This many streams get peers even while those are not worth that, to show when they are again.
-    pub(crate) const SAMPLED_STREAMS: usize = 12;
     /// Chosen. A pass says nothing about the price of a draft token unless it has one for this many streams.
     pub(crate) const STREAMS_TO_A_DRAFT: usize = 20;
-    /// Chosen. The share of its weight with which such a stream bids. It is too small to pay for a second
-    /// peer's messages. Otherwise these few streams would take all the peers as teams, and nothing would be saved.
-    pub(crate) const SAMPLED_WEIGHT: f32 = 1e-4;
     /// Chosen. Each pass of the target model draws the estimate of a draft pass's wait towards one that is
     /// smaller by this share.
     pub(crate) const WAIT_FADING: f32 = 0.1;
@@ -82,6 +80,8 @@ pub(crate) mod passes {
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
+    /// Chosen. For this many passes after drafts have clearly overrun, a delay within the noise is not excused.
+    pub(crate) const WARY_PASSES: u32 = 4;
     /// Chosen. The cost of a batch is known once this many passes of its size have been timed. Their mean has a
     /// quarter of one pass's noise.
     pub(crate) const PASSES_TO_TIME_A_BATCH: usize = 16;
@@ -118,4 +118,49 @@ pub(crate) mod passes {
     /// Measured. At peak load an anchor fills blocks at a third of the speed at which it can prefill.
     /// A link that is slower than that cannot mirror them all.
     pub(crate) const SLOW_LINK_SHARE: f32 = 1.0 / 3.0;
+}
+
+/// How the anchor drafts from text that repeats within a chat.
+pub(crate) mod lookup {
+    /// Chosen. What is claimed of a token that follows a match of at least each length. Each claim lies in a
+    /// band of its own, so its true chance is learnt apart from the others.
+    pub(crate) const CONFIDENCES: [(usize, f32); 6] =
+        [(2, 0.25), (3, 0.4), (4, 0.6), (6, 0.8), (9, 0.9), (16, 0.97)];
+    /// Bound. The longest match that is measured, and the most tokens that are drafted from one.
+    pub(crate) const MAX_TOKENS: usize = 16;
+    /// Bound. Only this much of the end of a text is searched.
+    pub(crate) const SEARCHED_TOKENS: usize = 8192;
+    /// Bound. Only this many of the latest matches are compared.
+    pub(crate) const MAX_MATCHES: usize = 32;
+    /// Bound. A token that is less likely than this is not offered.
+    pub(crate) const LEAST_CHANCE: f32 = 0.05;
+}
+
+/// How the anchor decides whether peers make replies faster.
+pub(crate) mod peers_gain {
+    /// Chosen. Peers are shown chats freely only while they should make replies this many times as fast.
+    pub(crate) const LEAST_GAIN: f32 = 1.03;
+    /// Chosen in rehearsals. Once that has failed, they must promise this much.
+    pub(crate) const GAIN_TO_LIFT: f32 = 1.06;
+    /// Chosen. The share of the difference by which one review moves the prediction. There are about ten a second.
+    pub(crate) const REVIEW_SMOOTHING: f32 = 0.1;
+    /// Chosen. Speed-ups are measured over blocks of this many passes, which are nearly independent.
+    pub(crate) const BLOCK_PASSES: u32 = 32;
+    /// Chosen. About how many blocks a mean remembers.
+    pub(crate) const MEMORY_BLOCKS: f32 = 24.0;
+    /// Chosen in rehearsals. Peers that promise some gain, but too little, keep their chats for this many blocks.
+    pub(crate) const PATIENCE_BLOCKS: u32 = 6;
+    /// Chosen. The outlook counts as this many blocks.
+    pub(crate) const PRIOR_BLOCKS: f32 = 6.0;
+    /// Measured in rehearsals. The share by which the outlook is typically wrong before it has been corrected.
+    pub(crate) const OUTLOOK_ERROR: f32 = 0.06;
+    /// Measured in rehearsals. The outlook leaves out the wait between passes, and so is about this share too
+    /// high with peers or without.
+    pub(crate) const SHARED_SHORTFALL: f32 = 0.04;
+    /// Chosen. A block counts only if its load is within this share of the last one's, or within one stream.
+    pub(crate) const STEADY_LOAD: f32 = 0.15;
+    /// Chosen. The corrections for one power of two of streams are used until the load is this many powers away.
+    pub(crate) const LOAD_REACH: f32 = 0.9;
+    /// Bound. Corrections are kept for this many powers of two of streams.
+    pub(crate) const LOADS: usize = 10;
 }

@@ -18,8 +18,9 @@ use protocol::{Append, LoadReport, OwnedStream, SpeedUp, StreamId};
 use self::standby_prefill::StandbyPrefill;
 use crate::constants::passes::LONGEST_PREFILL;
 use crate::kv_cache::KvCache;
+use crate::lookup::PromptLookup;
 use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
-use crate::peers::{PeerId, Peers, ProbeText};
+use crate::peers::{Cap, PeerId, Peers, ProbeText};
 use crate::policy::Policy;
 use crate::scheduler::Scheduler;
 use crate::seconds::Seconds;
@@ -49,14 +50,18 @@ pub struct Engine {
     cache: KvCache,
     scheduler: Scheduler,
     peers: Peers,
+    cap: Cap,
     /// No peer is shown any stream, since the least privacy of the service is not known.
     is_withholding: bool,
     standby_prefill: StandbyPrefill,
     /// `None` until the anchor has a draft model.
     own: Option<OwnDrafts>,
+    lookup: Option<PromptLookup>,
     /// The recent speed-up from drafts, and when it was last decayed.
     speed_up: SpeedUp,
     last_tidied: Option<Instant>,
+    /// When the last pass ended.
+    last_advanced: Option<Instant>,
     /// When the latest pass should end.
     pass_ends: Option<Instant>,
     /// Cancels the latest pass. `None` if that pass must finish.
@@ -74,17 +79,20 @@ impl Engine {
         probe_text: ProbeText,
     ) -> Self {
         Self {
+            lookup: policy.prompt_lookup.unwrap_or(policy.self_draft).then(PromptLookup::default),
             policy: policy.clone(),
             tokenizer,
             streams: Streams::new(),
             cache,
             scheduler: Scheduler::new(policy),
             peers: Peers::new(probe_text),
+            cap: Cap::default(),
             is_withholding: false,
             standby_prefill: StandbyPrefill::default(),
             own: None,
             speed_up: SpeedUp::default(),
             last_tidied: None,
+            last_advanced: None,
             pass_ends: None,
             cancel_pass: None,
             was_cancelled: false,
@@ -107,7 +115,8 @@ impl Engine {
         owned.privacy = owned.privacy.max(self.policy.privacy);
         self.release(owned.stream, now);
         let lost_a_pass = owned.lost_a_pass;
-        let stream = Stream::new(owned, Arc::clone(&self.tokenizer), now);
+        let mut stream = Stream::new(owned, Arc::clone(&self.tokenizer), now);
+        self.cap.stream_began(&mut stream);
         let is_moved = stream.is_recovering();
         if is_moved && lost_a_pass {
             self.cancel_a_long_pass(now);
@@ -235,9 +244,10 @@ impl Engine {
         })
     }
 
-    /// Advances peers' probes and decays the running averages. Call it a few times a second.
+    /// Advances peers' probes, decides whether peers are of use, and decays the running averages. Call it a few times a second.
     pub fn tidy(&mut self, now: Instant) {
         self.peers.run_probes(self.scheduler.shortest_pass(), now);
+        self.review_cap(now);
         self.speed_up.fade(now - self.last_tidied.replace(now).unwrap_or(now));
     }
 
@@ -302,7 +312,11 @@ impl Engine {
             }
         }
         self.scheduler.compare_streams(&self.streams, now);
+        self.lookup.as_ref().inspect(|it| self.scheduler.look_up(&mut self.streams, it, now));
         let time_use = time.report(&counts);
+        let interval = now - self.last_advanced.replace(now).unwrap_or(now);
+        self.scheduler.meter_pass((&counts, time_use), [elapsed, interval], &self.peers);
+        self.cap.count_pass();
         self.speed_up.without_drafts += time_use.waited_without_drafts as f32;
         self.speed_up.taken += time_use.waited as f32;
         Progress { verified, suppliers, counts, time_use }
@@ -338,6 +352,9 @@ impl Engine {
         self.cache.grew(part.table, &stream.text, *stream.cached);
         self.peers.verified(stream, &verified.tokens, self.scheduler.conditions(), now);
         self.own.iter_mut().for_each(|own| own.score(stream, &verified.tokens));
+        if let Some(lookup) = &mut self.lookup {
+            lookup.score(&std::mem::take(&mut stream.lookup), &verified.tokens);
+        }
         if verified.finish.is_some() {
             self.finish(part.stream, now);
         }

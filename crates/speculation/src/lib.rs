@@ -10,6 +10,7 @@ mod engine;
 #[cfg(test)]
 mod fixtures;
 mod kv_cache;
+mod lookup;
 mod own_drafts;
 mod peers;
 mod policy;

@@ -6,6 +6,7 @@
 
 mod assignment;
 mod balancing;
+mod cap;
 pub(crate) mod constants;
 mod draft_tree;
 mod drafters;
@@ -15,6 +16,7 @@ mod job;
 mod models;
 mod newcomers;
 mod outbox;
+mod pause;
 mod peer;
 mod pool;
 mod prefixes;
@@ -40,6 +42,7 @@ use protocol::{AnchorId, Epoch, JoinTokenId, PeerShare, PeerSupply, Privacy, Str
 
 pub(crate) use self::assignment::Demand;
 use self::balancing::Balancer;
+pub(crate) use self::cap::{Cap, Effect, Prospect, Supply};
 pub(crate) use self::draft_tree::Node;
 pub use self::draft_tree::StepCounts;
 use self::drafters::Drafters;
@@ -175,6 +178,9 @@ impl Peers {
         now: Instant,
     ) {
         self.score();
+        if self.pool.pause.is_on() {
+            return;
+        }
         // Start trials first. Otherwise a stream that only a few peers may read would fill up with
         // proven peers, and never host a trial.
         trials::review_reserve(&mut self.pool, conditions);
@@ -256,6 +262,7 @@ impl Peers {
         vocabulary_size: u32,
         now: Instant,
     ) {
+        self.pool.pause.heard();
         let held = self.pool.get(id).into_iter().flat_map(Peer::streams);
         let Some(stream) = held.max_by_key(|it| self.drafters[it].has_job(draft.job)) else {
             return self.prober.hear(id, draft, &mut self.pool, now);

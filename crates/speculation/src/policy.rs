@@ -24,6 +24,8 @@ pub struct Policy {
     pub tolerance: f32,
     /// The anchor runs the draft model too, for the streams that peers do not serve well enough.
     pub self_draft: bool,
+    /// The anchor drafts from text that repeats within a chat. By default it does if `self_draft` is on.
+    pub prompt_lookup: Option<bool>,
     /// The most prompt tokens in one pass, however large the backlog.
     pub prefill_tokens: usize,
 }
@@ -36,6 +38,7 @@ impl Default for Policy {
             fairness: 2.0,
             tolerance: 0.1,
             self_draft: true,
+            prompt_lookup: None,
             prefill_tokens: 16_384,
         }
     }

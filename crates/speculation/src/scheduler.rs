@@ -17,8 +17,11 @@ mod doubt;
 mod draft_budget;
 mod draft_passes;
 mod fairness;
+mod interference;
 mod offers;
+mod outlook;
 mod pass_time;
+mod peers_gain;
 mod prefill;
 mod relief;
 mod rests;
@@ -31,13 +34,16 @@ use std::ops::Add;
 use std::time::{Duration, Instant};
 
 use protocol::LoadReport;
+use protocol::report::TimeUse;
 
 use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
 use self::draft_budget::{DraftBudget, Entrant};
 use self::draft_passes::{DraftPasses, Need, Prices};
 use self::offers::OfferCache;
+use self::outlook::Outlook;
 use self::pass_time::PassTime;
+use self::peers_gain::{GainMeter, MeteredPass};
 use self::prefill::PrefillQueue;
 use self::relief::Relief;
 use self::sampling::SamplingQueue;
@@ -45,13 +51,14 @@ use self::slack::{Limits, Terms};
 use self::timed_batches::TimedBatches;
 use self::waste_cap::{Balance, WasteCap};
 use crate::constants::passes::{
-    FURTHEST_TAIL, JOB_PRICE, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR,
-    SAMPLED_STREAMS, SAMPLED_WEIGHT, SMOOTHING, STREAMS_TO_A_DRAFT,
+    FURTHEST_TAIL, LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, SMOOTHING,
+    STREAMS_TO_A_DRAFT, WARY_PASSES,
 };
 use crate::kv_cache::KvCache;
+use crate::lookup::{Lookup, PromptLookup};
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::constants::assignment::TENURE;
-use crate::peers::{Conditions, Demand, Peers};
+use crate::peers::{Conditions, Demand, Effect, Peers};
 use crate::policy::Policy;
 use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams};
@@ -63,6 +70,8 @@ pub(crate) struct Scheduler {
     policy: Policy,
     cost: CostModel,
     timed_batches: TimedBatches,
+    /// For how many more passes the last overrun keeps drafts under suspicion.
+    wary_passes: u32,
     prefill: PrefillQueue,
     pub(crate) sampling: SamplingQueue,
     waste_cap: WasteCap,
@@ -76,8 +85,7 @@ pub(crate) struct Scheduler {
     tail: f32,
     /// What all streams together lose to the prefill that one more token brings sooner.
     prefill_weight: f32,
-    /// The tokens a pass that peers have lately added to each of the [`sampled`] streams.
-    peers_tokens: f32,
+    pub(crate) gain_meter: GainMeter,
     /// The time of the pass that is running will say nothing about the model.
     pub(crate) is_pass_disturbed: bool,
 }
@@ -93,6 +101,7 @@ impl Scheduler {
             sampling,
             waste_cap,
             timed_batches: TimedBatches::default(),
+            wary_passes: 0,
             relief: Relief::default(),
             offers: OfferCache::default(),
             usual,
@@ -100,7 +109,7 @@ impl Scheduler {
             typical_tpot,
             tail: FURTHEST_TAIL,
             prefill_weight: 0.0,
-            peers_tokens: 0.0,
+            gain_meter: GainMeter::default(),
             is_pass_disturbed: false,
         }
     }
@@ -346,6 +355,12 @@ impl Scheduler {
         let spent = std::mem::take(&mut self.draft_passes.spent);
         let mut time =
             PassTime::new(counts, elapsed.into(), spent, &self.cost, self.usual.per_token());
+        let is_wary = self.wary_passes > 0;
+        self.wary_passes =
+            if time.has_overrun() { WARY_PASSES } else { self.wary_passes.saturating_sub(1) };
+        if is_wary {
+            time.blame_drafts_for_noise(counts, &self.cost);
+        }
         if !self.timed_batches.cover(counts.streams()) {
             time.assume_costly_drafts(counts, &self.cost);
         }
@@ -396,6 +411,7 @@ impl Scheduler {
     /// Takes in the passes that were run before any stream's.
     pub(crate) fn calibrate(&mut self, passes: &[(usize, Duration)]) {
         self.cost.calibrate(passes);
+        self.gain_meter.interference.calibrate(passes);
     }
 
     /// Notes how fast the streams are going, for their weights.
@@ -409,9 +425,71 @@ impl Scheduler {
         self.tail += SMOOTHING * (tail - self.tail);
         let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
         self.prefill_weight = mean_weight * self.usual.prefill_share();
-        let tokens: f32 = sampled(streams).map(|stream| stream.timing.from_peers).sum();
-        let each = tokens / sampled(streams).count().max(1) as f32;
-        self.peers_tokens += SMOOTHING * (each - self.peers_tokens);
+    }
+
+    /// Notes a pass that took `elapsed`, for the comparison of replies with peers and without. The streams had
+    /// waited for `interval` since the last pass, which includes the handling of peers' messages.
+    pub(crate) fn meter_pass(
+        &mut self,
+        (counts, time_use): (&TokenCounts, TimeUse),
+        [elapsed, interval]: [Duration; 2],
+        peers: &Peers,
+    ) {
+        if self.is_pass_disturbed || peers.are_paused() || !self.cost.is_settled() {
+            return;
+        }
+        let (worked, waited) = (time_use.waited, interval.as_secs_f64() * counts.streams() as f64);
+        self.gain_meter.add_pass(MeteredPass {
+            shape: PassShape::counted(counts),
+            elapsed: elapsed.into(),
+            // After a longer interval than this, the anchor was idle or had been stopped.
+            waited: if (worked..worked * 2.0).contains(&waited) { waited } else { worked } as f32,
+            waited_without_drafts: time_use.waited_without_drafts as f32,
+            has_jobs: peers.counts().drafting > 0,
+        });
+    }
+
+    /// What the best peers would do to the replies' speed at the usual load. `None` until that has been timed.
+    pub(crate) fn predict_effect(
+        &mut self,
+        streams: &Streams,
+        peers: &Peers,
+        own: Option<&OwnDrafts>,
+        now: Instant,
+    ) -> Option<Effect> {
+        let open = streams.values().filter(|stream| stream.is_open_to_peers()).count();
+        if self.usual.decoding == Seconds::ZERO || streams.is_empty() {
+            return None;
+        }
+        let (count, context) = (self.usual.streams().round().max(1.0), self.usual.context as usize);
+        // An idle draft model's accuracy is slowly forgotten, but the last measurement is still the best guess.
+        let accuracy = |own: &OwnDrafts| own.reputation.measured_accuracy().unwrap_or_default();
+        let outlook = Outlook {
+            cost: &self.cost,
+            draft_model: own.map(|own| (&self.draft_passes.cost, accuracy(own))),
+            shape: PassShape {
+                tokens: count as usize,
+                prefill: 0,
+                streams: count as usize,
+                context,
+            },
+            prefill: self.usual.prefill_a_token() * count,
+        };
+        let prospect = peers.prospect(count, open as f32 / streams.len() as f32, self.conditions());
+        let decoding = streams.values().filter(|stream| stream.is_decoding()).count();
+        let served = peers.served_streams(streams, now) as f32 / decoding.max(1) as f32;
+        Some(self.gain_meter.review(outlook, served, prospect))
+    }
+
+    /// Looks up drafts for the next pass, within the limits on the anchor's own drafts. A stream that is past
+    /// its limit has all of those verified, so it must have no more than the draft model was allowed to make.
+    pub(crate) fn look_up(&self, streams: &mut Streams, lookup: &PromptLookup, now: Instant) {
+        let terms = self.terms(streams, now);
+        for stream in streams.values_mut().filter(|stream| stream.is_decoding()) {
+            let may = self.waste_cap.allows_own_drafts()
+                && terms.limits(&stream.timing, false).verifying > Seconds::ZERO;
+            stream.lookup = if may { lookup.draft(&stream.text) } else { Lookup::default() };
+        }
     }
 
     /// The speeds that the ledger needs to know, to admit and place streams.
@@ -452,16 +530,8 @@ impl Scheduler {
         now: Instant,
     ) -> Vec<Option<Demand>> {
         let total = self.weight_of_all(streams, now);
-        // A job is not worth its price if the anchor could draft as many tokens itself in that time.
-        // Tokens that a grammar forces count as the anchor's own, and would make its drafting look free.
-        let are_outrun = self.draft_passes.has_model()
-            && streams.values().all(|stream| stream.request.processors.grammar.is_none())
-            && self.usual.drafting * self.peers_tokens < JOB_PRICE * self.usual.own_tokens;
-        let last_to_serve = sampled(streams).last().filter(|_| are_outrun);
         let demand = |stream: &Stream| {
-            let share =
-                last_to_serve.map_or(1.0, |last| SAMPLED_WEIGHT * f32::from(stream.id <= last.id));
-            let weight = share * self.weight(stream, now);
+            let weight = self.weight(stream, now);
             let prefill = self.cost.prefill_token() * stream.unread().len() as f32;
             let first_token = Seconds::from(pass_left) + self.usual.decoding + prefill;
             Demand {
@@ -477,11 +547,6 @@ impl Scheduler {
 /// The streams that a longer pass delays, whether or not they are in it.
 fn delayed(streams: &Streams) -> impl Iterator<Item = &Stream> {
     streams.values().filter(|stream| !matches!(stream.phase, Phase::Deferred(_)))
-}
-
-/// The streams that are given peers however little those have lately added.
-fn sampled(streams: &Streams) -> impl Iterator<Item = &Stream> {
-    streams.values().filter(|stream| stream.wants_peers()).take(SAMPLED_STREAMS)
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ use protocol::{
 
 use crate::constants::passes::{OWN_SAVINGS_KEPT, STREAM_SMOOTHING};
 use crate::kv_cache::{Admission, KvCache, TableId};
+use crate::lookup::Lookup;
 use crate::seconds::Seconds;
 use crate::stream_sampler::StreamSampler;
 
@@ -94,6 +95,8 @@ pub(crate) struct Stream {
     pub(crate) account: AccountId,
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
+    /// It is kept from peers for now, since they would not make it faster.
+    pub(crate) is_capped: bool,
     pub(crate) ticket_key: TicketKey,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
@@ -112,6 +115,7 @@ pub(crate) struct Stream {
     skipped: usize,
     pub(crate) timing: Timing,
     pub(crate) sampling: SamplingMeter,
+    pub(crate) lookup: Lookup,
     counts: DraftCounts,
 }
 
@@ -133,6 +137,7 @@ impl Stream {
             account,
             cache_scope,
             privacy,
+            is_capped: false,
             ticket_key: owned.ticket_key,
             text: request.prompt.iter().chain(&reply).copied().collect(),
             request,
@@ -145,6 +150,7 @@ impl Stream {
             skipped: 0,
             timing: Timing { most_tokens, ..Timing::default() },
             sampling: SamplingMeter::default(),
+            lookup: Lookup::default(),
             counts: DraftCounts::default(),
         }
     }
@@ -161,9 +167,15 @@ impl Stream {
         }
     }
 
-    /// Whether it is running or about to run, and some peers may see it.
-    pub(crate) fn wants_peers(&self) -> bool {
+    /// Whether its privacy lets some peers see it.
+    pub(crate) fn is_open_to_peers(&self) -> bool {
         self.privacy != Privacy::Private
+    }
+
+    /// Whether it is running or about to run, and some peers may see it now.
+    pub(crate) fn wants_peers(&self) -> bool {
+        self.is_open_to_peers()
+            && !self.is_capped
             && !matches!(self.phase, Phase::WaitingForCache | Phase::Deferred(_))
     }
 

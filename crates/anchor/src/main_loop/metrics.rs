@@ -23,6 +23,8 @@ pub(super) struct PassMetrics {
     accepted: Counter,
     steps: Labelled<Counter>,
     peers: Labelled<Gauge>,
+    peers_speed_up: Gauge<f64, AtomicU64>,
+    peers_slowdown: Gauge<f64, AtomicU64>,
     running: Gauge,
     waiting: Gauge,
     cache_usage: Gauge<f64, AtomicU64>,
@@ -81,6 +83,16 @@ impl PassMetrics {
                 "Steps that peers with jobs sent, by their fate",
             ),
             peers: add(registry, "draftmesh_peers", "Peers, by where they stand"),
+            peers_speed_up: add(
+                registry,
+                "draftmesh_speedup_from_peers",
+                "How many times as fast peers have lately made replies as the anchor would alone",
+            ),
+            peers_slowdown: add(
+                registry,
+                "draftmesh_slowdown_from_peers",
+                "How many times as long passes take while peers work",
+            ),
             running: add(registry, "vllm:num_requests_running", "Streams in the cache"),
             waiting: add(
                 registry,
@@ -151,6 +163,9 @@ impl PassMetrics {
         for (state, peers) in states {
             self.peers.get_or_create(&[("state", state)]).set(peers as i64);
         }
+        let gain = engine.peers_gain();
+        self.peers_speed_up.set(gain.map_or(1.0, |it| it.speed_up.into()));
+        self.peers_slowdown.set(gain.map_or(1.0, |it| it.slowdown.into()));
         let (running, waiting) = engine.stream_counts();
         self.running.set(running as i64);
         self.waiting.set(waiting as i64);

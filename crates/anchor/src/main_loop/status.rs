@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use protocol::Privacy;
 use protocol::report::{
-    GatewayReport, LISTED_OF_EACH_STATE, PeerState, PeerStats, Report, TimeUse, WorkReport,
+    GatewayReport, LISTED_OF_EACH_STATE, PeerState, PeerStats, PeersGain, PeersVerdict, Report,
+    TimeUse, WorkReport,
 };
 use speculation::{Engine, PeerId, Strike};
 use tokio::sync::{mpsc, oneshot};
@@ -61,7 +62,8 @@ impl StatusClient {
         let (ask, questions) = mpsc::channel(MAX_QUESTIONS);
         let client =
             Self { questions: ask, started: Instant::now(), privacy, gateways: Arc::default() };
-        (client, StatusRecorder { questions, names: BTreeMap::new(), rounds: VecDeque::new() })
+        let (names, rounds, verdict) = Default::default();
+        (client, StatusRecorder { questions, names, rounds, verdict })
     }
 
     /// The anchor's report, without the part about the ledger. It lists only the peers whose names
@@ -115,6 +117,8 @@ pub struct StatusRecorder {
     names: BTreeMap<PeerId, String>,
     /// When each of the latest rounds began, and the passes that ended in it.
     rounds: VecDeque<(Instant, TimeUse)>,
+    /// What was last logged of the peers' use.
+    verdict: PeersVerdict,
 }
 
 impl StatusRecorder {
@@ -156,6 +160,11 @@ impl StatusRecorder {
                 Err(_) => break,
             }
         }
+        if let Some(PeersGain { verdict, speed_up, slowdown, .. }) = engine.peers_gain()
+            && std::mem::replace(&mut self.verdict, verdict) != verdict
+        {
+            tracing::info!(?verdict, speed_up, slowdown, "the use of peers has been reviewed");
+        }
         if self.rounds.len() == ROUNDS {
             self.rounds.pop_front();
         }
@@ -178,6 +187,7 @@ impl StatusRecorder {
             statuses: statuses.into_iter().collect(),
             peers,
             join_tokens: engine.join_tokens().clone(),
+            peers_gain: engine.peers_gain(),
         }
     }
 }

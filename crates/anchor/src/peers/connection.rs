@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 
-use super::cost_meter::{Cause, CostMeter};
+use super::cost_meter::Cause;
 use super::throttle::UnparsedBytes;
 use super::{CloseReason, PeerEvent, PeerServer, Socket};
 
@@ -28,6 +28,11 @@ const MISSED_PINGS: u32 = 3;
 /// An interval in which this many ordered drafts were read does not count as one of those. The answer
 /// may be queued behind more of them, since the anchor limits how fast it reads.
 const BUSY_DRAFTS: usize = 100;
+/// Nor does an interval in which this many pings were sent to peers and none was answered, since the cause is
+/// then one that they share. Peers that reconnected would all have to prove themselves again.
+const SHARED_SILENCE_PINGS: u64 = 8;
+/// The most such intervals in a row that are excused.
+const SHARED_SILENCES: u32 = 15;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After dismissing a peer, how long the anchor keeps reading, and for how many messages, so that
 /// the peer can close first.
@@ -47,6 +52,19 @@ const UNASKED_BYTE_BURST: Duration = Duration::from_secs(1);
 /// Marks that the last ping has been answered. No ping has this value, since the count of bytes
 /// sent starts above it.
 const ANSWERED: u64 = 0;
+
+/// How many times all peers together have been pinged, and have answered.
+#[derive(Default)]
+pub(super) struct PingCounts {
+    sent: AtomicU64,
+    answered: AtomicU64,
+}
+
+impl PingCounts {
+    fn read(&self) -> (u64, u64) {
+        (self.sent.load(Relaxed), self.answered.load(Relaxed))
+    }
+}
 
 /// What a peer has been asked for, and has yet to send.
 #[derive(Default)]
@@ -94,7 +112,7 @@ pub(super) async fn hold(
     let Err(reason) = tokio::select! {
         biased;
         never = server.meter.keep_noting(Cause::JoinedPeer) => never,
-        ended = speak(sink, outgoing, &asked, &server.meter) => ended,
+        ended = speak(sink, outgoing, &asked, server) => ended,
         ended = listen(&mut stream, peer, server, &asked) => ended,
     };
     if reason == CloseReason::Dismissed {
@@ -112,18 +130,24 @@ async fn speak(
     mut sink: impl Sink<Message, Error = tungstenite::Error> + Unpin,
     mut outgoing: mpsc::Receiver<ToPeer>,
     asked: &Asked,
-    meter: &CostMeter,
+    PeerServer { meter, ping_counts, .. }: &PeerServer,
 ) -> Result<Infallible, CloseReason> {
     let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut sent_bytes, mut unanswered_for) = (1_u64, 0);
+    let (mut counts, mut excused) = (ping_counts.read(), 0);
     loop {
         let message = tokio::select! {
             biased;
             _ = pings.tick() => {
                 let is_busy = asked.drafts.swap(0, Relaxed) >= BUSY_DRAFTS;
+                let (sent, answered) = std::mem::replace(&mut counts, ping_counts.read());
+                let is_shared = counts.1 == answered && counts.0 >= sent + SHARED_SILENCE_PINGS;
+                ping_counts.sent.fetch_add(1, Relaxed);
                 if asked.ping.compare_exchange(ANSWERED, sent_bytes, Relaxed, Relaxed).is_ok() {
-                    unanswered_for = 0;
+                    (unanswered_for, excused) = (0, 0);
+                } else if is_shared && excused < SHARED_SILENCES {
+                    excused += 1;
                 } else if !is_busy {
                     unanswered_for += 1;
                 }
@@ -185,7 +209,10 @@ async fn listen(
                 }
                 _ => return Err(CloseReason::Malformed),
             },
-            Message::Pong(echo) if asked.takes_pong(&echo) => continue,
+            Message::Pong(echo) if asked.takes_pong(&echo) => {
+                server.ping_counts.answered.fetch_add(1, Relaxed);
+                continue;
+            }
             Message::Ping(_) | Message::Pong(_) => {}
             Message::Close(_) => return Err(CloseReason::Closed),
             Message::Text(_) | Message::Frame(_) => return Err(CloseReason::Malformed),

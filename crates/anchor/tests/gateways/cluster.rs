@@ -431,6 +431,7 @@ impl Gateway {
             | ToGateway::PageChanged { .. }
             | ToGateway::Report { .. }
             | ToGateway::Supplement(_)
+            | ToGateway::PeersGain(_)
             | ToGateway::Tokenized { .. } => {
                 panic!("it was not asked for")
             }

@@ -27,7 +27,8 @@ function drawTile(name, figure, detail) {
 }
 
 /** While no replies are being written, the last figures stay, with their time. */
-function drawSpeedup({ speed: current, last_speed: last }) {
+function drawSpeedup({ speed: current, last_speed: last, terminals_gain }) {
+  setText(byId("terminals-gain"), terminals_gain ?? "");
   const speed = current ?? last?.speed;
   const share = speed?.peers_share;
   const sources = `${percent(share)} of the gain is from peers,\n${percent(1 - share)} from the anchors’ own drafts`;

@@ -5,6 +5,7 @@ mod anchors;
 mod cells;
 mod cluster;
 mod peers;
+mod peers_gain;
 
 use protocol::CellId;
 use protocol::cells::Layout;

@@ -9,7 +9,7 @@ use protocol::cells::Layout;
 use protocol::cluster::Awaited;
 use protocol::history::History;
 use protocol::keys::{Grant, Grants};
-use protocol::report::Supplement;
+use protocol::report::{PeersGain, Supplement};
 use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, Site};
 use tokio::sync::{mpsc, watch};
@@ -49,6 +49,7 @@ pub(super) struct AnchorConnection {
     pub(super) keys: Option<Grants>,
     /// For the report that comes next.
     pub(super) supplement: Supplement,
+    pub(super) peers_gain: Option<PeersGain>,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<KnownPage>,
     /// The service's layout, as its anchor has it.

@@ -299,7 +299,9 @@ impl AnchorRouter {
             ToGateway::Supplement(supplement) => {
                 self.connections[connection.0].supplement = supplement
             }
+            ToGateway::PeersGain(gain) => self.connections[connection.0].peers_gain = Some(gain),
             ToGateway::Report { request_id, mut report } => {
+                report.work.peers_gain = self.connections[connection.0].peers_gain.take();
                 std::mem::take(&mut self.connections[connection.0].supplement).add_to(&mut report);
                 if let Some(loss) = self.connections[connection.0].loss.clone() {
                     (report.serving, report.ledger.awaited) = (false, Some(loss));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use protocol::page::Page;
-use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
+use protocol::report::{Listed, PeerState, PeerStats, PeersGain, PeersVerdict, Report, TimeUse};
 use protocol::serving::{FromGateway, Refusal, ToGateway, Tokenized};
 use protocol::{AnchorId, Privacy};
 use regex::Regex;
@@ -137,6 +137,7 @@ async fn overview(reply: impl Fn(Report) -> Option<Report>) -> Value {
         let listed = |id| Listed { id: AnchorId(id), voter: true, ..Listed::default() };
         report.ledger.anchors = (0..3).map(listed).collect();
         if let Some(report) = reply(report) {
+            report.work.peers_gain.inspect(|&gain| rig.say(anchor, ToGateway::PeersGain(gain)));
             rig.say(anchor, ToGateway::Report { request_id, report: Box::new(report) });
         }
     }
@@ -198,6 +199,31 @@ async fn the_speedup_counts_only_anchors_whose_tokens_reach_clients() {
     let speed = json!({"tokens_per_second": 40.0, "tpot_ms": 20.0,
                       "tpot_ms_without_peers": 30.0, "speedup": 1.5, "peers_share": 0.75});
     assert_eq!(overview.await["speed"], speed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_says_how_much_terminals_gain_or_why_they_do_not() {
+    for (speed_up, verdict, words) in [
+        (
+            1.3,
+            PeersVerdict::Useful,
+            "1.30 times as fast as the anchors alone would, give or take 0.05",
+        ),
+        (1.04, PeersVerdict::Useful, "no clear gain"),
+        (1.0, PeersVerdict::SlowTheAnchor, "passes 1.9 times as long"),
+        (1.0, PeersVerdict::OwnDraftsSuffice, "own drafts do about as well"),
+    ] {
+        let overview = overview(|mut report| {
+            report.serving = report.anchor != AnchorId(0);
+            let speed_up = if report.serving { speed_up } else { 100.0 };
+            report.work.peers_gain =
+                Some(PeersGain { speed_up, margin: 0.05, slowdown: 1.9, verdict });
+            Some(report)
+        });
+        let sentence = overview.await["terminals_gain"].to_string();
+        assert!(sentence.contains(words), "{sentence}");
+    }
+    assert_eq!(overview(Some).await["terminals_gain"], Value::Null);
 }
 
 #[tokio::test(start_paused = true)]

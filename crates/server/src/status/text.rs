@@ -18,10 +18,10 @@ const NAMED_GATEWAYS: usize = 6;
 
 /// The whole service, or one `cell` of it. `named` is what the listed peers' names were to contain.
 pub(super) fn page(overview: &Overview, cell: Option<&Cluster>, named: &str) -> String {
-    let Cluster { summary, speed, ledger, anchors, witnesses, peer_counts, .. } =
+    let Cluster { summary, speed, terminals_gain, ledger, anchors, witnesses, peer_counts, .. } =
         cell.unwrap_or(&overview.cluster);
     let service = overview.service.as_ref().filter(|_| cell.is_none());
-    let mut parts = vec![summary.clone()];
+    let mut parts = vec![summary.clone(), terminals_gain.clone().unwrap_or_default()];
     if let Some(ledger) = ledger {
         let anchor_columns =
             "anchor|address|role|>term|>streams|>peers|>cache|>TPOT ms|>speed-up|SIMD";

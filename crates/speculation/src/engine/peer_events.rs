@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job, Ready, Slot, Ticket, TicketKey};
-use protocol::report::{JoinTokenUse, PeerStats};
+use protocol::report::{JoinTokenUse, PeerStats, PeersGain};
 use protocol::{AnchorId, JoinTokenId, PeerShare, PeerSupply, Privacy, StreamId};
 
 use super::Engine;
@@ -80,6 +80,7 @@ impl Engine {
     /// next. Call it once a pass has begun, so that the model need not wait for it.
     pub fn dispatch(&mut self, now: Instant) {
         self.peers.score();
+        self.peers.watch_for_pause(&self.streams, now);
         if !self.is_withholding {
             self.peers.reunite_followers(&self.streams, now);
         }
@@ -99,6 +100,22 @@ impl Engine {
         }
         let demands = self.scheduler.demands(&self.streams, self.pass_left(now), now);
         self.peers.assign(&self.streams, demands, self.scheduler.conditions(), now);
+    }
+
+    /// Keeps the streams from peers while those would not make replies faster.
+    pub(super) fn review_cap(&mut self, now: Instant) {
+        let effect =
+            self.scheduler.predict_effect(&self.streams, &self.peers, self.own.as_ref(), now);
+        let Some(effect) = effect else { return };
+        self.cap.review(effect, &mut self.streams);
+        for stream in self.streams.values().filter(|stream| stream.is_capped) {
+            self.peers.end_jobs_below(stream, Privacy::Private);
+        }
+    }
+
+    /// How much faster peers have lately made replies, once that has been measured.
+    pub fn peers_gain(&self) -> Option<PeersGain> {
+        self.scheduler.gain_meter.report()
     }
 
     fn pass_left(&self, now: Instant) -> Duration {

@@ -158,6 +158,36 @@ pub(crate) mod trust {
     pub(crate) const TOKENS_TO_FORGIVE: u32 = 1000;
 }
 
+/// What peers may read while they would not make replies faster.
+pub(crate) mod cap {
+    /// Chosen. The share of the chats that they are shown all the same, in case the prediction is wrong.
+    pub(crate) const CAPPED_SHARE: f32 = 0.02;
+    /// Chosen. They keep such chats for this many passes, which is enough for trials and for a few measurements.
+    pub(crate) const SAMPLE_PASSES: u32 = 256;
+    /// Chosen. While they seem to make replies slower, they keep them only for long enough to measure that.
+    pub(crate) const LEAST_SAMPLE_PASSES: u32 = 48;
+    /// Bound. No larger team is predicted.
+    pub(crate) const LARGEST_TEAM: usize = 8;
+}
+
+/// What counts as a pause of all peers.
+pub(crate) mod pauses {
+    use std::time::Duration;
+
+    /// Chosen. Fewer streams' peers than this could all be silent by chance.
+    pub(crate) const LEAST_JOBS: usize = 8;
+    /// Chosen. They must all have been silent for this many whole passes.
+    pub(crate) const LEAST_PASSES: u32 = 2;
+    /// Derived. They must also have been silent for this long, which is too short for any to be quarantined.
+    pub(crate) const NOTICED_AFTER: Duration = Duration::from_millis(100);
+    /// Chosen. After this long they are taken to have failed.
+    pub(crate) const LONGEST: Duration = Duration::from_secs(15);
+    /// Chosen. When it ends, they have this long to prefill what they have missed.
+    pub(crate) const CATCHING_UP: Duration = Duration::from_millis(1500);
+    /// Chosen. No pause is excused so soon after another began.
+    pub(crate) const SPACING: Duration = Duration::from_secs(60);
+}
+
 /// How newcomers prove themselves on patrons' streams.
 pub(crate) mod trials {
     /// Chosen. The fewest right tokens that end a newcomer's trial.

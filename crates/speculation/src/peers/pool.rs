@@ -16,6 +16,7 @@ use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
 use super::newcomers::Newcomers;
 use super::outbox::Outbox;
+use super::pause::Pause;
 use super::peer::{BusySlot, Peer, Stage};
 use super::prefixes::Prefixes;
 use super::reading_limit::ReadingLimit;
@@ -31,6 +32,7 @@ pub(super) struct Pool {
     index: PeerIndex,
     newcomers: Newcomers,
     pub(super) reading_limit: ReadingLimit,
+    pub(super) pause: Pause,
     windows: WindowCosts,
     /// How long the anchor's model takes over a single token.
     pub(super) shortest_pass: Seconds,

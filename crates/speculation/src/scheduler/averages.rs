@@ -21,8 +21,8 @@ pub(super) struct Averages {
     pub(super) tokens_in_all: f32,
     /// The part of those that the anchor's own drafts add.
     pub(super) own_tokens: f32,
-    /// What its draft model takes before a pass.
-    pub(super) drafting: Seconds,
+    /// The tokens that the streams have cached.
+    pub(super) context: f32,
     /// The TPOT that streams would have with no drafts.
     pub(super) baseline: Seconds,
 }
@@ -58,7 +58,7 @@ impl Averages {
         1.0 + self.own_tokens / self.streams().max(1.0)
     }
 
-    fn streams(&self) -> f32 {
+    pub(super) fn streams(&self) -> f32 {
         self.tokens_in_all / self.tokens_each.max(1.0)
     }
 
@@ -75,7 +75,7 @@ impl Averages {
         mix(&mut self.tokens_each, counts.tokens_each());
         mix(&mut self.weighted_tokens, weighted_tokens);
         mix(&mut self.own_tokens, counts.unaided_accepted as f32);
-        mix(&mut self.drafting.0, time.own_drafts.0);
+        mix(&mut self.context, (counts.context + counts.resting_context) as f32);
         mix(&mut self.tokens_in_all, counts.tokens_each() * counts.streams() as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }

@@ -15,7 +15,9 @@ use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
 use super::cost::{CostModel, PassShape};
 use super::fairness;
 use super::offers::Offer;
-use crate::constants::passes::{PASSES_OF_USE, PEERS_OVERLAP, SMOOTHING, WAIT_FADING};
+use crate::constants::passes::{
+    HALF_OVERLAP, PASSES_OF_USE, PEERS_OVERLAP, SMOOTHING, WAIT_FADING,
+};
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::seconds::Seconds;
 use crate::stream::Stream;
@@ -25,10 +27,10 @@ use crate::window::Window;
 /// What the scheduler has learnt about passes of the anchor's draft model.
 #[derive(Debug, Default)]
 pub(crate) struct DraftPasses {
-    cost: CostModel,
+    pub(super) cost: CostModel,
     /// What they have taken since the last pass of the target model.
     pub(super) spent: Spent,
-    /// How often the anchor has lately gone on drafting for a stream whose peer was ready.
+    /// How often a stream whose peer was ready has lately had no draft from it, or had the anchor's too.
     beside_peers: f32,
     /// The share of the latest planned pass's paths that go on from a peer's token.
     after_peers: f32,
@@ -165,10 +167,13 @@ impl DraftPasses {
 
     /// There will be no more draft passes before the next pass of the target model.
     fn end_round(&mut self, needs: &[Need], own: &mut OwnDrafts) {
-        let shared = needs.iter().filter(|it| it.has_peer() && own.sequence(it.stream).is_some());
-        let drafted = shared.clone().filter(|it| own.steps(it.stream).next().is_some());
-        let share = drafted.count() as f32 / shared.count().max(1) as f32;
-        self.beside_peers += SMOOTHING * (share - self.beside_peers);
+        // A stream counts even if the draft model has not read its text, or that could never become worth reading.
+        let shared = needs.iter().filter(|it| it.has_peer());
+        let in_need = |it: &&Need| own.steps(it.stream).next().is_some() || !it.has_peers_draft();
+        if let streams @ 1.. = shared.clone().count() {
+            let share = shared.filter(in_need).count() as f32 / streams as f32;
+            self.beside_peers += SMOOTHING * (share - self.beside_peers);
+        }
         own.reputation.fade();
     }
 
@@ -226,8 +231,9 @@ impl DraftPasses {
         let gains = starts.into_iter().map(|(window, context, unread)| {
             // A window costs a share of the accuracy at each level of the tree.
             let levels = if context == 0 { prices.tokens_a_pass } else { 1.0 };
-            // The last pass's tokens must be read for every pass, and the rest only once.
-            let recurring = prices.tokens_a_pass.min(unread as f32);
+            // The tokens since its last use must be read for every use, and the rest only once.
+            let uses_a_pass = if need.has_peer() { self.beside_peers } else { 1.0 };
+            let recurring = (prices.tokens_a_pass / uses_a_pass).min(unread as f32);
             let read = recurring + (unread as f32 - recurring) / self.passes_of_use(need);
             let attending = self.cost.context_token() * (context + unread) as f32;
             let price = prices.of(self.cost.prefill_token() * read + attending);
@@ -260,8 +266,8 @@ impl DraftPasses {
 /// The share of a token that a stream gains from one of the anchor's own. The rest only takes the place of
 /// tokens that its peers would have given it, since they draft the same text while the anchor does.
 pub(super) fn share_beyond_peers(stream: &Stream) -> f32 {
-    let tokens = stream.timing.from_peers;
-    1.0 - PEERS_OVERLAP * tokens / (1.0 + tokens)
+    let square = stream.timing.from_peers.powi(2);
+    1.0 - PEERS_OVERLAP * square / (HALF_OVERLAP.powi(2) + square)
 }
 
 /// How often each of a draft model's choices is right. In the cases that the better ones leave, real draft
@@ -284,6 +290,10 @@ impl Need<'_> {
         self.passes_until_peer == Some(0.0)
     }
 
+    fn has_peers_draft(&self) -> bool {
+        self.offers.children(NodeId::ROOT).any(|(child, _)| self.offers[child].peer.is_some())
+    }
+
     /// The places in the stream's tree at which drafting pays, each with what it would gain.
     fn places(&self, token: Seconds, prices: &Prices, accuracy: f32) -> Vec<(NodeId, f32)> {
         let tree = &self.offers;
@@ -302,9 +312,11 @@ impl Need<'_> {
         });
         let room = self.stream.room_for_drafts().min(MAX_DEPTH);
         let paying = gains.filter(|&(_, gain)| gain > 0.0).filter_map(|(node, gain)| {
-            // To go on from a peer's draft, the draft model must first run all of it.
+            // To go on from another source's draft, the draft model must first run all of it.
             let depth = tree.depth(node);
-            let on_the_way = if tree[node].peer.is_some() { depth.saturating_sub(1) } else { 0 };
+            let has_run =
+                tree.edge(node).is_none_or(|(parent, _)| tree[parent].is_extended_by_anchor);
+            let on_the_way = if has_run { 0 } else { depth - 1 };
             let gain = gain - prices.of(token * on_the_way as f32);
             (gain > 0.0 && depth < room).then_some((node, gain))
         });

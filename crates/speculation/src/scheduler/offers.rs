@@ -105,8 +105,22 @@ fn lay_over(mut tree: Tree<Offer>, stream: &Stream, own: Option<&OwnDrafts>) -> 
         // Peers' tokens are verified less deeply, so a peer must not make this one its own by echoing it.
         tree[place].peer = None;
     }
+    add_lookup(&mut tree, stream.lookup.offers());
     own.inspect(|own| add_own_steps(&mut tree, own.steps(stream)));
     tree
+}
+
+/// Adds a chain of tokens that were looked up. Each is believed only if it is likelier than any other token at
+/// its place, since a drafter has read the same text.
+fn add_lookup(tree: &mut Tree<Offer>, chain: impl Iterator<Item = (Token, f32)>) {
+    let mut place = NodeId::ROOT;
+    for (token, chance) in chain {
+        if tree.children(place).all(|(child, _)| tree[child].chance < chance) {
+            overrule(tree, place, [(token, chance)].into_iter());
+        }
+        let Some(child) = tree.child(place, token) else { return };
+        place = child;
+    }
 }
 
 fn add_own_steps<'a>(
@@ -219,6 +233,16 @@ mod tests {
             cached[newest].is_barred = true;
             cache.put_back(stream, cached);
         }
+    }
+
+    #[test]
+    fn a_token_that_was_looked_up_is_the_anchors_own_only_where_it_is_the_likeliest() {
+        let mut tree = crate::scheduler::tests::offers(&[("a", 0.5), ("ab", 0.8)]);
+        tree[NodeId::ROOT].is_own = true;
+        add_lookup(&mut tree, tokens("abc").into_iter().zip([0.9, 0.3, 0.6]));
+        let offer = |path| tree[tree.find(&tokens(path)).unwrap()];
+        let offers = ["a", "ab", "abc"].map(|path| (offer(path).chance, offer(path).is_own));
+        assert_eq!(offers, [(0.9, true), (0.8, false), (0.6, false)]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use super::draft_passes::Spent;
 use super::*;
 use crate::constants::passes::{PASSES_TO_TIME_A_BATCH, PROMISED_TOLERANCE};
 use crate::fixtures::{assert_near, cache, ms, owned, queued, tokens};
-use crate::peers::scene::{FAST, Scene};
+use crate::peers::scene::Scene;
 use crate::stream::Timing;
 use crate::tree::Tree;
 
@@ -337,38 +337,6 @@ fn a_stream_that_is_behind_demands_more_of_the_peers_and_a_private_one_nothing()
     let [Some(new), Some(behind), None] = anchor.demands(Seconds::ZERO)[..] else { panic!() };
     assert!(behind.weight > 2.0 * new.weight && behind.horizon > new.horizon);
     assert!((0.2..2.0).contains(&new.horizon.0), "dozens of tokens of 22 ms: {new:?}");
-}
-
-#[test]
-fn only_a_few_streams_get_peers_while_those_add_nothing_to_the_anchors_own_drafts() {
-    let mut anchor = Anchor::new(20);
-    anchor.draft_model();
-    // The anchor drafts a fifth of a token in the time that one job costs it.
-    anchor.scheduler.usual.own_tokens = 40.0;
-    anchor.scheduler.usual.drafting = JOB_PRICE * 200.0;
-    let served = [0.1, 0.5].map(|from_peers| {
-        (0..20).for_each(|stream| anchor.scene.stream(stream).timing.from_peers = from_peers);
-        (0..100).for_each(|_| {
-            anchor.scheduler.compare_streams(&anchor.scene.streams, anchor.scene.now)
-        });
-        anchor.demands(Seconds::ZERO).iter().flatten().filter(|it| it.weight > 0.0).count()
-    });
-    assert_eq!(served, [SAMPLED_STREAMS, 20]);
-}
-
-#[test]
-fn no_stream_gets_a_team_while_peers_add_nothing_to_the_anchors_own_drafts() {
-    let drafters = [0.0, 1.0].map(|peers_tokens| {
-        let mut anchor = Anchor::new(1);
-        anchor.draft_model();
-        (anchor.scheduler.usual.own_tokens, anchor.scheduler.usual.drafting) = (2.0, ms(3.0));
-        anchor.scheduler.peers_tokens = peers_tokens;
-        let weight = anchor.demands(Seconds::ZERO)[0].unwrap().weight;
-        (0..8).for_each(|_| _ = anchor.scene.add_proven(FAST));
-        anchor.scene.assign(&[weight]);
-        anchor.scene.drafters(0).len()
-    });
-    assert!(drafters[0] == 1 && drafters[1] > 2, "{drafters:?}");
 }
 
 #[test]

@@ -137,6 +137,7 @@ impl Service {
             health,
             summary,
             speed: speed(reports()),
+            terminals_gain: super::peers_gain::sentence(reports()),
             ledger: (!current.is_empty()).then(|| Ledger::total(&current)),
             anchors: Vec::new(),
             witnesses: Vec::new(),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::anchors::{Anchor, Role, Speed, anchor, speed};
 use super::peers::{State, peer_counts};
+use super::peers_gain;
 
 /// A cluster on its own, a cell or a directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +21,9 @@ pub struct Cluster {
     pub summary: String,
     /// How fast replies come, if any are coming.
     pub speed: Option<Speed>,
+    /// How much faster terminals have made replies, or why they have not, in a sentence.
+    #[serde(default)]
+    pub terminals_gain: Option<String>,
     /// The ledger, as the most up-to-date anchor has it.
     pub ledger: Option<Ledger>,
     /// Every anchor, answering or not.
@@ -72,7 +76,8 @@ impl Cluster {
             ..Ledger::total(&[it])
         });
         let (speed, peer_counts) = (speed(reports), peer_counts(reports));
-        Self { health, summary, speed, ledger, anchors, witnesses, peer_counts }
+        let terminals_gain = peers_gain::sentence(reports);
+        Self { health, summary, speed, terminals_gain, ledger, anchors, witnesses, peer_counts }
     }
 
     /// Adds a sentence about something that needs the operator's attention.

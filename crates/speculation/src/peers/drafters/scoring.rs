@@ -64,6 +64,11 @@ impl Drafters {
             job.least_evidence = job.least_evidence.min(pool.peer(id).conduct.evidence());
             let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
             let score = job.own.as_mut().map(score).unwrap_or_default();
+            if pool.pause.excuses_lateness()
+                && pool.peer(id).conduct.failure() != Some(Failure::Inaccurate)
+            {
+                continue;
+            }
             let slowdown = pool.peer(id).slowdown(slot, self.stream);
             let depth = pool.ability(job.author, slowdown).depth(conditions).ceil() as usize;
             let is_overtaken = tokens.len() > score.delivered + 1 + depth;

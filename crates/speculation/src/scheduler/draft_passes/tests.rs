@@ -49,6 +49,11 @@ fn need(stream: &Stream) -> Need<'_> {
     Need { stream, offers: offers(&[]), weight: 1.0, slack: Seconds(1.0), passes_until_peer: None }
 }
 
+/// The stream has a peer, which has drafted a token.
+fn with_peer(stream: &Stream) -> Need<'_> {
+    Need { passes_until_peer: Some(0.0), offers: offers(&[("a", 0.8)]), ..need(stream) }
+}
+
 /// The highest price of delay, in tokens a second, at which a draft pass still runs.
 fn highest_rate(mut runs: impl FnMut(Prices) -> bool) -> f32 {
     let rates = (0..400).map(|step| 0.97_f32.powi(step) * 1e4);
@@ -205,7 +210,6 @@ fn a_prompt_is_not_read_for_the_few_passes_before_a_peer_takes_over() {
 #[test]
 fn an_anchor_that_has_gone_on_drafting_beside_peers_expects_to_again() {
     let (old, new) = (stream(0, 20), stream(1, 96));
-    let with_peer = |stream| Need { passes_until_peer: Some(0.0), ..need(stream) };
     let passes_after = |is_drafted_for: bool| {
         let mut rig = Rig::new();
         [&old, &new].iter().for_each(|stream| rig.own.add_step(stream, "", &[('a', 0.8)]));
@@ -271,7 +275,6 @@ fn a_draft_pass_is_left_out_if_attending_and_drafting_would_take_it_over_the_lim
 #[test]
 fn drafting_beside_peers_is_measured_only_on_the_streams_that_have_one() {
     let [drafted, left, alone] = [0, 1, 2].map(|id| stream(id, 20));
-    let with_peer = |stream| Need { passes_until_peer: Some(0.0), ..need(stream) };
     let mut rig = Rig::new();
     [&drafted, &left, &alone].iter().for_each(|it| rig.own.add_step(it, "", &[('a', 0.8)]));
     rig.own.score(&left, &tokens("a"));
@@ -313,4 +316,13 @@ fn a_stream_is_left_out_of_a_draft_pass_that_has_no_time_to_read_any_of_its_text
     // The pass and its one path take 2.1 ms, and each token of the text 0.05 ms.
     let segments = |limit| Rig::new().plan(&[need(&stream)], Prices { limit, ..PRICES }).len();
     assert_eq!([ms(2.125), ms(2.3)].map(segments), [0, 1]);
+}
+
+#[test]
+fn a_text_becomes_worth_reading_once_its_ready_peer_keeps_leaving_passes_empty() {
+    let stream = stream(0, 96);
+    let needs = [Need { passes_until_peer: Some(0.0), ..need(&stream) }];
+    let (mut rig, rate) = (Rig::new(), 0.8 * highest_rate_for(&[need(&stream)]));
+    let passes = (0..100).position(|_| !rig.plan(&needs, Prices { rate, ..PRICES }).is_empty());
+    assert!(matches!(passes, Some(1..20)), "{passes:?}");
 }
