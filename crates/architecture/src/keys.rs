@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gguf::{Error, count};
-use gguf_rs_lib::format::{Metadata, MetadataValue};
+use gguf_rs_lib::format::{Metadata, MetadataArray, MetadataValue};
 
 use crate::refuse;
 
@@ -16,7 +16,7 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub(crate) fn of(family: &'static str, metadata: &Metadata) -> Self {
-        let prefix = format!("{family}.");
+        let prefix = prefix(family);
         let own = metadata.iter().filter_map(|(key, value)| {
             Some((key.strip_prefix(&prefix)?.to_owned(), value.clone()))
         });
@@ -28,7 +28,7 @@ impl Keys {
         let mut metadata = Metadata::new();
         metadata.insert(gguf::ARCHITECTURE.into(), MetadataValue::String(self.family.into()));
         for (key, value) in self.values {
-            metadata.insert(format!("{}.{key}", self.family), value);
+            metadata.insert(prefix(self.family) + &key, value);
         }
         metadata
     }
@@ -43,7 +43,16 @@ impl Keys {
     }
 
     pub(crate) fn float(&self, key: &str) -> Option<f64> {
-        self.values.get(key)?.as_f64().filter(|&number| number > 0.0)
+        self.number(key).filter(|&number| number > 0.0)
+    }
+
+    /// A float that counts even if it is zero or negative.
+    pub(crate) fn number(&self, key: &str) -> Option<f64> {
+        self.values.get(key)?.as_f64()
+    }
+
+    pub(crate) fn flag(&self, key: &str) -> Option<bool> {
+        self.values.get(key)?.as_bool()
     }
 
     pub(crate) fn text(&self, key: &str) -> Option<&str> {
@@ -55,12 +64,39 @@ impl Keys {
         self.values.remove(key)
     }
 
+    /// Removes a key that has one value for all the `layers`, or a list with one for each.
+    pub(crate) fn take_for_layers<T>(
+        &mut self,
+        key: &str,
+        layers: usize,
+        read: impl Fn(&MetadataValue) -> Option<T>,
+    ) -> Result<Vec<T>, Error> {
+        let values = match self.take(key) {
+            Some(MetadataValue::Array(list)) if list.len() == layers => {
+                list.iter().map(read).collect()
+            }
+            single => (0..layers).map(|_| read(single.as_ref()?)).collect::<Option<_>>(),
+        };
+        values.ok_or_else(|| Error::malformed(&format!("{}.{key}", self.family)))
+    }
+
+    /// There must be at least one of the `values`, and all of one type.
+    pub(crate) fn set_list(&mut self, key: &str, values: impl Iterator<Item = MetadataValue>) {
+        let values = Vec::from_iter(values);
+        let list = MetadataArray::new(values[0].value_type(), values).expect("they have one type");
+        self.values.insert(key.into(), MetadataValue::Array(list.into()));
+    }
+
     pub(crate) fn set_size(&mut self, key: &str, size: usize) {
         self.values.insert(key.into(), MetadataValue::U32(size as u32));
     }
 
     pub(crate) fn set_float(&mut self, key: &str, number: f64) {
         self.values.insert(key.into(), MetadataValue::F32(number as f32));
+    }
+
+    pub(crate) fn set_flag(&mut self, key: &str, flag: bool) {
+        self.values.insert(key.into(), MetadataValue::Bool(flag));
     }
 
     pub(crate) fn set_text(&mut self, key: &str, text: &str) {
@@ -76,4 +112,9 @@ impl Keys {
             (has_pattern, "this sliding-window pattern"),
         ])
     }
+}
+
+/// How a family's keys begin, once [read](gguf::Gguf::metadata).
+fn prefix(family: &str) -> String {
+    family.replace('-', "_") + "."
 }

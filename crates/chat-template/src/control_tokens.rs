@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
-use model::Token;
+use model::{Dialect, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -33,6 +33,17 @@ pub struct ControlTokens {
     pub all: Vec<(Token, String)>,
     /// The spellings of the added tokens that are not control tokens.
     pub added: Vec<String>,
+    /// The dialect whose tokens it has.
+    pub dialect: Dialect,
+    /// The tokens that stand for a usual marker in a reply: each one's spelling, and that marker.
+    pub synonyms: &'static [(&'static str, &'static str)],
+}
+
+impl ControlTokens {
+    /// A marker, and its synonyms.
+    pub(crate) fn spellings_of(&self, marker: &'static str) -> impl Iterator<Item = &str> {
+        self.synonyms.iter().filter(move |it| it.1 == marker).map(|it| it.0).chain([marker])
+    }
 }
 
 /// A part of a rendered prompt.

@@ -3,6 +3,8 @@
 mod call_format;
 mod continuation;
 mod control_tokens;
+mod described_calls;
+mod dialects;
 mod jinja;
 mod long_numbers;
 mod markers;
@@ -12,14 +14,15 @@ mod variables;
 use std::sync::Once;
 
 use model::{
-    CallFormat, Message, PromptOptions, PromptVersion, Reasoning, ReplyFormat, Role, THINK_CLOSE,
-    THINK_OPEN, Unservable, tools_as_text,
+    CallFormat, Dialect, Message, PromptOptions, PromptVersion, Reasoning, ReplyFormat, Role,
+    THINK_CLOSE, THINK_OPEN, Unservable, tools_as_text,
 };
 use sandbox::Stopped;
 
 pub use crate::call_format::NoCallFormat;
 use crate::control_tokens::Marks;
 pub use crate::control_tokens::{ControlTokens, Piece};
+use crate::dialects::Rendered;
 pub use crate::jinja::Renderer;
 use crate::jinja::{Jinja, Program};
 use crate::markers::Markers;
@@ -63,7 +66,10 @@ pub struct ChatTemplate {
     named_tokens: Vec<(String, String)>,
     named_in_samples: Vec<(String, String)>,
     call_format: Result<CallFormat, NoCallFormat>,
+    /// The format that it only [describes](described_calls), if it writes no calls.
+    described_format: Option<CallFormat>,
     needs_short_ids: bool,
+    dialect: Dialect,
     /// The model may reason before it answers.
     thinks: bool,
     /// Logs a warning for the first chat with tools that cannot be given the model's own format.
@@ -106,8 +112,12 @@ impl ChatTemplate {
             marks,
             markers: Markers::new(source, controls),
             call_format: Err(NoCallFormat::ToolsIgnored),
+            described_format: None,
             needs_short_ids: false,
-            thinks: source.contains(THINK_OPEN) || source.contains(THINK_CLOSE),
+            dialect: controls.dialect,
+            thinks: [THINK_OPEN, THINK_CLOSE]
+                .into_iter()
+                .any(|tag| controls.spellings_of(tag).any(|it| source.contains(it))),
             warning: Once::new(),
         })
     }
@@ -132,7 +142,7 @@ impl ChatTemplate {
 
     /// Why chats with tools do not get the model's own format, unless they do.
     pub fn no_call_format(&self) -> Option<NoCallFormat> {
-        self.call_format.as_ref().err().cloned()
+        self.call_format.as_ref().err().filter(|_| self.described_format.is_none()).cloned()
     }
 
     /// The chat as the model expects it, up to where the reply begins, and the format of that reply.
@@ -167,17 +177,30 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<(Vec<Piece>, ReplyFormat), Error> {
-        let (prompt, calls) = match self.render_in_own_format(messages, options)? {
+        let (prompt, reasoning, calls) = match self.dialect {
+            Dialect::Harmony => self.render_harmony(messages, options)?,
+            Dialect::Usual | Dialect::Gemma => self.render_turns(messages, options)?,
+        };
+        let calls = (!options.tools.is_empty()).then(|| Box::new(calls));
+        Ok((prompt, ReplyFormat { reasoning, calls, json: options.json }))
+    }
+
+    fn render_turns(
+        &self,
+        messages: &[Message],
+        options: &PromptOptions,
+    ) -> Result<Rendered, Error> {
+        let (mut prompt, calls) = match self.render_in_own_format(messages, options)? {
             Some(rendered) => rendered,
             None => (self.render_as_text(messages, options)?, CallFormat::fallback()),
         };
         let reasoning = match spell(&prompt).trim_end() {
+            _ if self.dialect == Dialect::Gemma => self.finish_gemma(&mut prompt),
             end if !self.thinks || end.ends_with(THINK_CLOSE) => Reasoning::None,
             end if end.ends_with(THINK_OPEN) => Reasoning::Begun,
             _ => Reasoning::Possible,
         };
-        let calls = (!options.tools.is_empty()).then(|| Box::new(calls));
-        Ok((prompt, ReplyFormat { reasoning, calls, json: options.json }))
+        Ok((prompt, reasoning, calls))
     }
 
     /// `None` if the model has no format for calls, if that cannot express this chat's, or if the
@@ -187,7 +210,11 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<Option<(Vec<Piece>, CallFormat)>, Error> {
-        let own = match &self.call_format {
+        let described =
+            self.described_format.as_ref().filter(|_| options.version >= PromptVersion::V2);
+        let written = described.map(|format| described_calls::write(messages, format));
+        let messages = written.as_deref().unwrap_or(messages);
+        let own = match described.map_or(self.call_format.as_ref(), Ok) {
             Ok(own) => own,
             Err(NoCallFormat::Broken(reason)) if !options.tools.is_empty() => {
                 return Err(Error::Broken(reason.clone()));

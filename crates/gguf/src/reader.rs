@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use gguf_rs_lib::format::{GGUFTensorType, Metadata, MetadataValue};
 use gguf_rs_lib::reader::GGUFFileReader;
 
+use crate::hyphens::WithoutHyphens;
 use crate::{Error, floats};
 
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
@@ -16,11 +17,10 @@ pub struct Gguf {
     pub paths: Vec<PathBuf>,
     /// Once this returns true, reading a tensor fails.
     pub is_abandoned: Option<Box<dyn Fn() -> bool + Send + Sync>>,
-    /// The model's metadata, all of which is in the first file.
+    /// The model's metadata, all of which is in the first file. A hyphen in a key has become an underscore.
     pub metadata: Metadata,
     /// A tensor is removed from here when it is read.
     pub tensors: BTreeMap<String, Tensor>,
-    buffer: Vec<u8>,
 }
 
 /// Where a tensor is, and what it holds.
@@ -40,9 +40,8 @@ impl Gguf {
     /// Opens a model's file. If the model is in several files, `path` must be the first.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
-        let mut this =
-            Self { paths: Vec::new(), is_abandoned: None, metadata, tensors, buffer: Vec::new() };
-        this.metadata = this.add_part(path)?.metadata().clone();
+        let mut this = Self { paths: Vec::new(), is_abandoned: None, metadata, tensors };
+        this.metadata = this.add_part(path)?;
         let parts = this.get("split.count", count).unwrap_or(1);
         for part in 2..=parts {
             let path = path_of_part(path, part, parts).ok_or(Error::NotFirstPart(parts))?;
@@ -51,14 +50,14 @@ impl Gguf {
         Ok(this)
     }
 
-    fn add_part(&mut self, path: &Path) -> Result<GGUFFileReader<BufReader<File>>, Error> {
+    fn add_part(&mut self, path: &Path) -> Result<Metadata, Error> {
         let mut magic = Vec::new();
         File::open(path)?.take(4).read_to_end(&mut magic)?;
         if magic != b"GGUF" {
             return Err(Error::NotGguf);
         }
         // This checks that every tensor lies inside the file, and that no two overlap.
-        let reader = GGUFFileReader::new(BufReader::new(File::open(path)?))
+        let reader = GGUFFileReader::new(WithoutHyphens::new(BufReader::new(File::open(path)?))?)
             .map_err(|error| Error::Damaged(error.to_string()))?;
         for info in reader.tensor_infos() {
             let tensor = Tensor {
@@ -73,7 +72,7 @@ impl Gguf {
             }
         }
         self.paths.push(path.into());
-        Ok(reader)
+        Ok(reader.metadata().clone())
     }
 
     /// The value of `key`, if it has one that `read` accepts.
@@ -126,14 +125,19 @@ impl Gguf {
         self.tensors.values().map(|tensor| tensor.bytes).sum()
     }
 
-    /// A tensor that is kept in floats.
+    /// A tensor that is kept in floats. Some writers leave out a last dimension of one.
     pub fn floats(&mut self, name: &str, shape: &[usize]) -> Result<Vec<f32>, Error> {
-        let (kind, bytes) = self.read(name, shape)?;
-        floats(kind, bytes).ok_or_else(|| Error::unsupported_type(name, kind))
+        let is_stored =
+            |shape: &&[usize]| self.tensors.get(name).is_some_and(|it| it.shape == *shape);
+        let shape = shape.strip_suffix(&[1]).filter(is_stored).unwrap_or(shape);
+        let tensor = self.take(name, shape)?;
+        let mut bytes = vec![0; tensor.bytes];
+        self.read_at(&tensor, 0, &mut bytes)?;
+        floats(tensor.kind, &bytes).ok_or_else(|| Error::unsupported_type(name, tensor.kind))
     }
 
-    /// Reads a tensor that must have this shape, and gives its type and its bytes.
-    pub fn read(&mut self, name: &str, shape: &[usize]) -> Result<(GGUFTensorType, &[u8]), Error> {
+    /// Removes a tensor that must have this shape, for the caller to [read](Self::read_at).
+    pub fn take(&mut self, name: &str, shape: &[usize]) -> Result<Tensor, Error> {
         if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
             return Err(Error::Unreadable(std::io::ErrorKind::Interrupted.into()));
         }
@@ -142,11 +146,7 @@ impl Gguf {
         if tensor.shape != shape {
             return Err(damaged(&format!("has the shape {:?}, and not {shape:?}", tensor.shape)));
         }
-        let mut buffer = std::mem::take(&mut self.buffer);
-        buffer.resize(tensor.bytes, 0);
-        self.read_at(&tensor, 0, &mut buffer)?;
-        self.buffer = buffer;
-        Ok((tensor.kind, &self.buffer))
+        Ok(tensor)
     }
 
     /// Fills `bytes` from a tensor, beginning with its byte `first`.

@@ -8,11 +8,14 @@ mod call_format;
 mod chat;
 mod chat_details;
 mod clock;
+mod dialect;
 mod draft;
 mod embedding;
 mod ending;
 mod fingerprint;
+pub mod gemma;
 mod grammars;
+pub mod harmony;
 pub mod json_text;
 mod logit_processors;
 mod logits;
@@ -36,10 +39,11 @@ pub use batch_draft::{
     BatchDraftModel, DraftSegment, DraftWork, Gap, SequenceId, time_draft_passes,
 };
 pub use calibration::time_passes;
-pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
+pub use call_format::{Arguments, CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, Finish, PromptForm, Request, Unservable};
 pub use chat_details::ChatDetails;
 pub use clock::{Clock, SimulatedClock};
+pub use dialect::Dialect;
 pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use embedding::Embedding;
 pub use ending::Ending;
@@ -59,7 +63,9 @@ pub use reply_format::{
 };
 pub use reply_reader::ReplyReader;
 pub use sampler::{Sampling, best_first, keep_best};
-pub use settings::{DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues};
+pub use settings::{
+    DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues, THINKING_MAX_TOKENS,
+};
 pub use special_tokens::SpeltTokens;
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{Tool, ToolChoice, Tools, fallback_tags, tools_as_text, with_strict_tools};

@@ -6,7 +6,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 use serde::Serialize;
 
-use super::{Floats, InstructionSet, Quants};
+use super::{Floats, InstructionSet, Instructions, Quants};
 
 /// Beyond this, `exp` is as good as zero or infinity, and products would turn subnormal and slow.
 pub(super) const EXP_LIMIT: f32 = 60.0;
@@ -18,14 +18,17 @@ pub enum Activation {
     Silu,
     /// In its usual approximation by `tanh`.
     Gelu,
+    /// The input times the logistic function of 1.702 times itself. The gate is first limited to 7, and
+    /// what it multiplies is limited to 7 either way and then has one added.
+    ClampedSwiglu,
 }
 
-pub(crate) fn sum_of_squares(set: InstructionSet, groups: &[Floats]) -> f32 {
+pub(crate) fn dot_product(set: InstructionSet, left: &[Floats], right: &[Floats]) -> f32 {
     dispatch!(set, simd => vectorize!(simd, {
         let mut sums = [f32x16::splat(simd, 0.0); 2];
-        for group in groups {
-            let [low, high] = group.load(simd);
-            sums = [low.mul_add_precise(low, sums[0]), high.mul_add_precise(high, sums[1])];
+        for (left, right) in left.iter().zip(right) {
+            let ([low, high], by) = (left.load(simd), right.load(simd));
+            sums = [low.mul_add_precise(by[0], sums[0]), high.mul_add_precise(by[1], sums[1])];
         }
         (sums[0] + sums[1]).reduce_sum()
     }))
@@ -63,18 +66,65 @@ pub(crate) fn add_weighted<'a>(
     }));
 }
 
-/// The product of 32 rows of floats, given column by column, with one token's `input`.
-pub(crate) fn multiply_floats(set: InstructionSet, columns: &[Floats], input: &[f32]) -> Floats {
-    dispatch!(set, simd => vectorize!(simd, {
-        let mut sums = [f32x16::splat(simd, 0.0); 2];
-        for (column, &value) in columns.iter().zip(input) {
-            let [low, high] = column.load(simd);
-            sums = [low.mul_add_precise(value, sums[0]), high.mul_add_precise(value, sums[1])];
+/// The products of 32 rows of floats, given column by column, with each of the rows of `inputs`.
+pub(crate) fn multiply_floats(
+    set: InstructionSet,
+    columns: &[Floats],
+    inputs: &[Floats],
+    products: &mut [Floats],
+) {
+    dispatch!(set, simd => multiply_in_tiles(simd, columns, bytemuck::cast_slice(inputs), products));
+}
+
+fn multiply_in_tiles<S: Instructions>(
+    simd: S,
+    columns: &[Floats],
+    inputs: &[f32],
+    products: &mut [Floats],
+) {
+    let tiles = inputs.chunks(S::TILE_QUERIES * columns.len());
+    for (inputs, products) in tiles.zip(products.chunks_mut(S::TILE_QUERIES)) {
+        macro_rules! by_tokens {
+            ($($tokens:literal)*) => {
+                match inputs.len() / columns.len() {
+                    $($tokens if const { $tokens <= S::TILE_QUERIES } => {
+                        multiply_tile::<S, $tokens>(simd, columns, inputs, products);
+                    })*
+                    _ => unreachable!(),
+                }
+            };
         }
-        let mut product = Floats::default();
-        product.store(sums);
-        product
-    }))
+        by_tokens!(1 2 3 4 5 6);
+    }
+}
+
+fn multiply_tile<S: Instructions, const TOKENS: usize>(
+    simd: S,
+    columns: &[Floats],
+    inputs: &[f32],
+    products: &mut [Floats],
+) {
+    /// How many columns ahead of the arithmetic they are fetched.
+    const AHEAD: usize = 32;
+    vectorize!(simd, {
+        let inputs: [&[f32]; TOKENS] =
+            std::array::from_fn(|token| &inputs[token * columns.len()..][..columns.len()]);
+        let mut sums = [[f32x16::splat(simd, 0.0); 2]; TOKENS];
+        for (index, column) in columns.iter().enumerate() {
+            let ahead = std::ptr::from_ref(column).wrapping_add(AHEAD).cast();
+            simd.prefetch_near(ahead);
+            simd.prefetch_near(ahead.wrapping_add(1));
+            let [low, high] = column.load(simd);
+            for token in 0..TOKENS {
+                let (value, [first, second]) = (inputs[token][index], sums[token]);
+                sums[token] =
+                    [low.mul_add_precise(value, first), high.mul_add_precise(value, second)];
+            }
+        }
+        for token in 0..TOKENS {
+            products[token].store(sums[token]);
+        }
+    });
 }
 
 /// Multiplies `values` by `factor`, and then by `weights`.
@@ -83,6 +133,26 @@ pub(crate) fn scale(set: InstructionSet, values: &mut [Floats], factor: f32, wei
         for (values, weights) in values.iter_mut().zip(weights) {
             let ([low, high], weights) = (values.load(simd), weights.load(simd));
             values.store([low * factor * weights[0], high * factor * weights[1]]);
+        }
+    }));
+}
+
+/// Multiplies `values` by `factor`.
+pub(crate) fn multiply(values: &mut [Floats], factor: f32) {
+    values.iter_mut().flat_map(|group| &mut group.0).for_each(|value| *value *= factor);
+}
+
+/// Replaces each value `x` by `cap * tanh(x / cap)`.
+pub(crate) fn soft_cap(set: InstructionSet, values: &mut [Floats], cap: f32) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for group in values {
+            let mut halves = group.load(simd);
+            for x in &mut halves {
+                let power = exp(*x * (2.0 / cap));
+                // `exp` would turn a NaN into a number. Adding zero times the value keeps the NaN.
+                *x = x.mul_add_precise(0.0, (power - 1.0) / (power + 1.0) * cap);
+            }
+            group.store(halves);
         }
     }));
 }
@@ -111,20 +181,45 @@ pub(crate) fn gate(
     dispatch!(set, simd => vectorize!(simd, {
         for ((gate, up), result) in gates.iter().zip(ups).zip(results) {
             let (gate, up) = (gate.load(simd), up.load(simd));
-            result.store([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
+            result.store([activation.apply(gate[0], up[0]), activation.apply(gate[1], up[1])]);
+        }
+    }));
+}
+
+/// Multiplies each of `values` by the logistic function of one of `gates`.
+pub(crate) fn sigmoid_gate<'a>(
+    set: InstructionSet,
+    gates: impl IntoIterator<Item = &'a Floats>,
+    values: &mut [Floats],
+) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for (gate, value) in gates.into_iter().zip(values) {
+            let (gate, mut halves) = (gate.load(simd), value.load(simd));
+            for (half, gate) in halves.iter_mut().zip(gate) {
+                // `exp` would turn a NaN into a number. Adding zero times the gate keeps the NaN.
+                *half /= gate.mul_add_precise(0.0, exp(-gate) + 1.0);
+            }
+            value.store(halves);
         }
     }));
 }
 
 impl Activation {
-    /// SiLU and GELU are both `x` times a logistic function.
+    /// Every activation is `x` times a logistic function. The result multiplies `up`.
     #[inline(always)]
-    fn apply<S: Simd>(self, x: f32x16<S>) -> f32x16<S> {
+    pub(super) fn apply<S: Simd>(self, mut x: f32x16<S>, mut up: f32x16<S>) -> f32x16<S> {
         let logit = match self {
             Self::Silu => x,
             Self::Gelu => x * (x * x * 0.044_715 + 1.0) * (FRAC_2_SQRT_PI * SQRT_2),
+            Self::ClampedSwiglu => {
+                // These comparisons keep a NaN, which `min` and `max` might not.
+                let limit = f32x16::splat(x.simd, 7.0);
+                x = x.simd_gt(limit).select(limit, x);
+                up = up.abs().simd_gt(limit).select(limit.copysign(up), up) + 1.0;
+                x * 1.702
+            }
         };
-        x / (exp(-logit) + 1.0)
+        x / (exp(-logit) + 1.0) * up
     }
 }
 

@@ -32,6 +32,8 @@ pub(crate) struct Tokenizer {
     /// The token that stands for all that end a reply.
     pub(crate) eos: usize,
     pub(crate) end_tokens: BTreeSet<usize>,
+    /// The control tokens that no reply may have.
+    pub(crate) suppressed: BTreeSet<usize>,
     pub(crate) template: Option<String>,
     pub(crate) template_for_tools: Option<String>,
 }
@@ -126,6 +128,11 @@ impl Tokenizer {
         let listed = &generation["eos_token_id"];
         let end_tokens =
             ids(if listed.is_null() { &config.end_tokens } else { listed }, tokens.len())?;
+        let suppressed = ids(&generation["suppress_tokens"], tokens.len()).ok();
+        let suppressed =
+            suppressed.filter(|ids| ids.iter().all(|&id| tokens[id].kind == Kind::Control));
+        let what = "suppress_tokens, in generation_config.json, with an ordinary token";
+        let suppressed = suppressed.ok_or_else(|| Error::Unsupported(what.into()))?;
         let eos = named("eos_token").or(end_tokens.first().copied());
         let prefix = text_prefix(&file["post_processor"])?.and_then(Value::as_str).and_then(id);
         Ok(Self {
@@ -136,6 +143,7 @@ impl Tokenizer {
             adds_bos: prefix.is_some(),
             eos: eos.ok_or_else(|| Error::NoFile("token that ends a reply".into()))?,
             end_tokens,
+            suppressed,
             template: (folder.text("chat_template.jinja")?)
                 .or(template(&settings, "default"))
                 .or(template(&optional("chat_template.json")?, "default")),
@@ -150,7 +158,7 @@ impl Tokenizer {
 /// Refuses the settings that `transformers` applies to every text, and the backend does not. Those for
 /// sampling are not among them, since each request has its own.
 fn check_settings(tokenizer: &Value, generation: &Value, scheme: &Scheme) -> Result<(), Error> {
-    const OF_GENERATION: [&str; 12] = [
+    const OF_GENERATION: [&str; 11] = [
         "bad_words_ids",
         "begin_suppress_tokens",
         "exponential_decay_length_penalty",
@@ -161,7 +169,6 @@ fn check_settings(tokenizer: &Value, generation: &Value, scheme: &Scheme) -> Res
         "no_repeat_ngram_size",
         "sequence_bias",
         "stop_strings",
-        "suppress_tokens",
         "watermarking_config",
     ];
     let is_set = |key: &&str| match &generation[key] {
@@ -292,23 +299,32 @@ fn words(splits: &[&Value]) -> Option<&'static str> {
     const UPPER: &str = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]";
     const LOWER: &str = r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]";
     let bytes = |cuts| json!({"type": "ByteLevel", "add_prefix_space": false, "use_regex": cuts});
-    let regex = |letters: &str, digits: &str, breaks: &str| {
-        let regex = format!(
-            r"{letters}|\p{{N}}{digits}| ?[^\s\p{{L}}\p{{N}}]+[{breaks}]*|\s*[\r\n]+|\s+(?!\S)|\s+"
-        );
+    let by_regex = |regex: &str| {
         let pattern = json!({"Regex": regex});
         let split =
             json!({"type": "Split", "pattern": pattern, "behavior": "Isolated", "invert": false});
         vec![split, bytes(false)]
     };
+    let regex = |letters: &str, digits: &str, breaks: &str| {
+        by_regex(&format!(
+            r"{letters}|\p{{N}}{digits}| ?[^\s\p{{L}}\p{{N}}]+[{breaks}]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+        ))
+    };
+    // Marks, such as accents, count as letters.
+    let with_marks = format!(
+        r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|{LEAD}[\p{{L}}\p{{M}}]+|\p{{N}}| ?[^\s\p{{L}}\p{{M}}\p{{N}}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+    );
     let any_case = format!(r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|{LEAD}\p{{L}}+");
     let by_case = format!("{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*");
+    let with_suffix = by_case.split('|').map(|it| format!("{it}(?i:'s|'t|'re|'ve|'m|'ll|'d)?"));
     let known = [
         ("gpt-2", vec![bytes(true)]),
         ("smollm", vec![json!({"type": "Digits", "individual_digits": true}), bytes(true)]),
         ("llama-bpe", regex(&any_case, "{1,3}", r"\r\n")),
         ("qwen2", regex(&any_case, "", r"\r\n")),
+        ("qwen35", by_regex(&with_marks)),
         ("tekken", regex(&by_case, "", r"\r\n/")),
+        ("gpt-4o", regex(&Vec::from_iter(with_suffix).join("|"), "{1,3}", r"\r\n/")),
     ];
     known.into_iter().find(|(_, expected)| are(splits, expected)).map(|(name, _)| name)
 }

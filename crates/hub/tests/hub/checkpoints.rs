@@ -9,9 +9,11 @@ use serde_json::{Value, json};
 
 use crate::tokenizers::{FIRST_ADDED, Style, TEMPLATE, tokenizer};
 
-const WIDTH: usize = 256;
-const HIDDEN: usize = 320;
-const VOCABULARY: usize = 352;
+pub(crate) const WIDTH: usize = 256;
+pub(crate) const HIDDEN: usize = 320;
+pub(crate) const VOCABULARY: usize = 352;
+/// The types of the models that see images, each with that of its language model.
+const SEEING: [(&str, &str); 2] = [("gemma3", "gemma3_text"), ("mistral3", "ministral3")];
 
 pub(crate) type Files = BTreeMap<String, Vec<u8>>;
 type Shapes = BTreeMap<String, Vec<usize>>;
@@ -30,7 +32,11 @@ pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
     config.as_object_mut().unwrap().extend(keys.as_object().unwrap().clone());
     // Gemma adds one to a norm's weights. Larger norms would magnify the backend's rounding.
     let norm_offset = f32::from(config["model_type"].as_str().unwrap().starts_with("gemma"));
-    let tensors = Vec::from_iter(shapes(&config));
+    let (norm_offset, tensors) = match config["model_type"].as_str().unwrap().starts_with("qwen3_5")
+    {
+        true => (1.0, Vec::from_iter(crate::qwen35::shapes(&config))),
+        false => (norm_offset, Vec::from_iter(shapes(&config))),
+    };
     let (mut files, mut weight_map) = (Files::new(), BTreeMap::new());
     for (shard, number) in tensors.chunks(tensors.len().div_ceil(2)).zip(1..) {
         let file = format!("model-0000{number}-of-00002.safetensors");
@@ -43,9 +49,9 @@ pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
         });
         files.insert(file, safetensors::serialize(views, None).unwrap());
     }
-    if config["model_type"] == "gemma3" {
-        config["model_type"] = "gemma3_text".into();
-        config = json!({"model_type": "gemma3", "text_config": config});
+    if let Some((outer, inner)) = SEEING.into_iter().find(|it| config["model_type"] == it.0) {
+        config["model_type"] = inner.into();
+        config = json!({"model_type": outer, "text_config": config});
     }
     let settings =
         json!({"bos_token": "<bos>", "eos_token": "<stop>", "chat_template": "outdated"});
@@ -87,7 +93,8 @@ fn shapes(config: &Value) -> Shapes {
     let size = |key: &str| config[key].as_u64().map(|size| size as usize);
     let (head, is_gemma) = (size("head_dim").unwrap_or(64), family.starts_with("gemma"));
     let mut shapes = Shapes::new();
-    let prefix = if family == "gemma3" { "language_model." } else { "" };
+    let sees_images = SEEING.iter().any(|it| it.0 == family);
+    let prefix = if sees_images { "language_model." } else { "" };
     let mut add =
         |name: &str, shape: &[usize]| shapes.insert(format!("{prefix}{name}"), shape.into());
     add("model.embed_tokens.weight", &[VOCABULARY, WIDTH]);
@@ -111,6 +118,12 @@ fn shapes(config: &Value) -> Shapes {
                 add(&format!("self_attn.{part}_norm.weight"), &[head]);
             }
         }
+        if let ("granitemoe", Some(experts)) = (family, size("num_local_experts")) {
+            add("block_sparse_moe.router.layer.weight", &[experts, WIDTH]);
+            add("block_sparse_moe.input_linear.weight", &[experts, 2 * HIDDEN, WIDTH]);
+            add("block_sparse_moe.output_linear.weight", &[experts, WIDTH, HIDDEN]);
+            continue;
+        }
         let (block, [gate, up, down]) = match family {
             "mixtral" => ("block_sparse_moe", ["w1", "w3", "w2"]),
             _ => ("mlp", ["gate_proj", "up_proj", "down_proj"]),
@@ -127,7 +140,7 @@ fn shapes(config: &Value) -> Shapes {
             add(&format!("{network}.{down}.weight"), &[WIDTH, hidden]);
         }
     }
-    if family == "gemma3" {
+    if sees_images {
         shapes.insert("multi_modal_projector.mm_soft_emb_norm.weight".into(), vec![32]);
     }
     shapes
@@ -141,6 +154,10 @@ pub(crate) fn random(name: &str, shape: &[usize], norm_offset: f32) -> Vec<f32> 
     let value = |(index, byte): (usize, u8)| {
         let steps = f32::from(byte.cast_signed().max(-127));
         match shape {
+            // Some of a Gated DeltaNet's heads remember the whole text, and its norm has no offset.
+            [_] if name.ends_with("A_log") => steps / 32.0 - 4.0,
+            [_] if name.ends_with("linear_attn.norm.weight") => f32::from(64 + byte / 2) / 128.0,
+            [_, 1, _] => steps / 128.0,
             [_] if name.ends_with("bias") => steps / 128.0,
             [_] => f32::from(64 + byte / 2) / 128.0 - norm_offset,
             _ if index % 32 == 0 => 127f32.copysign(steps) / 1024.0,
@@ -150,7 +167,7 @@ pub(crate) fn random(name: &str, shape: &[usize], norm_offset: f32) -> Vec<f32> 
     noise.into_iter().enumerate().map(value).collect()
 }
 
-fn encode(values: Vec<f32>, kind: Dtype) -> Vec<u8> {
+pub(crate) fn encode(values: Vec<f32>, kind: Dtype) -> Vec<u8> {
     let values = values.into_iter();
     match kind {
         Dtype::BF16 => values.flat_map(|value| bf16::from_f32(value).to_le_bytes()).collect(),

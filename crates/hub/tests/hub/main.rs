@@ -6,7 +6,9 @@ mod downloads;
 mod exact;
 mod families;
 mod folders;
+mod gpt_oss_and_gemma4;
 mod mock;
+mod qwen35;
 mod smaller;
 mod special_tokens;
 mod tokenizers;
@@ -31,6 +33,7 @@ fn offline(folder: &Path) -> Settings {
         timeout: Duration::from_secs(120),
         metadata_timeout: Duration::from_secs(120),
         longest_wait: Duration::from_secs(120),
+        memory: None,
     }
 }
 

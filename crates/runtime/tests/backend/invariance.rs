@@ -3,11 +3,14 @@
 use std::num::NonZero;
 
 use draftmesh_runtime::{CpuTarget, Hardware, InstructionSet, Settings};
-use gguf_rs_lib::format::GGUFTensorType::Q8_0;
+use gguf_rs_lib::format::GGUFTensorType::{I8, Q8_0};
 use model::{BlockId, DraftNode, Model, NotABlock, Scores, Segment, Token, block_table, noise};
 use tempfile::NamedTempFile;
 
 use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
+use crate::gpt_oss_and_gemma4::{MODELS, recipe};
+use crate::hybrid_files::hybrid;
+use crate::llama_like_files::like_llama;
 use crate::{load, logits_after, random_text};
 
 /// The most tokens that a stream reaches here.
@@ -85,7 +88,23 @@ fn every_model() -> impl Iterator<Item = (String, NamedTempFile)> {
         [(family.into(), recipe()), (format!("{family}, int8"), recipe().with_int8_cache())]
     });
     let mixed = ("mixed".into(), with_an_outlier("qwen2", "blk.0.attn_k.bias"));
-    recipes.chain([mixed]).map(|(name, recipe)| (name, recipe.write()))
+    let hybrids = [
+        ("qwen35".into(), hybrid("qwen35", &FORMATS)),
+        ("qwen35moe, int8".into(), hybrid("qwen35moe", &FORMATS).with_int8_cache()),
+    ];
+    // Each has standard matrices and a cache of 16 bits, and then rotated ones and a cache of 8.
+    let own = MODELS.into_iter().flat_map(|model| {
+        let rotated = (format!("{model}, int8"), recipe(model, &[I8]).with_int8_cache());
+        [(model.into(), recipe(model, &FORMATS)), rotated]
+    });
+    // Only these depend on a token's position in a way of their own.
+    let positional = ["smollm3", "mistral3"].map(|it| (it.into(), like_llama(it, &FORMATS)));
+    recipes
+        .chain([mixed])
+        .chain(positional)
+        .chain(hybrids)
+        .chain(own)
+        .map(|(name, recipe)| (name, recipe.write()))
 }
 
 /// A model that asks for a KV cache of 8 bits, in which one entry of `tensor` is very large.
@@ -214,7 +233,8 @@ fn a_mixture_of_experts_is_invariant_in_passes_of_hundreds_of_tokens() {
 fn streams_can_share_blocks_and_move_to_another_model_by_them() {
     for (family, file) in every_model() {
         let (mut first, mut second) = (load(file.path()), load(file.path()));
-        let text = random_text(2, 75);
+        let shared = 2 * first.block_tokens();
+        let text = random_text(2, shared + 11);
         let expected = logits_after(&mut first, &text, 0);
 
         for (from, to) in [(0, 7), (1, 3)] {
@@ -224,13 +244,33 @@ fn streams_can_share_blocks_and_move_to_another_model_by_them() {
         }
         let segment = |last_block, tokens| Segment {
             blocks: [7, 3, last_block].map(BlockId).into(),
-            cached: 64,
+            cached: shared,
             tokens,
             drafts: Vec::new(),
             samples: true,
         };
-        second.forward(&[segment(0, random_text(3, 20)), segment(1, text[64..].to_vec())]);
+        second.forward(&[segment(0, random_text(3, 20)), segment(1, text[shared..].to_vec())]);
         assert_eq!(bits(&second.logits(1, None).by_token()), bits(&expected), "{family}");
+    }
+}
+
+#[test]
+fn threads_that_share_the_spans_of_a_long_text_give_the_same_bits() {
+    let recipes = [Recipe::new("llama", &FORMATS), recipe("gpt-oss", &[I8])];
+    for file in recipes.map(|recipe| recipe.with_int8_cache().write()) {
+        let run = |threads| {
+            let hardware = Hardware::new(NonZero::new(threads).unwrap());
+            let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+            // The tree lies across the start of the sixth span.
+            let (text, blocks) = (random_text(8, 1279), block_table(&model, 0, 1300));
+            logits_after(&mut model, &text[..1278], 0);
+            let drafts = [None, Some(0), None].map(|parent| DraftNode { token: text[0], parent });
+            let (tokens, drafts) = (text[1278..].to_vec(), drafts.into());
+            model.forward(&[Segment { blocks, cached: 1278, tokens, drafts, samples: true }]);
+            let seen = [None, Some(1)].map(|node| bits(&model.logits(0, node).by_token()));
+            (seen, bits(&logits_after(&mut model, &text, 1278)))
+        };
+        assert!(run(7) == run(1));
     }
 }
 
