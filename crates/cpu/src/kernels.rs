@@ -34,12 +34,15 @@ macro_rules! vectorize {
 mod amx;
 pub(crate) mod attention;
 mod checksum;
+pub(crate) mod codebook;
 pub(crate) mod delta_rule;
 pub(crate) mod elementwise;
 pub(crate) mod five_bit_matmul;
 pub(crate) mod five_bit_words;
 mod instructions;
 pub(crate) mod matmul;
+#[cfg(target_arch = "x86_64")]
+mod narrow_four_bits;
 #[cfg(target_arch = "x86_64")]
 mod narrow_matmul;
 mod rotated_matmul;
@@ -57,7 +60,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
 use self::checksum::Fletcher;
-pub(crate) use self::checksum::checksum;
+pub(crate) use self::checksum::{RunningChecksum, checksum};
 use self::instructions::{Instructions, Portable, portable};
 
 /// The values that share a scale. Every dimension of a model is a multiple of this.

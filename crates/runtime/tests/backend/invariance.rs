@@ -10,6 +10,7 @@ use tempfile::NamedTempFile;
 use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
 use crate::gpt_oss_and_gemma4::{MODELS, recipe};
 use crate::hybrid_files::hybrid;
+use crate::llama_like_files::like_llama;
 use crate::{load, logits_after, random_text};
 
 /// The most tokens that a stream reaches here.
@@ -96,7 +97,14 @@ fn every_model() -> impl Iterator<Item = (String, NamedTempFile)> {
         let rotated = (format!("{model}, int8"), recipe(model, &[I8]).with_int8_cache());
         [(model.into(), recipe(model, &FORMATS)), rotated]
     });
-    recipes.chain([mixed]).chain(hybrids).chain(own).map(|(name, recipe)| (name, recipe.write()))
+    // Only these depend on a token's position in a way of their own.
+    let positional = ["smollm3", "mistral3"].map(|it| (it.into(), like_llama(it, &FORMATS)));
+    recipes
+        .chain([mixed])
+        .chain(positional)
+        .chain(hybrids)
+        .chain(own)
+        .map(|(name, recipe)| (name, recipe.write()))
 }
 
 /// A model that asks for a KV cache of 8 bits, in which one entry of `tensor` is very large.
@@ -243,6 +251,26 @@ fn streams_can_share_blocks_and_move_to_another_model_by_them() {
         };
         second.forward(&[segment(0, random_text(3, 20)), segment(1, text[shared..].to_vec())]);
         assert_eq!(bits(&second.logits(1, None).by_token()), bits(&expected), "{family}");
+    }
+}
+
+#[test]
+fn threads_that_share_the_spans_of_a_long_text_give_the_same_bits() {
+    let recipes = [Recipe::new("llama", &FORMATS), recipe("gpt-oss", &[I8])];
+    for file in recipes.map(|recipe| recipe.with_int8_cache().write()) {
+        let run = |threads| {
+            let hardware = Hardware::new(NonZero::new(threads).unwrap());
+            let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+            // The tree lies across the start of the sixth span.
+            let (text, blocks) = (random_text(8, 1279), block_table(&model, 0, 1300));
+            logits_after(&mut model, &text[..1278], 0);
+            let drafts = [None, Some(0), None].map(|parent| DraftNode { token: text[0], parent });
+            let (tokens, drafts) = (text[1278..].to_vec(), drafts.into());
+            model.forward(&[Segment { blocks, cached: 1278, tokens, drafts, samples: true }]);
+            let seen = [None, Some(1)].map(|node| bits(&model.logits(0, node).by_token()));
+            (seen, bits(&logits_after(&mut model, &text, 1278)))
+        };
+        assert!(run(7) == run(1));
     }
 }
 

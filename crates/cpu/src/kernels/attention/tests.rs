@@ -47,7 +47,14 @@ fn attend_with_sinks(
         precision.attend(
             set,
             &mut head,
-            Job { blocks: &blocks, kv_heads: 1, sinks, checksums, memory: &Bump::new() },
+            Job {
+                blocks: &blocks,
+                kv_heads: 1,
+                sinks,
+                checksums,
+                spans: Spans::AddedTo(&[]),
+                memory: &Bump::new(),
+            },
         );
         for (block, found) in blocks.iter().zip(checksums) {
             assert_eq!(*found, block.lines.map(|lines| crate::kernels::checksum(set, lines)));
@@ -77,7 +84,7 @@ fn error(precision: Precision, query: &Head, text: &[[Head; 2]]) -> f64 {
 
 #[test]
 fn attention_is_nearly_exact_for_any_width_of_head_and_length_of_text() {
-    for groups in [1, 2, 3, 4, 8] {
+    for groups in [1, 2, 3, 4, 8, 16] {
         for tokens in [1, 33, 700] {
             let query = random_head(0, groups, 2.0 / ((groups * GROUP) as f32).sqrt());
             let [half, int8] = PRECISIONS.map(|it| error(it, &query, &random_text(tokens, groups)));

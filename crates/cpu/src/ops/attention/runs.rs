@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
+use super::pieces::RunJob;
 use super::visibility::Visibility;
 use crate::kernels::even_ranges;
 use crate::kv_cache::{BLOCK_TOKENS, Block};
@@ -16,6 +17,8 @@ const RUN_QUERIES: RangeInclusive<usize> = 24..=48;
 const JOB_SCORES: usize = 32 << 10;
 /// A step has at least this many jobs for each thread if it can, so that the threads end together.
 pub(super) const JOBS_PER_THREAD: usize = 8;
+/// It has this many if it can have them by giving each job fewer KV heads, which repeats no work.
+const SMALL_JOBS_PER_THREAD: usize = 32;
 
 /// Consecutive tokens of one sequence.
 pub(super) struct Run {
@@ -36,7 +39,7 @@ pub(super) fn divide(
     batch: &[Input],
     shape: &AttentionShape,
     threads: usize,
-) -> (Vec<Run>, Vec<(usize, Range<usize>)>) {
+) -> (Vec<Run>, Vec<RunJob>) {
     let sharing = shape.heads_per_kv_head();
     let for_each_thread = batch.len() * shape.kv_heads / threads;
     let run_queries = (for_each_thread * sharing / JOBS_PER_THREAD)
@@ -52,9 +55,14 @@ pub(super) fn divide(
         let run = sequence.len().min(longest_run);
         let context = sequence[sequence.len() - 1].position() + BLOCK_TOKENS;
         let that_fit = JOB_SCORES / (run * sharing * context.min(shape.precision.span_tokens()));
-        let most = that_fit.min(for_each_thread / (run * JOBS_PER_THREAD)).max(1);
+        let most = that_fit.min(for_each_thread / (run * SMALL_JOBS_PER_THREAD)).max(1);
         for heads in even_ranges(shape.kv_heads, most) {
-            jobs.extend((first_run..runs.len()).map(|run| (run, heads.clone())));
+            jobs.extend((first_run..runs.len()).map(|run| RunJob {
+                run,
+                kv_heads: heads.clone(),
+                first_block: 0,
+                earlier_cells: 0..0,
+            }));
         }
     }
     (runs, jobs)
