@@ -122,7 +122,7 @@ impl Peers {
 
 /// What so many peers like this one yield for one stream, as a team if that is better.
 fn together(peer: Yield, members: usize) -> f32 {
-    peer.alone.max(yields::of_team(std::iter::repeat_n(peer.team, members)))
+    peer.alone.max(yields::of_team(std::iter::repeat_n(peer, members)))
 }
 
 #[cfg(test)]
