@@ -3,8 +3,10 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use gguf::Gguf;
+use tokenizer::Translation;
 
 /// The most draft models that an operator may give. The target and its copy come on top of these.
 pub const MAX_DRAFT_MODELS: usize = 4;
@@ -58,11 +60,27 @@ impl Share {
 /// A copy of `target` with fewer bits a weight, unless that would be hardly any smaller. It is made
 /// once, and kept in `folder` or else with the converted models.
 pub fn smaller_copy(target: &Path, folder: Option<PathBuf>) -> Result<Option<PathBuf>> {
-    let usual = || Some(hub::Settings::from_env().assets?.join("draftmesh").join("copies"));
-    let folder = folder.or_else(usual).ok_or(hub::Error::NoCache)?;
+    let folder = folder.map_or_else(copies_folder, Ok)?;
     let source = format!("{}-v{}", digest(target)?, hub::SMALLER_COPY_VERSION);
     let copy = folder.join(source).join(format!("{}-smaller.gguf", model::name(Some(target))));
     Ok(hub::smaller_copy(target, &copy)?.then_some(copy))
+}
+
+fn copies_folder() -> Result<PathBuf> {
+    let assets = hub::Settings::from_env().assets.ok_or(hub::Error::NoCache)?;
+    Ok(assets.join("draftmesh").join("copies"))
+}
+
+/// The file with which `drafter` drafts for `target`. If their vocabularies differ, that is a copy which
+/// carries the target's too. It is made once, and kept in `folder` or else with the converted models.
+/// A file that cannot be read is left for whatever loads it to report.
+pub fn translated(drafter: &Path, target: &Path, folder: Option<PathBuf>) -> Result<PathBuf> {
+    let (Ok(model), Ok(target)) = (Gguf::open(drafter), Gguf::open(target)) else {
+        return Ok(drafter.into());
+    };
+    let Some(metadata) = Translation::metadata(&model, &target)? else { return Ok(drafter.into()) };
+    let name = format!("{}-translated.gguf", model::name(Some(drafter)));
+    Ok(hub::copy_with_metadata(&model, metadata, &folder.map_or_else(copies_folder, Ok)?, &name)?)
 }
 
 /// Whether anyone could download the model that the operator gave by this name.
@@ -91,10 +109,18 @@ pub fn offered(target: &Path, draft_models: &[PathBuf], share: Share) -> Vec<Pat
     files
 }
 
-/// Checks the number of an operator's draft models, and [resolves](crate::models::resolve) each.
-pub fn resolve(flag: &str, models: &mut [PathBuf]) -> Result<()> {
+/// Checks the number of an operator's draft models, [resolves](crate::models::resolve) each, and
+/// [translates](translated) it if the file of its `target` is known.
+pub fn resolve(flag: &str, models: &mut [PathBuf], target: Option<&Path>) -> Result<()> {
     ensure!(models.len() <= MAX_DRAFT_MODELS, "give at most {MAX_DRAFT_MODELS} draft models");
-    crate::models::resolve(flag, models)
+    crate::models::resolve(flag, &mut *models)?;
+    let Some(target) = target else { return Ok(()) };
+    for model in models {
+        *model = translated(model, target, None).with_context(|| {
+            format!("cannot translate {flag} {} to the model's vocabulary", model.display())
+        })?;
+    }
+    Ok(())
 }
 
 /// All the files of the model whose first or only file is `first`.

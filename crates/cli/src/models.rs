@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use chat_template::NoCallFormat;
 use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model, SettingValues};
-use runtime::{CpuDraft, CpuTarget, Hardware, InstructionSet};
+use runtime::{CpuTarget, Hardware, InstructionSet, load_drafter};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 use crate::drafters::Memory;
@@ -84,16 +84,15 @@ pub struct DraftHardware {
 }
 
 impl DraftHardware {
-    /// The model in a file, and the fingerprint of its vocabulary. See [`CpuDraft::load_within`].
+    /// The model in a file, and the fingerprint of its vocabulary. See [`load_drafter`].
     pub fn load(
         self,
         path: &Path,
         limits: Arc<DraftLimits>,
         is_abandoned: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-        let model = CpuDraft::load_within(path, self.hardware(), limits, is_abandoned)?;
-        let vocabulary = model.vocabulary_fingerprint();
-        Ok((Box::new(model), vocabulary))
+        let (model, vocabulary) = load_drafter(path, self.hardware(), limits, is_abandoned)?;
+        Ok((model, vocabulary))
     }
 
     fn hardware(self) -> Hardware {
@@ -172,9 +171,8 @@ impl Choice {
             ));
         };
         // The two models take turns, so each may use all the threads.
-        let model = CpuDraft::load(path, hardware)?;
-        let vocabulary = model.vocabulary_fingerprint();
-        Ok((Box::new(model), vocabulary))
+        let (model, vocabulary) = load_drafter(path, hardware, Arc::default(), || false)?;
+        Ok((model, vocabulary))
     }
 
     /// A warning for the operator, if a real model's chats with tools do not get its own format.

@@ -10,6 +10,7 @@ mod metadata;
 mod mxfp4;
 mod rounding;
 mod smaller;
+mod translated;
 mod writer;
 
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ use rayon::prelude::*;
 
 pub use self::rounding::Rounding;
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
+pub use self::translated::copy_with_metadata;
 pub use self::writer::Writer;
 use crate::checkpoint::Checkpoint;
 use crate::{Error, files};
@@ -109,6 +111,15 @@ pub fn outline(folder: &Path) -> Result<(Metadata, Vec<Weight>), Error> {
     let checkpoint = Checkpoint::read(folder, true)?;
     let weights = checkpoint.conversion.least_weights();
     Ok((metadata::describe(&checkpoint).map_err(too_large)?, weights.collect()))
+}
+
+/// Removes the keys that say how another file's tensors were stored, for a copy of that file.
+fn forget_layout(metadata: &mut Metadata) {
+    for key in
+        ["split.no", "split.count", "split.tensors.count", "general.file_type", "general.alignment"]
+    {
+        metadata.remove(key);
+    }
 }
 
 fn too_large(error: impl std::fmt::Display) -> Error {

@@ -29,7 +29,7 @@ use std::time::Duration;
 use checkpoint::Checkpoint;
 pub use error::Error;
 use gguf::Earlier;
-pub use gguf::{Rounding, SMALLER_COPY_VERSION, Writer, outline, smaller_copy};
+pub use gguf::{Rounding, SMALLER_COPY_VERSION, Writer, copy_with_metadata, outline, smaller_copy};
 use name::Name;
 use repository::Repository;
 pub use settings::Settings;

@@ -4,6 +4,9 @@
 //! the text grows by tokens that were in its tree, their keys and values are copied instead of
 //! being computed again. A recurrent model that is cut back goes on from the start of a span.
 
+mod forecast;
+pub(crate) mod translated;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;

@@ -24,6 +24,7 @@ mod weights;
 
 pub use cpu::{Hardware, InstructionSet};
 pub use draft::CpuDraft;
+pub use draft::translated::{Drafter, load_drafter};
 pub use error::Error;
 #[cfg(test)]
 use random_files::Recipe;

@@ -116,7 +116,7 @@ fn try_model(flags: &Flags) -> Result<()> {
     for draft in flags.offer.files() {
         ensure!(
             crate::models::draft_vocabulary(draft)? == vocabulary,
-            "--draft-model has another vocabulary; choose one of the same family"
+            "--draft-model has another vocabulary: it was translated for another model, or not at all"
         );
     }
     Ok(std::io::stdout().write_all(&protocol::encode(&(model, vocabulary)))?)

@@ -42,7 +42,7 @@ pub(crate) struct TargetFlags {
     /// The model that is to answer. docs/real-models.md says which ones work
     #[arg(value_name = "MODEL")]
     file: PathBuf,
-    /// A smaller model of its family. Give up to four [default: the present ones, if they have its vocabulary]
+    /// A much smaller model. Give up to four [default: the present ones, if they have its vocabulary]
     #[arg(long, value_name = "MODEL")]
     draft_model: Vec<PathBuf>,
     #[command(flatten)]
@@ -52,7 +52,7 @@ pub(crate) struct TargetFlags {
 /// The flags of `draftmesh draft-model`.
 #[derive(clap::Args)]
 pub(crate) struct DraftFlags {
-    /// Up to four smaller models with the vocabulary of the anchors' own. They replace all the present ones
+    /// Up to four smaller models with the vocabulary of the anchors' own. They replace all the present ones. For another vocabulary, use `draftmesh model`
     #[arg(required = true, value_name = "MODEL")]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -107,7 +107,7 @@ impl Cluster {
 
 /// No anchor offers the files until every anchor has them all.
 pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) -> Result<()> {
-    cli::drafters::resolve("the draft model", &mut files)?;
+    cli::drafters::resolve("the draft model", &mut files, None)?;
     let vocabularies = files.iter().map(|file| draft_vocabulary(file));
     let vocabularies = vocabularies.collect::<Result<Vec<_>>>()?;
     cell_by_cell::take_turns(&cluster.turns().await?, async |turn| {
@@ -115,7 +115,8 @@ pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) 
         for (file, &vocabulary) in files.iter().zip(&vocabularies) {
             ensure!(
                 sessions.iter().all(|session| session.found.vocabulary == vocabulary),
-                "{}: its vocabulary is not that of the anchors' model; choose one of the same family",
+                "{}: its vocabulary is not that of the anchors' model. To have it translated, run \
+                 `draftmesh model` with the present model and --draft-model",
                 name(file)
             );
         }
@@ -156,13 +157,13 @@ pub(crate) fn check_room_for_chats(target: &dyn model::Model) -> Result<()> {
 }
 
 /// Checks that `target` loads, and that each of `drafts` can draft for it.
-pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
+pub(crate) fn check_drafters(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
     let load = |file| anyhow::Ok(cli::models::drafter(file, None)?.1);
     let vocabulary = target.map(load).transpose()?;
     for draft in drafts {
         ensure!(
             Some(draft_vocabulary(draft)?) == vocabulary,
-            "--draft-model {} has another vocabulary than --model; choose one of the same family",
+            "--draft-model {} was translated for another model than --model; give the original",
             draft.display()
         );
     }
@@ -172,7 +173,7 @@ pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<
 /// Changes the target model of a cluster, or of some cells of a service in turn.
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     convert_afresh([&mut flags.file].into_iter().chain(&mut flags.draft_model))?;
-    cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
+    cli::drafters::resolve("--draft-model", &mut flags.draft_model, Some(&flags.file))?;
     let turns = flags.cluster.turns().await?;
     cell_by_cell::take_turns(&turns, async |turn| {
         let mut sessions = flags.cluster.open(turn).await?;

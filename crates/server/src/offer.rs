@@ -38,10 +38,10 @@ pub(crate) struct Flags {
 }
 
 impl Flags {
-    /// Downloads or converts the draft models that need it.
-    pub(crate) fn resolve(&mut self) -> anyhow::Result<()> {
+    /// Downloads, converts or translates the draft models that need it.
+    pub(crate) fn resolve(&mut self, target: Option<&Path>) -> anyhow::Result<()> {
         let given = self.draft_model.clone();
-        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
+        cli::drafters::resolve("--draft-model", &mut self.draft_model, target)?;
         self.is_cached = given != self.draft_model;
         Ok(())
     }

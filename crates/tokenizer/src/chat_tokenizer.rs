@@ -51,9 +51,9 @@ pub struct ChatTokenizer {
 }
 
 /// Tokens that are found by their spelling.
-struct Verbatim {
-    finder: AhoCorasick,
-    tokens: Vec<Token>,
+pub(crate) struct Verbatim {
+    pub(crate) finder: AhoCorasick,
+    pub(crate) tokens: Vec<Token>,
 }
 
 impl ChatTokenizer {
@@ -65,9 +65,8 @@ impl ChatTokenizer {
     ) -> Result<Self, Error> {
         let flag = |name: &str| file.get(&format!("tokenizer.ggml.{name}"), MetadataValue::as_bool);
         let is_sentence_piece = vocabulary.scheme == Scheme::SentencePiece;
-        let pre = file.get("tokenizer.ggml.pre", MetadataValue::as_str).unwrap_or("default");
-        let adds_bos =
-            flag("add_bos_token").unwrap_or(is_sentence_piece || pre.starts_with("llama"));
+        let pre = pre_tokenizer(file);
+        let adds_bos = adds_bos(file, &vocabulary);
         let (merges, sample_merges) = Merges::read(file, &vocabulary, pre)?;
         Ok(Self {
             template: read_template(file, &vocabulary, template)?,
@@ -261,7 +260,18 @@ pub fn read_template(
     Ok(ChatTemplate::new(source, &controls)?)
 }
 
-fn bos(file: &Gguf, vocabulary: &Vocabulary) -> Token {
+pub(crate) fn pre_tokenizer(file: &Gguf) -> &str {
+    file.get("tokenizer.ggml.pre", MetadataValue::as_str).unwrap_or("default")
+}
+
+/// Whether the model expects a text to begin with its [`bos`].
+pub(crate) fn adds_bos(file: &Gguf, vocabulary: &Vocabulary) -> bool {
+    let usual =
+        vocabulary.scheme == Scheme::SentencePiece || pre_tokenizer(file).starts_with("llama");
+    file.get("tokenizer.ggml.add_bos_token", MetadataValue::as_bool).unwrap_or(usual)
+}
+
+pub(crate) fn bos(file: &Gguf, vocabulary: &Vocabulary) -> Token {
     named_token(file, vocabulary, "bos").unwrap_or(vocabulary.end_of_reply())
 }
 
@@ -271,7 +281,7 @@ fn named_token(file: &Gguf, vocabulary: &Vocabulary, key: &str) -> Option<Token>
 }
 
 impl Verbatim {
-    fn new(vocabulary: &Vocabulary, kinds: &[Kind]) -> Self {
+    pub(crate) fn new(vocabulary: &Vocabulary, kinds: &[Kind]) -> Self {
         let (tokens, spellings): (Vec<_>, Vec<_>) = vocabulary.of_kinds(kinds).unzip();
         // Unlike a DFA, this takes memory in proportion to the spellings, which a model file chooses.
         let mut builder = AhoCorasick::builder();

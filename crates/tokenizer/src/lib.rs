@@ -1,15 +1,17 @@
 //! The vocabulary, tokenizer and chat template that a GGUF file describes.
 //!
-//! A peer needs only the [`Vocabulary`]. An anchor also has a [`ChatTokenizer`].
+//! A peer needs only the [`Vocabulary`], and a [`Translation`] if its target has another. An anchor also has a [`ChatTokenizer`].
 
 mod alphabet;
 mod chat_tokenizer;
 #[cfg(test)]
 mod damage_tests;
 mod merges;
+mod translation;
 mod vocabulary;
 
 pub use chat_tokenizer::{ChatTokenizer, read_template};
+pub use translation::Translation;
 pub use vocabulary::Vocabulary;
 
 /// Why a model's tokenizer cannot be used. The messages name the flags of the command line.

@@ -24,6 +24,8 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::servers::rig::{small_model, write_foreign_model};
+
 const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 /// Every prompt is longer than this, and no probe is.
 const LONG: usize = 300;
@@ -233,4 +235,45 @@ async fn a_model_with_recurrent_state_does_so_too() {
         hub::Settings { assets: Some(scratch.path().into()), ..hub::Settings::from_env() };
     let file = hub::resolve(&folder, &settings).unwrap();
     timeout(TIMEOUT, serve_through_lies_and_a_kill(file.to_str().unwrap(), "2048")).await.unwrap();
+}
+
+/// The drafter confuses two common words, so some of its drafts are right and others are wrong.
+#[tokio::test(flavor = "multi_thread")]
+async fn drafts_from_another_vocabulary_change_no_token_whether_the_anchor_or_a_peer_makes_them() {
+    let (folder, target) = (tempfile::tempdir().unwrap(), small_model());
+    let (foreign, cost) = (folder.path().join("foreign.gguf"), folder.path().join("cost.json"));
+    write_foreign_model(&foreign, ["Ġthe", "Ġand"]);
+    std::fs::write(&cost, COST).unwrap();
+    let drafter = cli::drafters::translated(&foreign, target.as_ref(), Some(folder.path().into()));
+    let drafter = drafter.unwrap().display().to_string();
+    let serve = async |who: &str| {
+        let own = ["--draft-model", &drafter].into_iter().filter(|_| who == "anchor");
+        let flags = ["--threads", "1", "--share-model", "none"].into_iter().chain(own);
+        let settings = Settings {
+            anchors: 1,
+            model: Some(target.clone().into()),
+            fleet: None,
+            cost: cost.display().to_string(),
+            anchor_flags: flags.map(String::from).collect(),
+            ..Settings::new(PROGRAM, &folder.path().join(who))
+        };
+        let cluster = Cluster::start(&settings).await.unwrap();
+        let flags = ["--model", &drafter, "--threads", "1"];
+        let _peer = (who == "peer").then(|| peer(&cluster, 0).args(flags).spawn().unwrap());
+        let manifest = cluster.manifest();
+        let client = Client::new(&manifest.urls, &manifest.api_keys).asking_for(&manifest.model);
+        let drafts = async |kind| {
+            cluster.scrape_all(Role::Anchor).await.sum_where("draftmesh_pass_tokens_total", kind)
+        };
+        let mut exchanges = Vec::new();
+        while drafts("draft_accepted").await < 10.0 || drafts("draft_rejected").await < 1.0 {
+            let sent = exchanges.len() as u64;
+            exchanges.extend(send(&client, sent..sent + 1, 1).await);
+        }
+        assert!(exchanges.iter().all(Exchange::is_finished), "{exchanges:?}");
+        let flags = ["--model", &target, "--threads", "1"];
+        let mismatches = oracle::mismatches_with(PROGRAM.as_ref(), &flags, &exchanges).await;
+        assert_eq!(mismatches.unwrap(), [""; 0]);
+    };
+    timeout(TIMEOUT, join_all(["anchor", "peer"].map(|who| serve(who)))).await.unwrap();
 }

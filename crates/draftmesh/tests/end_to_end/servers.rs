@@ -22,7 +22,7 @@ mod recoveries;
 mod replacing;
 mod restored_pilots;
 mod restores;
-mod rig;
+pub(crate) mod rig;
 mod sequences;
 mod server_keys;
 mod service;

@@ -34,11 +34,7 @@ pub fn smaller_copy(target: &Path, out: &Path) -> Result<bool, Error> {
 
 fn write(model: &Gguf, path: &Path) -> Result<(), Error> {
     let mut keys = model.metadata.clone();
-    for key in
-        ["split.no", "split.count", "split.tensors.count", "general.file_type", "general.alignment"]
-    {
-        keys.remove(key);
-    }
+    super::forget_layout(&mut keys);
     // A terminal's KV cache then takes half the memory.
     metadata::ask_for_int8_cache(&mut keys);
     let is_tied = !model.has_tensor(OUTPUT);

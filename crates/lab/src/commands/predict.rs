@@ -33,7 +33,7 @@ const MOST_RECORDED_TOKENS: u16 = 256;
 pub(crate) struct Flags {
     #[command(flatten)]
     choice: Choice,
-    /// A smaller model with the same vocabulary. Give this once for each
+    /// A much smaller model. Give this once for each
     #[arg(long, value_name = "MODEL", required_unless_present = "from")]
     draft_model: Vec<PathBuf>,
     /// Whether peers may also draft with the target's own weights
@@ -150,7 +150,7 @@ impl Flags {
     /// Fetches the models. Returns the files that peers would be offered, smallest first.
     fn resolve_drafters(&mut self) -> Result<Vec<PathBuf>> {
         self.choice.resolve()?;
-        drafters::resolve("--draft-model", &mut self.draft_model)?;
+        drafters::resolve("--draft-model", &mut self.draft_model, self.choice.model.as_deref())?;
         let target = self.choice.model.as_deref().context("give --model")?;
         Ok(drafters::offered(target, &self.draft_model, self.share_model))
     }
@@ -219,7 +219,7 @@ fn load(hardware: &Choice, file: &Path, wanted: Fingerprint) -> Result<Box<dyn B
         .with_context(|| format!("cannot use --draft-model {name}"))?;
     ensure!(
         vocabulary == wanted,
-        "--draft-model {name} has another vocabulary than --model; choose one of the same family"
+        "--draft-model {name} was translated for another model than --model; give the original"
     );
     Ok(model)
 }

@@ -38,7 +38,7 @@ pub(crate) struct Flags {
     cost: Option<String>,
     #[command(flatten)]
     choice: Choice,
-    /// A smaller model with the vocabulary of --model. Give up to four. Real peers are started to
+    /// A much smaller model than --model. Give up to four. Real peers are started to
     /// draft with them.
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
@@ -90,7 +90,11 @@ impl Flags {
         let copies = self.anchors.saturating_mul(self.topology.cell_count()).saturating_add(1);
         let given = self.choice.model.clone();
         cli::models::resolve_copies("--model", &mut self.choice.model, copies)?;
-        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
+        cli::drafters::resolve(
+            "--draft-model",
+            &mut self.draft_model,
+            self.choice.model.as_deref(),
+        )?;
         let Some((given, target)) = given.zip(self.choice.model.as_deref()) else { return Ok(()) };
         if self.draft_model.is_empty() && !self.no_draft_model {
             self.draft_model.extend(defaults::draft_model(&given, target));

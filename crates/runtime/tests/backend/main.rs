@@ -13,6 +13,7 @@ mod recurrent;
 mod reference;
 mod rotated;
 mod small_model;
+mod translated;
 
 use std::num::NonZero;
 use std::path::Path;

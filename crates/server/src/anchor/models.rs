@@ -13,7 +13,7 @@ impl Flags {
     /// a [`ModelFolder`].
     pub(crate) fn resolve_models(&mut self) -> Result<()> {
         self.choice.resolve()?;
-        self.offer.resolve()
+        self.offer.resolve(self.choice.model.as_deref())
     }
 
     /// If --model is a [`ModelFolder`], points it and --draft-model at the files in there.

@@ -46,7 +46,7 @@ pub(crate) struct NewCell {
     /// The model that it serves [default: this server's, with its draft models]
     #[arg(long, value_name = "MODEL")]
     model: Option<PathBuf>,
-    /// A smaller model of the same family as --model. Give up to four
+    /// A much smaller model than --model, to draft with. Give up to four
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
     // See the flag of the same name of `draftmesh init`.
@@ -169,8 +169,8 @@ impl NewCell {
             return Ok(None);
         }
         cli::models::resolve("--model", &mut self.model)?;
-        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
-        models::check_family(self.model.as_deref(), &self.draft_model)?;
+        cli::drafters::resolve("--draft-model", &mut self.draft_model, self.model.as_deref())?;
+        models::check_drafters(self.model.as_deref(), &self.draft_model)?;
         models::files(self.model.as_deref(), &self.draft_model).map(Some)
     }
 }

@@ -54,7 +54,7 @@ pub(super) struct FirstServer {
     /// Run the stand-in model instead, whose answers are nonsense
     #[arg(long, conflicts_with_all = ["model", "draft_model"])]
     stand_in: bool,
-    /// A smaller model of the same family, for terminals to draft with. Give up to four
+    /// A much smaller model, for terminals to draft with. Give up to four
     #[arg(long, value_name = "MODEL")]
     pub draft_model: Vec<PathBuf>,
     /// What terminals may fetch of --model itself, to draft with. Anyone who uses a terminal can then
@@ -86,7 +86,7 @@ impl FirstServer {
         if self.share_model.is_none() && given.as_deref().is_some_and(cli::drafters::is_public) {
             self.public_model = self.model.as_deref().and_then(cli::drafters::shareable_digest);
         }
-        cli::drafters::resolve("--draft-model", &mut self.draft_model)
+        cli::drafters::resolve("--draft-model", &mut self.draft_model, self.model.as_deref())
     }
 
     /// The servers, and then any witness.
@@ -111,7 +111,7 @@ impl FirstServer {
         if self.servers.len() == witness::SERVERS && self.witness.is_none() {
             self.declining.check("Name any small fourth machine with --witness NAME")?;
         }
-        models::check_family(self.model.as_deref(), &self.draft_model)
+        models::check_drafters(self.model.as_deref(), &self.draft_model)
     }
 
     /// Makes the folders, and copies the models.

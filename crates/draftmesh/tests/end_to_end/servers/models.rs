@@ -20,7 +20,7 @@ use tokio::process::Child;
 use tokio::time::timeout;
 
 use super::held_reply::HeldReply;
-use super::rig::{PROGRAM, Server, TIMEOUT, cluster, small_model, sum, until};
+use super::rig::{PROGRAM, Server, TIMEOUT, cluster, small_model, sum, until, write_foreign_model};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_model_changes_under_load_although_an_anchor_crashes_in_the_middle() {
@@ -487,14 +487,10 @@ async fn repeating_an_order_keeps_the_draft_model_that_came_with_it() {
 #[tokio::test]
 async fn a_repeat_that_is_refused_for_its_draft_model_leaves_the_waiting_order_alone() {
     let ((pilot, key), model) = (slow_pilot().await, small_model());
-    let (foreign, mut bytes) = (pilot.path("/foreign.gguf"), fs::read(&model).unwrap());
-    // Two tokens change places, which makes it another vocabulary. Each is preceded by its length.
-    let [hello, world] = [b"Hello", b"World"].map(|token| {
-        let entry = [&5_u64.to_le_bytes()[..], token].concat();
-        bytes.windows(entry.len()).position(|it| it == entry).unwrap() + 8
-    });
-    (0..5).for_each(|offset| bytes.swap(hello + offset, world + offset));
-    fs::write(&foreign, bytes).unwrap();
+    let other = pilot.path("/other.gguf");
+    write_foreign_model(&other, ["Hello", "World"]);
+    let foreign =
+        cli::drafters::translated(model.as_ref(), &other, Some(pilot.path("/copies"))).unwrap();
 
     let (mut change, reply) = waiting_change(&pilot, &key).await;
     let repeat = format!("model {model} --draft-model {}", foreign.display());

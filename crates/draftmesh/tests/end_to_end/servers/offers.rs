@@ -97,6 +97,16 @@ async fn a_terminal_gets_a_smaller_copy_of_each_new_target_and_the_old_copy_is_d
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_terminal_fetches_a_draft_model_of_another_vocabulary_and_joins() {
+    let target = Recipe::new("llama", &[Q8_0]).write();
+    let (target, draft) = (target.path().display(), small_model());
+    let servers = cluster(&format!("--model {target} --draft-model {draft}")).await;
+    let _terminal =
+        servers[0].terminal(&servers[0].read("join-token"), "--threads 1 --check-every 1s");
+    until(async || sum(&servers, "draftmesh_peers").await == 1.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_server_shares_the_target_once_one_is_told_not_to() {
     let target = Recipe::new("llama", &[Q8_0]).write();
     let mut servers =

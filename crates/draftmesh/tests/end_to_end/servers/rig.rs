@@ -111,6 +111,7 @@ impl Server {
         command.args(arguments.split_whitespace().map(|it| if it == "DIR" { secrets } else { it }));
         command.env_clear().env("PATH", self.root.path()).kill_on_drop(true);
         let config = self.root.path().join("here.toml");
+        command.env("HF_ASSETS_CACHE", self.path("/assets"));
         command.envs(config.exists().then_some(("DRAFTMESH_CONFIG", config)));
         command
     }
@@ -308,6 +309,19 @@ pub(crate) fn small_model() -> String {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
     let path = std::process::Command::new(script).output().unwrap().stdout;
     String::from_utf8(path).unwrap().trim().into()
+}
+
+/// Writes a copy of the small model in which two `tokens` of one length change places, which makes it
+/// another vocabulary.
+pub(crate) fn write_foreign_model(path: &Path, tokens: [&str; 2]) {
+    let mut bytes = std::fs::read(small_model()).unwrap();
+    let [first, second] = tokens.map(|token| {
+        // Each is preceded by its length.
+        let entry = [&(token.len() as u64).to_le_bytes(), token.as_bytes()].concat();
+        bytes.windows(entry.len()).position(|it| it == entry).unwrap() + 8
+    });
+    (0..tokens[0].len()).for_each(|offset| bytes.swap(first + offset, second + offset));
+    std::fs::write(path, bytes).unwrap();
 }
 
 /// Replaces each of these `folders` of one server or image with its copy from another.

@@ -111,7 +111,7 @@ impl Options {
             cli::models::resolve("--model", [&mut self.model])?;
         }
         if !is_attached && self.arm.iter().any(|&arm| arm != Arm::NoPeers) {
-            cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
+            cli::drafters::resolve("--draft-model", &mut self.draft_model, Some(&self.model))?;
         }
         Ok(())
     }
