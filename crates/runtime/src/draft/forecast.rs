@@ -11,7 +11,7 @@ use tokenizer::Translation;
 /// A less likely piece is not followed as a continuation of its own.
 const LEAST_CHANCE: f32 = 0.01;
 /// A continuation is extended if that is expected to move this much chance to other tokens.
-const LEAST_GAIN: f32 = 0.25;
+const LEAST_GAIN: f32 = 0.4;
 /// Scores that are this far below the highest are left out of sums.
 const NEGLIGIBLE: f32 = 12.0;
 /// The logarithm of the chance of a token that no continuation begins with. A grammar may allow no other.
