@@ -135,6 +135,7 @@ since changed; [a table below](#old-words) translates them.
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.
+- [translated-drafters.md](translated-drafters.md): how a model drafts for a target with another vocabulary, and what each part of that gains.
 - [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [installing.md](installing.md): the packages, `cargo install`, the Windows peer and an upgrade, tried outside the checkout.

@@ -66,7 +66,7 @@ impl Forecast {
         parent.is_worth_extending = false;
         let (whole, mut children) = (parent.chance, Vec::new());
         let next = log_chances(logits, own).unwrap_or_default();
-        for (piece, chance) in likely_pieces(&next).filter(|it| !own.bytes(it.0).is_empty()) {
+        for (piece, chance) in likely_pieces(&next).filter(|it| can_join(own.bytes(it.0))) {
             let pieces = [&parent.pieces[..], &[piece]].concat();
             let text = [&parent.text, own.bytes(piece)].concat();
             let token = translation.first_token(&text);
@@ -104,6 +104,11 @@ impl Continuation {
             && chance * translation.chance_of_longer(&text) >= LEAST_GAIN;
         Self { pieces, text, token, chance, is_worth_extending }
     }
+}
+
+/// Whether a piece with this text can be in one token with the piece before. A word keeps its space.
+fn can_join(text: &[u8]) -> bool {
+    !matches!(text, [] | [b' ', b'!'..=u8::MAX, ..])
 }
 
 /// The logarithm of each piece's chance, unless the model is damaged.

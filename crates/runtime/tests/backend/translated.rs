@@ -16,7 +16,8 @@ use crate::{load, logits_after, one_thread, small_model};
 
 const GREEDY: Sampling = Sampling { key: 7, temperature: 0.0, top_k: 0, top_p: 1.0, banned: None };
 const CONTROLS: [&str; 3] = ["<header>", "<|im_start|>", "<stop>"];
-const WORDS: [&str; 8] = ["▁Tokyo", "▁Kyoto", "12", "123", "▁the", ".\n", ".\n\n", "Japan"];
+const WORDS: [&str; 10] =
+    ["▁Tokyo", "▁Kyoto", "12", "123", "▁the", ".\n", ".\n\n", "Japan", "\n▁▁▁", "\n▁▁▁▁"];
 const END: Token = Token(2);
 
 /// A target with no weights. Its tokens are the [`CONTROLS`], the bytes, and the [`WORDS`].
@@ -84,6 +85,7 @@ fn it_reads_a_text_in_its_own_pieces_and_answers_in_the_targets_tokens() {
         (spell("code 12, code 12, code 12, code "), word("12")),
         (spell("I ran.\n\nI sat.\n\nI ran.\n\nI sat.\n\nI ran.\n\nI sat"), word(".\n\n")),
         (spell("I ran.\nI sat.\nI ran.\nI sat.\nI ran.\nI sat"), word(".\n")),
+        (spell("def f(x):\n    return 1\n\ndef g(x):\n    return 2\n\ndef h(x):"), word("\n▁▁▁")),
         (spell(&"鑫 and 鑫 and 鑫 and 鑫".as_bytes()[..26]), spell([0xab])[0]),
         ([question, vec![END], spell("\n"), answer].concat(), END),
     ] {
@@ -183,12 +185,12 @@ fn it_has_the_targets_fingerprint_except_to_a_program_that_knows_no_translations
 
 #[test]
 fn a_damaged_or_hostile_copy_of_the_targets_vocabulary_is_refused() {
-    let long = array(vec![MetadataValue::String("a".repeat(1001)); 267]);
+    let long = array(vec![MetadataValue::String("a".repeat(1001)); 269]);
     for (key, value) in [
         ("tokens", None),
         ("tokens", Some(long)),
         ("token_type", Some(array(vec![MetadataValue::I32(1)]))),
-        ("eos_token_id", Some(MetadataValue::U32(267))),
+        ("eos_token_id", Some(MetadataValue::U32(269))),
         ("model", Some(MetadataValue::U32(0))),
     ] {
         let mut recipe = Recipe::new("llama", &FORMATS);
