@@ -5,7 +5,7 @@
 //! one thread, which adds its terms in an order that only the model's shape and the text decide. So
 //! they have the same bits in any batch, tree or block, with any number of threads, and with
 //! AVX-512, AVX2 or neither. A pass's time goes to `kernels/matmul.rs` for a standard file, and to
-//! `kernels/rotated_matmul.rs` for one that draftmesh has converted.
+//! the kernels that `kernels/rotated_product.rs` chooses for one that draftmesh has converted.
 //!
 //! For a target model, each step verifies the checksums of the weights and the KV pages that it has
 //! read, and stops its node if they have gone bad in memory.

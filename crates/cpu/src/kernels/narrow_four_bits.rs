@@ -91,9 +91,8 @@ fn add_tiles<const BITS: usize, const TOKENS: usize>(
                     for (words, inputs) in groups.iter().zip(std::hint::black_box(&signed[..])) {
                         add_group(simd, (words, half), inputs, &mut sums);
                     }
-                    for token in 0..TOKENS {
-                        dots[token][half] +=
-                            sums[token].pairwise_dot_product(i16x32::splat(simd, 1));
+                    for (dots, sums) in dots.iter_mut().zip(sums) {
+                        dots[half] += sums.pairwise_dot_product(i16x32::splat(simd, 1));
                     }
                 }
             }
@@ -112,14 +111,16 @@ fn add_group<const BITS: usize, const TOKENS: usize>(
     inputs: &[[i32; GROUP / 4]; TOKENS],
     sums: &mut [i16x32<Avx2>; TOKENS],
 ) {
-    for quad in 0..GROUP / 4 {
-        let mut weights = words[quad * BITS / 8][half].words(simd);
-        if BITS == codebook::BITS {
-            weights =
-                simd.look_up(&const { codebook::table(PEAK) }, weights >> (quad * BITS % 8) as u32);
-        }
-        for (sums, inputs) in sums.iter_mut().zip(inputs) {
-            *sums += unsigned_pair_products(simd, weights, inputs[quad]);
+    for (word, lines) in words.iter().enumerate() {
+        for quad in 0..8 / BITS {
+            let mut weights = lines[half].words(simd);
+            if BITS == codebook::BITS {
+                weights =
+                    simd.look_up(&const { codebook::table(PEAK) }, weights >> (quad * BITS) as u32);
+            }
+            for (sums, inputs) in sums.iter_mut().zip(inputs) {
+                *sums += unsigned_pair_products(simd, weights, inputs[word * 8 / BITS + quad]);
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use super::{Floats, InstructionSet, Line, codebook, rotated_matmul};
 use crate::matrix::rotated::{BITS, BLOCK_LINES, Block, strip_lines};
 
 /// With AVX-512, weights of 4 bits are widened for this many tokens. A Zen 4 looks up levels beside its
-/// multiplications for nothing, and loses 3% by widening here. A Xeon uses the same ports for both.
+/// multiplications for nothing, and loses 3% by widening at this number. A Xeon uses the same ports for both.
 #[cfg(target_arch = "x86_64")]
 const MANY_TOKENS: usize = 96;
 
