@@ -125,7 +125,12 @@ fn draft(steps: usize, depth: usize, choices: usize, confidence: f32) -> Message
 fn orders() -> ToPeer {
     let (branch, due_in, interval) = Default::default();
     let orders = Orders { branch, shape: Shape::Chain, steps: u16::MAX, due_in, interval };
-    ToPeer::Job(Job::Renew { version: Position(9), tokens: Vec::new(), orders })
+    ToPeer::Job(Job::Renew {
+        version: Position(9),
+        tokens: Vec::new(),
+        orders,
+        breadth: Default::default(),
+    })
 }
 
 async fn greet<T: Io>(io: T, first: Vec<u8>) -> WebSocketStream<T> {
@@ -342,6 +347,21 @@ async fn an_idle_peer_stays_while_it_answers_pings_and_goes_soon_after_it_stops(
     let (mut socket, _outbox) = anchor.join().await;
     assert!(timeout(60 * SECOND, hear(&mut socket)).await.is_err());
     assert!(anchor.time_to_leave().await <= 4 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_all_fall_silent_are_kept_for_longer_than_those_beside_one_that_answers() {
+    for (does_one_answer, seconds) in [(false, 15..20), (true, 0..5)] {
+        let (mut anchor, mut peers) = (Anchor::new(20), Vec::new());
+        for _ in 0..20 {
+            peers.push(anchor.join().await);
+        }
+        if let Some((mut socket, outbox)) = peers.pop_if(|_| does_one_answer) {
+            tokio::spawn(async move { (hear(&mut socket).await, outbox) });
+        }
+        let time = anchor.time_to_leave().await;
+        assert!(seconds.contains(&time.as_secs()), "{time:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 bits. Experts that are in
+//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 or 4 bits. Experts that are in
 //! MXFP4 stay so, and the other matrices of such a model are in Q8_0, which multiplies the same inputs.
 //!
 //! The bytes depend on the checkpoint's contents alone, since anchors serve together only if their
@@ -8,8 +8,10 @@
 mod layout;
 mod metadata;
 mod mxfp4;
+mod outliers;
 mod rounding;
 mod smaller;
+mod translated;
 mod writer;
 
 use std::path::{Path, PathBuf};
@@ -18,10 +20,12 @@ use architecture::{Origin, Weight};
 use cpu::WeightFormat;
 use gguf::Entry;
 use gguf_rs_lib::format::{GGUFTensorType, Metadata};
-use rayon::prelude::*;
 
-pub use self::rounding::Rounding;
+use self::layout::Source;
+pub use self::outliers::outlier_neurons;
+pub use self::rounding::{Rounding, has_four_bits};
 pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
+pub use self::translated::copy_with_metadata;
 pub use self::writer::Writer;
 use crate::checkpoint::Checkpoint;
 use crate::{Error, files};
@@ -30,8 +34,6 @@ use crate::{Error, files};
 const VERSION: u32 = 4;
 /// The version that the previous release wrote. The backend runs such a file as that release did.
 const EARLIER_VERSION: u32 = 3;
-/// A thread converts the rows of one attention head at a time, and this many are held in memory.
-const RUNS_AT_ONCE: usize = 64;
 
 /// What to do if the only conversion of a model is one that the previous release made.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,15 +43,32 @@ pub(crate) enum Earlier {
 }
 
 /// Finds a model's conversion in its `folder`, or has `convert` write one. Clients ask for a model by
-/// its file's name.
+/// its file's name. If no `rounding` is given, the model that `describe` reads gets [the usual one](Rounding::usual).
 pub(crate) fn convert_once(
-    folder: &Path,
-    model: &str,
-    earlier: Earlier,
-    convert: impl FnOnce(&Path) -> Result<(), Error>,
+    (folder, model): (&Path, &str),
+    (earlier, rounding): (Earlier, Option<Rounding>),
+    describe: impl Fn() -> Result<Checkpoint, Error>,
+    convert: impl FnOnce(&Checkpoint, Rounding, &Path) -> Result<(), Error>,
 ) -> Result<PathBuf, Error> {
-    let [old, new] = [EARLIER_VERSION, VERSION]
-        .map(|version| folder.join(format!("v{version}")).join(format!("{model}.gguf")));
+    let path = |version, rounding| {
+        let suffix = match rounding {
+            Rounding::EightBits => String::new(),
+            other => format!("-{}-bit", other.bits()),
+        };
+        folder.join(format!("v{version}{suffix}")).join(format!("{model}.gguf"))
+    };
+    // The checkpoint may have been deleted since it was converted.
+    let is_converted =
+        |&it: &Rounding| [EARLIER_VERSION, VERSION].iter().any(|&v| path(v, it).exists());
+    let converted = || [Rounding::EightBits, Rounding::FourBits].into_iter().find(is_converted);
+    let usual = || {
+        describe()
+            .map(|it| Rounding::usual(&it.conversion))
+            .or_else(|error| converted().ok_or(error))
+    };
+    let rounding = rounding.map_or_else(usual, Ok)?;
+
+    let [old, new] = [EARLIER_VERSION, VERSION].map(|version| path(version, rounding));
     if earlier == Earlier::Keep && old.exists() && !new.exists() {
         tracing::warn!(
             "{} is the previous release's conversion, and gives that release's text; see \"Converted \
@@ -58,50 +77,64 @@ pub(crate) fn convert_once(
         );
         return Ok(old);
     }
-    files::make_once(&new, convert).map(|()| new)
+    files::make_once(&new, |part| convert(&describe()?, rounding, part)).map(|()| new)
 }
 
-pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
-    let weights = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
+pub(crate) fn write(checkpoint: &Checkpoint, rounding: Rounding, path: &Path) -> Result<(), Error> {
+    let sources = layout::weights(&checkpoint.conversion, checkpoint.tensors()?)?;
     let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let format =
-        |weight: &Weight| match Rounding::EightBits.format(&weight.name, &weight.shape, false) {
-            WeightFormat::EightBits if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
-            format => format,
-        };
-    let entries = Vec::from_iter(weights.iter().map(|(it, _)| match it.origin {
+    let formats = rounding.formats(&Vec::from_iter(sources.iter().map(|it| &*it.weight.name)));
+    let format = |weight: &Weight| match formats(&weight.name, &weight.shape) {
+        WeightFormat::Floats => WeightFormat::Floats,
+        _ if checkpoint.conversion.is_mxfp4 => WeightFormat::Q8_0,
+        format => format,
+    };
+    let entries = Vec::from_iter(sources.iter().map(|Source { weight: it, .. }| match it.origin {
         Origin::Mxfp4 { .. } => Entry::new(&it.name, it.shape.clone(), GGUFTensorType::MXFP4),
         _ => format(it).entry(&it.name, &it.shape),
     }));
-    let mut writer = Writer::create(path, "converting the model to 8 bits", &metadata, &entries)?;
+    let task = format!("converting the model to {} bits", rounding.bits());
+    let mut writer = Writer::create(path, &task, &metadata, &entries)?;
 
     // Rayon's global pool would keep its threads for as long as the process runs.
     let threads = rayon::ThreadPoolBuilder::new().build();
     let threads = threads.map_err(|error| Error::Io(path.into(), std::io::Error::other(error)))?;
-    for (weight, tensors) in &weights {
-        match &weight.origin {
-            Origin::Computed(values) => {
-                writer.put(&format(weight).encode(values, &weight.shape))?
-            }
-            &Origin::Mxfp4 { is_interleaved, .. } => {
-                let tensors = [&tensors[0], &tensors[1]];
-                mxfp4::write(&mut writer, tensors, &weight.shape, is_interleaved)?;
-            }
-            &Origin::Saved { change, rows: each, .. } => {
-                let runs = tensors.iter().flat_map(|it| it.runs(each).map(move |rows| (it, rows)));
-                for runs in Vec::from_iter(runs).chunks(RUNS_AT_ONCE) {
-                    let encoded = runs.par_iter().map(|(tensor, rows)| {
-                        let values = change(tensor.read(rows.clone())?, weight.shape[0]);
-                        Ok(format(weight).encode(&values, &weight.shape))
-                    });
-                    let encoded: Vec<Result<_, Error>> = threads.install(|| encoded.collect());
-                    encoded.into_iter().try_for_each(|bytes| writer.put(&bytes?))?;
-                }
-            }
+    let write_each = || {
+        sources.iter().try_for_each(|source| {
+            write_tensor(&mut writer, source, format(&source.weight), &sources)?;
+            writer.align()
+        })
+    };
+    threads.install(write_each)
+}
+
+fn write_tensor(
+    writer: &mut Writer,
+    source: &Source,
+    format: WeightFormat,
+    all: &[Source],
+) -> Result<(), Error> {
+    let Source { weight, tensors } = source;
+    match &weight.origin {
+        Origin::Computed(values) => writer.put(&format.encode(values, &weight.shape)),
+        &Origin::Mxfp4 { is_interleaved, .. } => {
+            mxfp4::write(writer, [&tensors[0], &tensors[1]], &weight.shape, is_interleaved)
         }
-        writer.align()?;
+        Origin::Saved { .. } => {
+            let outliers = match format {
+                WeightFormat::FourBits => outliers::of_inputs(weight, all)?,
+                _ => Vec::new(),
+            };
+            let encode = |values: Vec<f32>, expert: usize| {
+                format.encode_with_outliers(
+                    &values,
+                    &weight.shape,
+                    outliers.get(expert).map_or(&[], |it| it),
+                )
+            };
+            source.map_runs(encode, |bytes| writer.put(&bytes))
+        }
     }
-    Ok(())
 }
 
 /// The keys and the tensors that the conversion of a checkpoint would have. Its `folder` needs no weights.
@@ -109,6 +142,15 @@ pub fn outline(folder: &Path) -> Result<(Metadata, Vec<Weight>), Error> {
     let checkpoint = Checkpoint::read(folder, true)?;
     let weights = checkpoint.conversion.least_weights();
     Ok((metadata::describe(&checkpoint).map_err(too_large)?, weights.collect()))
+}
+
+/// Removes the keys that say how another file's tensors were stored, for a copy of that file.
+fn forget_layout(metadata: &mut Metadata) {
+    for key in
+        ["split.no", "split.count", "split.tensors.count", "general.file_type", "general.alignment"]
+    {
+        metadata.remove(key);
+    }
 }
 
 fn too_large(error: impl std::fmt::Display) -> Error {

@@ -46,7 +46,10 @@ pub(crate) struct NewCell {
     /// The model that it serves [default: this server's, with its draft models]
     #[arg(long, value_name = "MODEL")]
     model: Option<PathBuf>,
-    /// A smaller model of the same family as --model. Give up to four
+    /// The format to which --model's safetensors are converted. A GGUF file keeps its own
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t, requires = "model")]
+    weights_format: cli::models::WeightsFormat,
+    /// A much smaller model than --model, to draft with. Give up to four
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
     // See the flag of the same name of `draftmesh init`.
@@ -168,9 +171,9 @@ impl NewCell {
             ensure!(installation::has_model(own), "this machine has no model, so give --model");
             return Ok(None);
         }
-        cli::models::resolve("--model", &mut self.model)?;
-        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
-        models::check_family(self.model.as_deref(), &self.draft_model)?;
+        cli::models::resolve_as("--model", &mut self.model, self.weights_format, 1)?;
+        cli::drafters::resolve("--draft-model", &mut self.draft_model, self.model.as_deref())?;
+        models::check_drafters(self.model.as_deref(), &self.draft_model)?;
         models::files(self.model.as_deref(), &self.draft_model).map(Some)
     }
 }

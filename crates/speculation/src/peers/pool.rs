@@ -16,6 +16,7 @@ use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
 use super::newcomers::Newcomers;
 use super::outbox::Outbox;
+use super::pause::Pause;
 use super::peer::{BusySlot, Peer, Stage};
 use super::prefixes::Prefixes;
 use super::reading_limit::ReadingLimit;
@@ -31,9 +32,12 @@ pub(super) struct Pool {
     index: PeerIndex,
     newcomers: Newcomers,
     pub(super) reading_limit: ReadingLimit,
+    pub(super) pause: Pause,
     windows: WindowCosts,
     /// How long the anchor's model takes over a single token.
     pub(super) shortest_pass: Seconds,
+    /// The model has every core, so each message to or from a peer holds up the running pass.
+    pub(super) messages_interrupt: bool,
     /// The last number that was given out to order a queue.
     queued: u64,
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
