@@ -61,10 +61,11 @@ impl<'a> Ours<'a> {
                 anchor_flags: anchor_flags(options, arm, clients),
                 ..Settings::new(&program, folder)
             };
-            // Each trial founds a new ledger, which a gateway that remembered the last one would not use.
-            let _ = fs::remove_file(folder.join("secrets/gateway-history.json"));
             let data = fs::canonicalize(ledger.path())?.join("anchor-0");
-            let rewire = |nodes: &mut [Node]| rewire(nodes, options, arm, &peers, data.clone());
+            let rewire = |nodes: &mut [Node]| {
+                renew_secrets(folder)?;
+                rewire(nodes, options, arm, &peers, data.clone())
+            };
             Cluster::start_rewired(&settings, rewire).await?
         };
         let ours = Self { options, program, cluster, _ledger: ledger };
@@ -149,6 +150,20 @@ fn anchor_flags(options: &Options, arm: Arm, clients: usize) -> Vec<String> {
     ]
 }
 
+/// Puts the secrets back as they were before the first trial. Each trial founds a ledger, and one that
+/// seemed to follow a lost ledger would be refused by the gateway, and would make every second turn private.
+fn renew_secrets(folder: &Path) -> Result<()> {
+    let (secrets, unused) = (folder.join("secrets"), folder.join("unused-secrets"));
+    let (from, to) = if unused.exists() { (unused, secrets) } else { (secrets, unused) };
+    let _ = fs::remove_dir_all(&to);
+    secrets::create_folder(&to)?;
+    for file in fs::read_dir(from)? {
+        let file = file?;
+        fs::copy(file.path(), to.join(file.file_name()))?;
+    }
+    Ok(())
+}
+
 /// Gives each node its cores, and the anchor its folder and its address for peers.
 fn rewire(
     nodes: &mut [Node],
@@ -175,4 +190,24 @@ fn rewire(
         node.command.splice(..0, cores.into_iter().flat_map(Cores::taskset));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_trial_has_the_first_ones_secrets_and_nothing_that_its_ledger_wrote() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = |name: &str| folder.path().join("secrets").join(name);
+        fs::create_dir(file("")).unwrap();
+        fs::write(file("keys.json"), "new").unwrap();
+        renew_secrets(folder.path()).unwrap();
+        for name in ["keys.json", "gateway-history.json"] {
+            fs::write(file(name), "used").unwrap();
+        }
+        renew_secrets(folder.path()).unwrap();
+        assert_eq!(fs::read_to_string(file("keys.json")).unwrap(), "new");
+        assert!(!file("gateway-history.json").exists());
+    }
 }
