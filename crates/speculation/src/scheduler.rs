@@ -173,7 +173,8 @@ impl Scheduler {
         let terms = self.terms(streams, now);
         let needs = entrants.into_iter().map(|Entrant { stream, offers, weight }| {
             let passes_until_peer = peers.of(stream).ready_in(now).map(|wait| wait / pass);
-            let weight = weight * draft_passes::share_beyond_peers(stream);
+            let beside_team = peers.of(stream).share_beyond_team();
+            let weight = weight * draft_passes::share_beyond_peers(stream) * beside_team;
             let slack = terms.limits(&stream.timing, false).drafting;
             Need { stream, offers, weight, slack, passes_until_peer }
         });

@@ -110,6 +110,8 @@ pub(crate) mod jobs {
     pub(crate) const DEADLINE_AFTER_A_HIT: f32 = 1.005;
     /// Chosen. The share is never less than this.
     pub(crate) const EARLIEST_DEADLINE: f32 = 0.5;
+    /// Chosen in rehearsals. The anchor's own drafts keep this share of their worth beside such a team.
+    pub(crate) const BESIDE_A_HOLDING_TEAM: f32 = 0.25;
     /// Chosen. A peer whose round trip is longer than a pass sends this many drafts in each pass.
     pub(crate) const DRAFTS_FROM_AFAR: f32 = 6.0;
     /// Chosen. A peer is quarantined when it has been silent for this many passes, and for at least

@@ -9,7 +9,7 @@ use protocol::drafting::{Branch, Draft, Slot};
 use protocol::{Epoch, JobId, JoinTokenId, StreamId};
 
 use self::scoring::Unscored;
-use super::constants::jobs::{PREFILL_MARGIN, SLOW_PREFILL_MARGIN};
+use super::constants::jobs::{BESIDE_A_HOLDING_TEAM, PREFILL_MARGIN, SLOW_PREFILL_MARGIN};
 use super::draft_tree::{DraftTree, Node, Sender, StepCounts};
 use super::id::{Author, PeerId};
 use super::job::{DraftJob, HeldDraft, Prefill};
@@ -80,6 +80,12 @@ impl Drafters {
     pub(crate) fn ready_in(&self, now: Instant) -> Option<Seconds> {
         let useful = self.jobs.iter().filter(|job| job.worth.best() > 0.0);
         useful.map(|job| job.ready_in(now)).reduce(Seconds::min)
+    }
+
+    /// What is left of the worth of the anchor's own drafts. A team that holds its steps rests while those
+    /// are made, and is then further behind the text.
+    pub(crate) fn share_beyond_team(&self) -> f32 {
+        if self.holds_until.is_some() && self.has_team() { BESIDE_A_HOLDING_TEAM } else { 1.0 }
     }
 
     /// Whether the peers that are ready would yield more as a team than the best of them would alone.
