@@ -30,7 +30,8 @@ use checkpoint::Checkpoint;
 pub use error::Error;
 use gguf::Earlier;
 pub use gguf::{
-    Rounding, SMALLER_COPY_VERSION, Writer, has_four_bits, outlier_neurons, outline, smaller_copy,
+    Rounding, SMALLER_COPY_VERSION, Writer, copy_with_metadata, has_four_bits, outlier_neurons,
+    outline, smaller_copy,
 };
 use name::Name;
 use repository::Repository;

@@ -38,7 +38,7 @@ pub(crate) struct Flags {
     cost: Option<String>,
     #[command(flatten)]
     choice: Choice,
-    /// A smaller model with the vocabulary of --model. Give up to four. Real peers are started to
+    /// A much smaller model than --model. Give up to four. Real peers are started to
     /// draft with them.
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
@@ -95,7 +95,11 @@ impl Flags {
             let format = *self.choice.weights_format.insert(given.or(kept).unwrap_or_default());
             cli::models::resolve_as("--model", [model], format, copies)?;
         }
-        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
+        cli::drafters::resolve(
+            "--draft-model",
+            &mut self.draft_model,
+            self.choice.model.as_deref(),
+        )?;
         let Some((given, target)) = given.zip(self.choice.model.as_deref()) else { return Ok(()) };
         if self.draft_model.is_empty() && !self.no_draft_model {
             self.draft_model.extend(defaults::draft_model(&given, target));
