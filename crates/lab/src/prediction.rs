@@ -233,6 +233,22 @@ mod tests {
         }
     }
 
+    /// The times are those of SmolLM2's 1.7B on 8 cores, and of its 135M on 4.
+    #[test]
+    fn six_peers_make_one_stream_faster_than_one_peer_although_their_messages_hold_up_passes() {
+        let curve =
+            |ms: [u64; 2]| Curve::new([1, 8].into_iter().zip(ms.map(Duration::from_millis)));
+        let measurements = Measurements {
+            shape: Shape { prompt_tokens: 32, reply_tokens: 100, streams: 1 },
+            target: curve([22, 29]),
+            own_drafter: curve([4, 7]),
+            drafters: vec![recorded(0.65, curve([5, 11]))],
+        };
+        let evening = |peers| Evening { streams: 1, peers, round_trip_ms: 0.5 };
+        let [one, six] = [1, 6].map(|peers| measurements.tpot_ms(evening(peers), Arm::Mesh));
+        assert!(one / six > 1.03, "{one} ms with one peer, and {six} with six");
+    }
+
     #[test]
     fn a_better_drafter_is_predicted_to_help_only_if_a_peer_can_run_it_fast_enough() {
         let [_, small] = predict(60, &[(0.6, 5)]);

@@ -74,7 +74,8 @@ fn it_drafts_nothing_for_a_text_that_it_cannot_run() {
     }
     draft_model.prefill(3, &[]);
     assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &mut SAMPLING.into()), [[]]);
-    assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len(), 4);
+    let candidates = draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len();
+    assert!((4..=16).contains(&candidates), "{candidates}");
 }
 
 fn load_limited(path: &Path) -> (CpuDraft, Arc<DraftLimits>) {

@@ -651,7 +651,7 @@ fn where_messages_interrupt_passes_every_likely_leaf_is_dealt_to_one_member_for_
     assert!(hands.len() == 2 && hands.iter().all(|&(is_held, _)| is_held), "{hands:?}");
     let mut dealt = Vec::from_iter(hands.into_iter().flat_map(|(_, paths)| paths));
     dealt.sort();
-    assert_eq!(dealt, ["a", "b", "c"]);
+    assert_eq!(dealt, ["a", "b", "c", "d"]);
 
     let first = holder(&mut scene, "a");
     scene.draft(first, &[("a", "ef"), ("ae", "gh")]);
