@@ -197,7 +197,8 @@ fn a_damaged_or_hostile_copy_of_the_targets_vocabulary_is_refused() {
         let plain = Gguf::open(recipe.write().path()).unwrap();
         let metadata = Translation::metadata(&plain, &tiny_target()).unwrap().unwrap();
         recipe.metadata = metadata.data.into_iter().collect();
-        assert!(try_load(&recipe.write()).is_ok());
+        let (mut sound, _) = try_load(&recipe.write()).unwrap();
+        assert_eq!(afresh(&mut *sound, &spell("the é\n"), &[spell([0xc3])])[0].len(), 4);
         let key = format!("draftmesh.target.tokenizer.ggml.{key}");
         recipe.metadata.remove(&key);
         recipe.metadata.extend(value.map(|value| (key.clone(), value)));
