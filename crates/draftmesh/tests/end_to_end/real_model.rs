@@ -265,7 +265,7 @@ async fn drafts_from_another_vocabulary_change_no_token_whether_the_anchor_or_a_
             fleet: None,
             cost: cost.display().to_string(),
             anchor_flags: flags.map(String::from).collect(),
-            ..Settings::new(PROGRAM, &folder.path().join(who))
+            ..Settings::new(PROGRAM, folder.path().join(who))
         };
         let cluster = Cluster::start(&settings).await.unwrap();
         let flags = ["--model", &drafter, "--threads", "1"];
@@ -285,5 +285,5 @@ async fn drafts_from_another_vocabulary_change_no_token_whether_the_anchor_or_a_
         let mismatches = oracle::mismatches_with(PROGRAM.as_ref(), &flags, &exchanges).await;
         assert_eq!(mismatches.unwrap(), [""; 0]);
     };
-    timeout(TIMEOUT, join_all(["anchor", "peer"].map(|who| serve(who)))).await.unwrap();
+    timeout(TIMEOUT, join_all(["anchor", "peer"].map(serve))).await.unwrap();
 }
