@@ -56,6 +56,9 @@ since changed; [a table below](#old-words) translates them.
 - [int8-kv-cache.md](int8-kv-cache.md): how keys and values are rounded to 8 bits, and read at the speed of memory.
 - [accepted-tokens.md](accepted-tokens.md): what sampling and keeping a draft token cost, and how low that can go.
 - [overlapping-attention.md](overlapping-attention.md): where a real anchor's pass spends its time, two micro-batches side by side, and which targets this hardware cannot reach.
+- [whole-server.md](whole-server.md): a pass of 133 streams on 32 cores, why its two halves did not overlap, and why it misses 180 ms.
+- [long-contexts.md](long-contexts.md): sharing one long text's attention among all the threads, with the same bits.
+- [experts-steps.md](experts-steps.md): where a mixture's pass goes, its router and its buffers, and what did not help.
 - [rotated-weights.md](rotated-weights.md): the 8-bit format of converted models, its kernels, and how near they come to the processor's limit.
 - [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
 - [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits, and in which format.

@@ -31,7 +31,7 @@ const EAGER_POLLS: usize = 256;
 const STAY_AWAKE: Duration = Duration::from_millis(2);
 
 /// A team's step that waits for memory is dealt to at most this many threads, while the rest help the other
-/// team. More would share the same bandwidth, and spend longer waiting (journal/overlapping-attention.md).
+/// team. More would share the same bandwidth, and spend longer waiting (journal/whole-server.md).
 const READERS: usize = 6;
 
 /// How many teams [`Threads::in_teams`] makes.
