@@ -80,4 +80,7 @@ Each figure is the processor time of one thread with AVX-512, as the mean of 12 
 
 One core is limited by arithmetic in the larger passes. In an earlier profile of the second, products of matrices took over half of the time, and the states about a quarter. With 133 streams of two blocks each, the process grew by 4.3 GB, of which their blocks account for 4.1 GB.
 
-`draftmesh predict` and the example `passes` begin each timed pass at the start of a block. For such a model, they therefore charge accepted drafts for a new state, and leave out the replay.
+`draftmesh predict` begins each timed pass at the start of a block. For such a model, it therefore charges accepted drafts for a new state, and leaves out the replay.
+
+**Fetching a state during the arithmetic.** A job used to copy and verify a head's whole page before its first step, and then copy each 32 columns again. It now copies and verifies those columns alone, and prefetches the next ones during their steps.
+A sequence's heads are neighbouring jobs, so that this works across them too. In one run of each version, with 128 streams and 4 layers on a Zen 3, the states' steps fell from 38 to 28 ms on 8 threads, and from 17 to 13 on 32. Their bytes need about 10 ms.
