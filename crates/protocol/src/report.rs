@@ -209,6 +209,8 @@ pub enum PeersVerdict {
     /// No peer has passed its probe.
     #[default]
     NoPeers,
+    /// No peer may see any running chat.
+    ChatsArePrivate,
     /// They would supply too few tokens.
     TooFewOrSlow,
     /// Verifying a draft token costs nearly as much as it saves.

@@ -222,7 +222,8 @@ fn the_prompts_end_says_whether_the_reply_begins_with_reasoning() {
 
 #[test]
 fn a_requests_arguments_become_variables_and_prevail_over_its_effort() {
-    let template = template(&format!("{{{{ enable_thinking }}}} {{{{ style.tone if style }}}}@{PLAIN}"));
+    let template =
+        template(&format!("{{{{ enable_thinking }}}} {{{{ style.tone if style }}}}@{PLAIN}"));
     let arguments = Some(r#"{"enable_thinking": false, "style": {"tone": "<s>"}}"#);
     let options = PromptOptions { arguments, reasoning_effort: Some("high"), ..Default::default() };
     let (pieces, _) = template.render(&question("Hi"), &options).unwrap();

@@ -213,7 +213,7 @@ async fn the_status_says_how_much_terminals_gain_or_why_they_do_not() {
             "1.30 times as fast as the anchors alone would, give or take 0.05",
         ),
         (1.04, PeersVerdict::Useful, "no clear gain"),
-        (1.0, PeersVerdict::SlowTheAnchor, "passes 1.9 times as long"),
+        (1.0, PeersVerdict::SlowTheAnchor, "passes 1.90 times as long"),
         (1.0, PeersVerdict::OwnDraftsSuffice, "own drafts do about as well"),
     ] {
         let overview = overview(|mut report| {

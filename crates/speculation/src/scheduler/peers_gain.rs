@@ -162,7 +162,7 @@ impl GainMeter {
         self.are_peers_busy = served > supply.share / 2.0;
         let Some(Prospect { oldest, newest, .. }) = prospect else {
             self.verdict = PeersVerdict::NoPeers;
-            return Effect::Gain;
+            return Effect::TooLittle;
         };
         if self.newest_measured.take_if(|measured| *measured < oldest).is_some() {
             self.interference.forget();
@@ -178,6 +178,8 @@ impl GainMeter {
         let needed = self.needed_gain(gain / slowdown);
         self.verdict = if gain / slowdown >= needed {
             PeersVerdict::Useful
+        } else if supply.share == 0.0 {
+            PeersVerdict::ChatsArePrivate
         } else if slowdown >= LEAST_GAIN {
             PeersVerdict::SlowTheAnchor
         } else if outlook.speed_up(Supply { share: 1.0, tokens: 1.0, ..supply }) < LEAST_GAIN {

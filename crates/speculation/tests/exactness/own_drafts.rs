@@ -74,3 +74,22 @@ fn a_draft_model_that_is_always_wrong_costs_little() {
     let (_, with) = serve_at_once(anchor(0).with_draft_model(0.0), 10, Privacy::Open);
     assert!(with < 1.05 * without, "{with} s, against {without}");
 }
+
+#[test]
+fn a_private_reply_that_repeats_itself_is_drafted_with_no_draft_model_unless_that_is_turned_off() {
+    let mut request = request(1, REPLY_TOKENS);
+    request.processors.logit_bias = vec![(request.prompt[0], 100.0)];
+    let accepted = |self_draft, prompt_lookup| {
+        let policy = Policy { self_draft, prompt_lookup, ..Policy::default() };
+        let mut anchor = Anchor::new(policy, 100_000, 0);
+        anchor.privacies = vec![Privacy::Private];
+        let rng = &mut TestRng::from_seed(RngAlgorithm::ChaCha, &[0; 32]);
+        serve(std::slice::from_ref(&request), &mut anchor, rng, 0.0)
+    };
+    let (plain, counts) = accepted(false, None);
+    assert_eq!(counts.draft_accepted + counts.draft_rejected, 0);
+    for (reply, counts) in [accepted(true, None), accepted(false, Some(true))] {
+        assert_eq!(reply, plain);
+        assert!(counts.own_accepted > REPLY_TOKENS as usize / 4, "{counts:?}");
+    }
+}

@@ -11,32 +11,28 @@ pub(super) fn sentence<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Opt
         |figure: fn(&PeersGain) -> f32| gains.iter().map(figure).sum::<f32>() / gains.len() as f32;
     // The anchors' errors mostly have one cause, so the margin does not shrink with their number.
     let (speed_up, margin) = (mean(|it| it.speed_up), mean(|it| it.margin).max(0.01));
+    let figure =
+        format!("{speed_up:.2} times as fast as the anchors alone would, give or take {margin:.2}");
+    let capped = |reason: &str| format!("{reason}, so they are shown at most 2% of chats");
     let reason = match verdict {
         PeersVerdict::Useful if speed_up - margin > 1.0 => {
-            return Some(format!(
-                "Terminals have lately made replies {speed_up:.2} times as fast as the anchors alone \
-                 would, give or take {margin:.2}."
-            ));
+            return Some(format!("Terminals have lately made replies {figure}."));
         }
         PeersVerdict::Useful => {
-            return Some(format!(
-                "Terminals are expected to help, but have shown no clear gain yet: replies have lately been \
-                 {speed_up:.2} times as fast as with the anchors alone, give or take {margin:.2}."
-            ));
+            let opening = "Terminals are expected to help, but have shown no clear gain yet";
+            return Some(format!("{opening}: they have made replies {figure}."));
         }
-        PeersVerdict::NoPeers => {
-            return Some("Terminals are not making replies faster, because none had passed its probe when the last reply was written.".into());
-        }
-        PeersVerdict::TooFewOrSlow => "they are too few or too slow for this load".into(),
+        PeersVerdict::NoPeers => "none had passed its probe at the time of the last reply".into(),
+        PeersVerdict::ChatsArePrivate => "the latest chats were private".into(),
+        PeersVerdict::TooFewOrSlow => capped("they are too few or too slow for this load"),
         PeersVerdict::DraftsTooDear => {
-            "at this load checking a draft token costs about as much as it saves".into()
+            capped("at this load checking a draft token costs about as much as it saves")
         }
-        PeersVerdict::OwnDraftsSuffice => "the anchors' own drafts do about as well".into(),
-        PeersVerdict::SlowTheAnchor => format!(
-            "their work makes an anchor's passes {slowdown:.1} times as long, as it does if they share its machine"
-        ),
+        PeersVerdict::OwnDraftsSuffice => capped("the anchors' own drafts do about as well"),
+        PeersVerdict::SlowTheAnchor => capped(&format!(
+            "their work makes an anchor's passes {slowdown:.2} times as long, \
+             as it does if they share its machine"
+        )),
     };
-    Some(format!(
-        "Terminals are not making replies faster, because {reason}, so they are shown at most 2% of chats."
-    ))
+    Some(format!("Terminals are not making replies faster, because {reason}."))
 }
