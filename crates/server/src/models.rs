@@ -43,7 +43,7 @@ pub(crate) struct TargetFlags {
     /// The model that is to answer. docs/real-models.md says which ones work
     #[arg(value_name = "MODEL")]
     file: PathBuf,
-    /// A smaller model of its family. Give up to four [default: the present ones, if they have its vocabulary]
+    /// A much smaller model. Give up to four [default: the present ones, if they have its vocabulary]
     #[arg(long, value_name = "MODEL")]
     draft_model: Vec<PathBuf>,
     /// The format to which MODEL's safetensors are converted. A GGUF file keeps its own
@@ -56,7 +56,7 @@ pub(crate) struct TargetFlags {
 /// The flags of `draftmesh draft-model`.
 #[derive(clap::Args)]
 pub(crate) struct DraftFlags {
-    /// Up to four smaller models with the vocabulary of the anchors' own. They replace all the present ones
+    /// Up to four smaller models with the vocabulary of the anchors' own. They replace all the present ones. For another vocabulary, use `draftmesh model`
     #[arg(required = true, value_name = "MODEL")]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -111,7 +111,7 @@ impl Cluster {
 
 /// No anchor offers the files until every anchor has them all.
 pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) -> Result<()> {
-    cli::drafters::resolve("the draft model", &mut files)?;
+    cli::drafters::resolve("the draft model", &mut files, None)?;
     let vocabularies = files.iter().map(|file| draft_vocabulary(file));
     let vocabularies = vocabularies.collect::<Result<Vec<_>>>()?;
     cell_by_cell::take_turns(&cluster.turns().await?, async |turn| {
@@ -119,7 +119,8 @@ pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) 
         for (file, &vocabulary) in files.iter().zip(&vocabularies) {
             ensure!(
                 sessions.iter().all(|session| session.found.vocabulary == vocabulary),
-                "{}: its vocabulary is not that of the anchors' model; choose one of the same family",
+                "{}: its vocabulary is not that of the anchors' model. To have it translated, run \
+                 `draftmesh model` with the present model and --draft-model",
                 name(file)
             );
         }
@@ -160,13 +161,13 @@ pub(crate) fn check_room_for_chats(target: &dyn model::Model) -> Result<()> {
 }
 
 /// Checks that `target` loads, and that each of `drafts` can draft for it.
-pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
+pub(crate) fn check_drafters(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
     let load = |file| anyhow::Ok(cli::models::drafter(file, None)?.1);
     let vocabulary = target.map(load).transpose()?;
     for draft in drafts {
         ensure!(
             Some(draft_vocabulary(draft)?) == vocabulary,
-            "--draft-model {} has another vocabulary than --model; choose one of the same family",
+            "--draft-model {} was translated for another model than --model; give the original",
             draft.display()
         );
     }
@@ -177,7 +178,7 @@ pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     convert_afresh([&mut flags.file], flags.weights_format)?;
     convert_afresh(&mut flags.draft_model, WeightsFormat::EightBit)?;
-    cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
+    cli::drafters::resolve("--draft-model", &mut flags.draft_model, Some(&flags.file))?;
     let turns = flags.cluster.turns().await?;
     cell_by_cell::take_turns(&turns, async |turn| {
         let mut sessions = flags.cluster.open(turn).await?;

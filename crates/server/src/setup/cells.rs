@@ -49,7 +49,7 @@ pub(crate) struct NewCell {
     /// The format to which --model's safetensors are converted. A GGUF file keeps its own
     #[arg(long, value_name = "FORMAT", value_enum, default_value_t, requires = "model")]
     weights_format: cli::models::WeightsFormat,
-    /// A smaller model of the same family as --model. Give up to four
+    /// A much smaller model than --model, to draft with. Give up to four
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
     // See the flag of the same name of `draftmesh init`.
@@ -172,8 +172,8 @@ impl NewCell {
             return Ok(None);
         }
         cli::models::resolve_as("--model", &mut self.model, self.weights_format, 1)?;
-        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
-        models::check_family(self.model.as_deref(), &self.draft_model)?;
+        cli::drafters::resolve("--draft-model", &mut self.draft_model, self.model.as_deref())?;
+        models::check_drafters(self.model.as_deref(), &self.draft_model)?;
         models::files(self.model.as_deref(), &self.draft_model).map(Some)
     }
 }
