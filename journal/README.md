@@ -25,6 +25,8 @@ since changed; [a table below](#old-words) translates them.
 - [noisy-passes.md](noisy-passes.md): why a busy CPU anchor verified almost no drafts.
 - [private-bursts.md](private-bursts.md): how private streams seemed to break promise 4 for short replies, and the bug in the rehearsal behind that.
 - [costly-drafts.md](costly-drafts.md): promise 4 when drafts suddenly cost ten times more, and what no scheduler can do about it.
+- [when-peers-pay.md](when-peers-pay.md): measuring what peers gain, capping the chats that they read, and drafting beside them.
+- [prompt-lookup.md](prompt-lookup.md): drafting from text that repeats within a chat.
 - [one-rule.md](one-rule.md): how one price for each draft token replaced the scheduler's guards, and what each change gained.
 - [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
   which stream.
