@@ -101,6 +101,7 @@ async fn answer(
             Ok(Reply::Members(spawn_blocking(move || folder.anchors()).await?))
         }
         Request::ReadEmbeddingModels => Ok(Reply::EmbeddingModels(ledger.embedding_models())),
+        Request::ReadModelSettings => Ok(Reply::ModelSettings(ledger.model_settings())),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { .. } | Request::ReadLedgerId { .. } | Request::Change(_)

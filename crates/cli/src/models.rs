@@ -71,6 +71,11 @@ impl WeightsFormat {
         if hub::has_four_bits(file) { Self::FourBit } else { Self::EightBit }
     }
 
+    /// The format among a cluster's [recorded settings](Choice::recorded_settings).
+    pub fn in_settings(settings: &SettingValues) -> Result<Self> {
+        settings.get("weights-format").map_or(Ok(Self::EightBit), |name| name.parse())
+    }
+
     /// Its name as a setting, unless it is the format that release 0.3.0 implied.
     pub fn recorded(self) -> Option<String> {
         (self != Self::EightBit).then(|| self.to_string())

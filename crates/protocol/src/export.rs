@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use model::SettingValues;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeCount;
@@ -116,6 +117,8 @@ pub enum Request {
         /// As in a `ReadLedger`.
         known: Option<MembershipId>,
     },
+    /// Asks for the settings with which the cluster's model was loaded. This needs no quorum. Release 0.3 hangs up.
+    ReadModelSettings,
 }
 
 /// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
@@ -154,6 +157,8 @@ pub enum Reply {
     Members(Vec<Address>),
     /// To `ReadEmbeddingModels`.
     EmbeddingModels(EmbeddingDigests),
+    /// To `ReadModelSettings`. It is `None` if the ledger has recorded no model.
+    ModelSettings(Option<SettingValues>),
 }
 
 #[cfg(test)]

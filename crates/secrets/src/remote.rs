@@ -2,7 +2,7 @@
 
 mod holdings;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, select_ok, try_join_all};
@@ -137,6 +137,19 @@ pub async fn read_embedding_models(links: &Links, nodes: &[Address]) -> Embeddin
         .into_iter()
         .flatten()
         .collect()
+}
+
+/// The settings with which the cluster's model was loaded, from the first of its `anchors` that has them on record.
+pub async fn read_model_settings(
+    links: &Links,
+    anchors: &[Address],
+) -> Option<BTreeMap<String, String>> {
+    let settings = |reply| if let Reply::ModelSettings(it) = reply { Some(it) } else { None };
+    ask_each(links, anchors, Request::ReadModelSettings, settings)
+        .await
+        .into_iter()
+        .flatten()
+        .next()
 }
 
 /// The answers of those of `nodes` that give one.

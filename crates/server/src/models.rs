@@ -46,9 +46,9 @@ pub(crate) struct TargetFlags {
     /// A much smaller model. Give up to four [default: the present ones, if they have its vocabulary]
     #[arg(long, value_name = "MODEL")]
     draft_model: Vec<PathBuf>,
-    /// The format to which MODEL's safetensors are converted. A GGUF file keeps its own
-    #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
-    weights_format: WeightsFormat,
+    /// The format to which MODEL's safetensors are converted. A GGUF file keeps its own [default: the present model's]
+    #[arg(long, value_name = "FORMAT", value_enum)]
+    weights_format: Option<WeightsFormat>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -92,6 +92,14 @@ impl Cluster {
             .await
             .context("nothing was changed")?;
         Ok(turns)
+    }
+
+    /// The format of the model that the first turn's anchors serve.
+    async fn weights_format(&self) -> Result<WeightsFormat> {
+        let (turns, links) = (self.turns().await?, links(&self.secrets)?);
+        let anchors = turns.first().map_or(&[][..], |turn| &turn.anchors);
+        let recorded = secrets::remote::read_model_settings(&links, anchors).await;
+        WeightsFormat::in_settings(&recorded.unwrap_or_default())
     }
 
     /// A drained cell that is changing its model is given time to finish, since its anchors restart for that.
@@ -176,7 +184,11 @@ pub(crate) fn check_drafters(target: Option<&Path>, drafts: &[PathBuf]) -> Resul
 
 /// Changes the target model of a cluster, or of some cells of a service in turn.
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
-    convert_afresh([&mut flags.file], flags.weights_format)?;
+    let format = match flags.weights_format {
+        Some(given) => given,
+        None => flags.cluster.weights_format().await?,
+    };
+    convert_afresh([&mut flags.file], format)?;
     convert_afresh(&mut flags.draft_model, WeightsFormat::EightBit)?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model, Some(&flags.file))?;
     let turns = flags.cluster.turns().await?;

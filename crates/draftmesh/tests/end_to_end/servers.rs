@@ -34,6 +34,7 @@ mod stalls;
 mod stolen;
 mod upgrades;
 mod usage;
+mod weights_format;
 mod without_systemd;
 mod witness;
 

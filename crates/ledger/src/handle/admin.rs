@@ -109,6 +109,11 @@ impl Ledger {
         self.local.model_id(self.local.state().settings().target())
     }
 
+    /// The settings with which the cluster's model was loaded, if those have been recorded.
+    pub fn model_settings(&self) -> Option<model::SettingValues> {
+        self.local.state().settings().target().record.as_ref().map(|it| it.settings.clone())
+    }
+
     /// Whether every gateway can show a reply's summary. Until then, none may be given one.
     pub fn has_summaries(&self) -> bool {
         self.local.has_summaries()

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use protocol::Address;
-use secrets::remote::{read_embedding_models, with_other_members};
+use secrets::remote::{read_embedding_models, read_model_settings, with_other_members};
 use secrets::{Folder, SavedUsage};
 
 use super::backup_file::{Backup, Certificates};
@@ -60,8 +60,11 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
     let links = links(&secrets)?;
     // In a service the directory has the record that counts, and the last answer for a name is kept.
     let keepers = [&given[..], &anchors, &layout.directory_nodes].concat();
-    let (everyone, embedding_models) =
-        tokio::join!(with_other_members(&links, &listed), read_embedding_models(&links, &keepers));
+    let (everyone, embedding_models, model_settings) = tokio::join!(
+        with_other_members(&links, &listed),
+        read_embedding_models(&links, &keepers),
+        read_model_settings(&links, &keepers),
+    );
     let mut backup = Backup {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
@@ -70,6 +73,7 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
         daily_totals: SavedUsage(totals),
         terminals,
         embedding_models,
+        model_settings,
         rest_of_service: everyone.into_iter().filter(|it| !anchors.contains(it)).collect(),
         anchors,
         former_members: BTreeSet::new(),

@@ -15,6 +15,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use link::{Generation, Identity};
+use model::SettingValues;
 use protocol::export::EmbeddingDigests;
 use protocol::{AccessChoice, Address};
 use secrets::{Export, SavedUsage};
@@ -46,6 +47,9 @@ pub(super) struct Backup {
     pub terminals: SavedTerminals,
     #[serde(default)]
     pub embedding_models: EmbeddingDigests,
+    /// The settings with which the model was loaded, if any anchor could say.
+    #[serde(default)]
+    pub model_settings: Option<SettingValues>,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
     /// Where the members of any other cells and of the directory were.
@@ -169,6 +173,7 @@ pub(super) mod tests {
             daily_totals: SavedUsage::default(),
             terminals: SavedTerminals::default(),
             embedding_models: EmbeddingDigests::new(),
+            model_settings: None,
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
             former_members: BTreeSet::new(),

@@ -25,6 +25,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         daily_totals: SavedUsage(totals),
         terminals,
         embedding_models,
+        model_settings,
         anchors,
         rest_of_service,
         former_members,
@@ -78,6 +79,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         latest_copies(new.daily_totals.0.into_iter().chain(totals.iter().cloned()));
     new.embedding_models =
         embedding_models.clone().into_iter().chain(new.embedding_models).collect();
+    new.model_settings = new.model_settings.or(model_settings.clone());
     new.terminals.carry_over(terminals);
     let members = anchors.iter().chain(rest_of_service).chain(former_members);
     let former =

@@ -74,7 +74,10 @@ pub(crate) struct Restore {
 pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
     let backup = Backup::load(&flags.file);
     let backup = backup.with_context(|| format!("cannot restore {}", flags.file.display()))?;
-    flags.cluster.weights_format.get_or_insert(saved_format(backup.text_of(SETTINGS))?);
+    flags.cluster.weights_format.get_or_insert(match &backup.model_settings {
+        Some(recorded) => WeightsFormat::in_settings(recorded)?,
+        None => saved_format(backup.text_of(SETTINGS))?,
+    });
     flags.cluster.resolve_models()?;
     match &flags.secrets {
         Some(path) if flags.only_usage => {
@@ -85,7 +88,8 @@ pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
     }
 }
 
-/// The format of weights in a backup's `settings`. A cluster that names none has 8 bits, whatever its model's size.
+/// The format that `init` wrote in a server's `settings`, for a backup that no anchor could give the ledger's record.
+/// A cluster that names none has 8 bits, whatever its model's size.
 fn saved_format(settings: &str) -> Result<WeightsFormat> {
     let settings: Table = settings.parse().unwrap_or_default();
     let name = settings.get("anchor").and_then(|anchor| anchor.get("weights-format")?.as_str());

@@ -20,15 +20,21 @@ impl Safe {
     }
 
     pub(crate) fn restore(&self, server: &Server, flags: &str) -> SettingUp {
+        self.begin_restoring(server, &format!("{flags} --stand-in"))
+    }
+
+    fn begin_restoring(&self, server: &Server, flags: &str) -> SettingUp {
         let (folder, name) = (self.0.path().display(), &server.name);
-        SettingUp::begin(
-            server,
-            &format!("restore {folder}/backup {name} {flags} --stand-in --yes"),
-        )
+        SettingUp::begin(server, &format!("restore {folder}/backup {name} {flags} --yes"))
     }
 
     pub(crate) async fn restore_as_pilot(&self, server: &mut Server) -> String {
-        let mut restoring = self.restore(server, "--no-standby");
+        self.restore_as_pilot_with(server, "--stand-in").await
+    }
+
+    /// `model` is the flag that gives the model.
+    pub(crate) async fn restore_as_pilot_with(&self, server: &mut Server, model: &str) -> String {
+        let mut restoring = self.begin_restoring(server, &format!("--no-standby {model}"));
         if restoring.line_with("Waiting for").await.is_some() {
             server.start();
         }
