@@ -225,7 +225,7 @@ fn a_peer_reuses_no_more_of_its_cache_than_it_is_told_that_it_may() {
 #[test]
 fn a_draft_with_a_deadline_holds_only_the_steps_that_had_ended_by_then() {
     let mut trial = Trial::new(class(Behaviour::Honest));
-    trial.orders.due_in = 112 * MS;
+    (trial.orders.shape, trial.orders.due_in) = (Shape::Tree, 112 * MS);
     let outputs = trial.start_job().outputs(1000);
     let [(114, Output::Draft(held)), (117, Output::Draft(last))] = &outputs[..] else {
         panic!("{outputs:?}")

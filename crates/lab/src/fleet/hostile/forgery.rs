@@ -115,7 +115,7 @@ impl Forger {
     fn choices(&mut self) -> Vec<DraftToken> {
         let choice = |rank| DraftToken {
             token: Token(self.random.random_range(0..self.vocabulary_size)),
-            confidence: 0.99 - 0.01 * rank as f32,
+            confidence: 0.99 - 0.005 * rank as f32,
         };
         (0..MAX_CHOICES).map(choice).collect()
     }
