@@ -3,16 +3,20 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use architecture::Architecture;
 use gguf::Gguf;
 use tokenizer::Vocabulary;
 
-use crate::drafters::{Memory, model_bytes};
+use crate::drafters::{Memory, model_bytes, translated};
 use crate::models::{WeightsFormat, hub_settings, unusable};
 
 /// A draft model helps only if it is several times quicker than its target.
 const LEAST_SIZE_RATIO: u64 = 3;
+/// The draft model for a target that has no small sibling, which is translated to the target's vocabulary.
+const GENERAL_DRAFTER: &str = "HuggingFaceTB/SmolLM2-135M-Instruct";
+/// It agrees less often than a sibling, so its target must be twenty times as large.
+const GENERAL_FROM_BYTES: u64 = 2_800_000_000;
 /// The context of a cluster that has no setting for it, and the least that is chosen for one.
 const USUAL_CONTEXT_TOKENS: usize = 8192;
 /// A context is a multiple of this, unless it is the model's own limit.
@@ -33,7 +37,7 @@ struct Sibling {
 }
 
 const SIBLINGS: &[Sibling] = &[
-    sibling(&["llama"], Some(49_152), "HuggingFaceTB/SmolLM2-135M-Instruct", 140),
+    sibling(&["llama"], Some(49_152), GENERAL_DRAFTER, 140),
     sibling(&["llama"], Some(128_256), "meta-llama/Llama-3.2-1B-Instruct", 1250),
     sibling(&["granite", "granitemoe"], None, "ibm-granite/granite-3.1-1b-a400m-instruct", 1350),
     sibling(&["qwen2"], None, "Qwen/Qwen2.5-0.5B-Instruct", 500),
@@ -87,8 +91,10 @@ fn reason_for(format: WeightsFormat) -> String {
 /// since its operator may want no download.
 pub fn draft_model(given: &Path, target: &Path) -> Option<PathBuf> {
     hub::repository(given)?;
-    let fetch =
-        |name: &str| Ok(hub::resolve(name.as_ref(), &hub_settings(WeightsFormat::EightBit, 1))?);
+    let fetch = |name: &str| {
+        let file = hub::resolve(name.as_ref(), &hub_settings(WeightsFormat::EightBit, 1))?;
+        translated(&file, target, None)
+    };
     let (chosen, report) = choose_draft_model(target, model_bytes(target), fetch);
     eprintln!("{report}");
     chosen
@@ -99,22 +105,16 @@ fn choose_draft_model(
     target_bytes: u64,
     fetch: impl FnOnce(&str) -> Result<PathBuf>,
 ) -> (Option<PathBuf>, String) {
-    let read = |path: &Path| {
-        let file = Gguf::open(path)?;
-        let family = file.require(gguf::ARCHITECTURE, |it| it.as_str())?.to_owned();
-        anyhow::Ok((family, Vocabulary::read(&file)?))
+    let sibling = || {
+        let file = Gguf::open(target).ok()?;
+        let family = file.get(gguf::ARCHITECTURE, |it| it.as_str())?;
+        sibling_of(family, Vocabulary::read(&file).ok()?.size(), target_bytes)
     };
-    let found = read(target).ok().and_then(|(family, vocabulary)| {
-        Some((sibling_of(&family, vocabulary.size(), target_bytes)?, vocabulary))
-    });
-    let Some((name, vocabulary)) = found else {
-        let report = "No much smaller model of this family is known, so no draft model was chosen.";
-        return (None, report.into());
+    let general = (target_bytes >= GENERAL_FROM_BYTES).then_some(GENERAL_DRAFTER);
+    let Some(name) = sibling().or(general) else {
+        return (None, "No much smaller model is known, so no draft model was chosen.".into());
     };
-    let fetched = fetch(name).and_then(|file| {
-        ensure!(read(&file)?.1.fingerprint() == vocabulary.fingerprint(), "its vocabulary differs");
-        Ok(file)
-    });
+    let fetched = fetch(name);
     let report = match &fetched {
         Ok(_) => format!("Chose {name} as the draft model. --draft-model gives another."),
         Err(error) => {
@@ -167,18 +167,18 @@ mod tests {
 
     const GB: u64 = 1_000_000_000;
 
-    /// A Qwen 3 with no weights, and one ordinary token.
-    fn model(folder: &Path, word: &str) -> PathBuf {
+    /// A model with no weights, and one ordinary token.
+    fn model(folder: &Path, family: &str) -> PathBuf {
         let text = |it: &str| MetadataValue::String(it.into());
         let array = |values: [MetadataValue; 2]| {
             let array = MetadataArray::new(values[0].value_type(), values.into());
             MetadataValue::Array(array.unwrap().into())
         };
-        let path = folder.join(word);
+        let path = folder.join(family);
         GGUFBuilder::new()
-            .add_metadata(gguf::ARCHITECTURE, text("qwen3"))
+            .add_metadata(gguf::ARCHITECTURE, text(family))
             .add_metadata("tokenizer.ggml.model", text("gpt2"))
-            .add_metadata("tokenizer.ggml.tokens", array(["<end>", word].map(text)))
+            .add_metadata("tokenizer.ggml.tokens", array(["<end>", "yes"].map(text)))
             .add_metadata("tokenizer.ggml.token_type", array([3, 1].map(MetadataValue::I32)))
             .add_metadata("tokenizer.ggml.eos_token_id", MetadataValue::U32(0))
             .build_to_file(&path)
@@ -187,18 +187,16 @@ mod tests {
     }
 
     #[test]
-    fn a_sibling_is_chosen_only_if_it_can_be_fetched_and_has_the_targets_vocabulary() {
+    fn a_sibling_is_chosen_if_it_can_be_fetched_and_a_large_target_with_none_gets_a_stranger() {
         let folder = tempfile::tempdir().unwrap();
-        let [target, stranger] = ["yes", "no"].map(|word| model(folder.path(), word));
-        let choose = |fetched| choose_draft_model(&target, 8 * GB, |_| fetched);
-        let (chosen, report) = choose(Ok(target.clone()));
-        assert!(chosen.as_ref() == Some(&target) && report.contains("Qwen/Qwen3-0.6B"), "{report}");
-        for (fetched, cause) in [(Ok(stranger), "vocabulary"), (Err(anyhow::anyhow!("403")), "403")]
-        {
-            let (chosen, report) = choose(fetched);
-            assert!(chosen.is_none() && report.contains(cause), "{report}");
+        let [qwen, lone] = ["qwen3", "smollm3"].map(|family| model(folder.path(), family));
+        for (target, name) in [(&qwen, "Qwen/Qwen3-0.6B"), (&lone, GENERAL_DRAFTER)] {
+            let (chosen, report) = choose_draft_model(target, 8 * GB, |name| Ok(name.into()));
+            assert!(chosen == Some(name.into()) && report.contains(name), "{report}");
+            let (chosen, report) = choose_draft_model(target, 8 * GB, |_| anyhow::bail!("403"));
+            assert!(chosen.is_none() && report.contains("403"), "{report}");
+            assert!(choose_draft_model(target, GB, |_| panic!("it is fetched")).0.is_none());
         }
-        assert!(choose_draft_model(&target, GB, |_| panic!("it is fetched")).0.is_none());
     }
 
     #[test]

@@ -56,7 +56,7 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Init {
     #[command(flatten)]
     cluster: FirstServer,
-    /// Do not choose a draft model. One is otherwise fetched if --model is a Hugging Face name of a known family
+    /// Do not choose a draft model. One is otherwise fetched if --model is a Hugging Face name, and a much smaller model is known
     #[arg(long, conflicts_with = "draft_model")]
     no_draft_model: bool,
     /// The names at which patrons will reach the chat page [default: the servers' own]

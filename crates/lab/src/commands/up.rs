@@ -42,7 +42,7 @@ pub(crate) struct Flags {
     /// draft with them.
     #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Vec<PathBuf>,
-    /// Do not choose a draft model. One is otherwise fetched if --model is a Hugging Face name of a known family.
+    /// Do not choose a draft model. One is otherwise fetched if --model is a Hugging Face name, and a much smaller model is known.
     #[arg(long, conflicts_with = "draft_model")]
     no_draft_model: bool,
     /// What peers may also draft with, of --model itself, if there is memory for it [default: all].
