@@ -79,7 +79,37 @@ These are the least times of one block from the L2 cache, with its checksum, in 
 A Zen 4 does the shuffles on ports that the multiplications leave free. A Xeon does not, so from 96 tokens on AVX-512 widens too. That threshold is a guess, since no Xeon was timed.
 Tiles of three tokens were 7% slower than tiles of four with AVX2. The first AVX2 kernel was 13% slower than the 8-bit one at 192 tokens, since its loop was not unrolled and the compiler moved its sums about.
 
-RESULTS
+Unrolling the tile of four that looks levels up then took it from 358 ns to 330.
+
+## A mixture
+On granite-3.1-1b-a400m, with the chats of [the published table](../docs/real-models.md#8-bits-or-4), the rule for dense models gave a KL divergence of 0.106 at 723 MB. The keys' matrix in 8 bits made that 0.092, and attention's output 0.093.
+All of attention in 8 bits gave 0.064, at 754 MB. So only a mixture's experts get 4 bits. By computation, one stream of Qwen3-30B-A3B then reads 2.15 GB and not 1.75, against 3.05 with 8 bits. With 16 streams the difference is 4%.
+
+## Whole passes
+[The manual](../docs/real-benchmark.md#beside-llamacpp-and-with-4-bits) has the comparison with llama.cpp. These are from the same three rounds on a Zen 3, for one stream with drafts. Other tenants slowed the third round.
+
+| tokens in the pass | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| 8 bits, ms | 30.0, 27.1, 24.5 | 30.3, 28.1, 27.6 | 33.4, 30.4, 32.5 | 35.8, 32.1, 40.9 | 46.3, 48.3, 60.6 |
+| 4 bits, ms | 15.7, 15.5, 16.9 | 16.6, 16.0, 18.1 | 20.4, 19.0, 26.8 | 26.5, 27.4, 39.2 | 47.9, 47.6, 69.6 |
+
+Both formats read about 65 GB/s for one token, and both pay 2.6 ms for a token once arithmetic is the limit. With 4 bits that limit is reached at about four tokens and not eight. So drafts gain *less* in proportion, though every pass up to 16 tokens is as quick or quicker.
+At four tokens a pass is a quarter above its memory time, since looking up the levels and the checksum cost AVX2 as much as two and a half tokens.
+
+**The aim for one stream was missed, at 1.2 times llama.cpp's speed and not 1.3.** The two files are equally large, so all of our lead is in bandwidth, and the gain in accuracy was kept. With 5 bits in the output's matrix a pass would read 4% less, for 13% more divergence.
+
+llama.cpp's six settings gave these times, in ms. Each ran once, and the last two were in the slow round.
+
+| streams | 1 | 8 | 32 |
+|---|---|---|---|
+| no flash attention | 19.0 | 89 | 297 |
+| flash attention | 23.5 | 121 | 372 |
+| no flash attention, and keys in Q8_0 | 30.4 | 128 | 421 |
+| flash attention, and keys and values in Q8_0 | 23.0 | 111 | 386 |
+| no flash attention, with pinned threads that poll | 21.8 | 172 | 460 |
+| flash attention, with the same | 30.4 | 150 | 432 |
+
+A comparison through both servers ran out of time, and so did one of prefetch distances. The distance is still that of 8 bits, and is the first thing to try for one stream.
 
 ## The default
 A model of over 16 billion weights gets 4 bits in a new cluster, and any other gets 8. Small models lose much by 4 bits, and a dense one gains little once it has many streams. A large one needs the memory, and was already too large to be offered to terminals.
