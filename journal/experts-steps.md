@@ -40,3 +40,32 @@ These settings were switched between the passes of one process. Each figure is t
 ## A true shape that read too few experts
 At 16 streams, all 48 layers of the random shape spent 66 ms on their experts, and the enlarged mixture spent 120. Attention's average of the context grew from one random layer to the next, until all tokens looked alike to the routers.
 The matrices that add to the residual stream are now a hundred times smaller. The figures above are from before that. The `passes` example also gave every stream the same draft tokens, and repeated one pass, so it now reads on through real text.
+
+## The aim is missed
+With 133 streams, the 12 layers took 79 ms on 32 threads, which is at least 1.7 times their memory time. On 8 threads the first version took 186 ms, which is 2.3 times the 80 that their 104 G multiply-adds need at the loop's speed.
+The experts wait for memory and the other products wait for arithmetic, so the two times add up. Two micro-batches could overlap them, but each would read nearly all the experts again.
+
+Old and new were run once each, and not alternated three times. The trained granite-3.1-1b-a400m took 21 and 62 ms before for 16 and 133 streams on 32 threads, and 20 and 60 with the first version, which is a tie.
+Its logits over 1,100 tokens have the same bits as before.
+
+## Other families
+These are ms for a few layers of each true shape, on 32 threads, in 5 bits and with a vocabulary of 49,152. Each is from one run, before the random shapes' routing was mended, so the larger passes read too few experts.
+
+| shape | layers | 1 stream | 16 | 128 | 1 at 8,000 tokens | 4 at 8,000 tokens |
+|---|---|---|---|---|---|---|
+| Qwen 3.5 35B-A3B | 4 of 40 | 4 | 15 | 59 | not timed | not timed |
+| Gemma 4 26B-A4B | 6 of 30 | 7 | 26 | 75 | 8 | 16 |
+| gpt-oss-20b | 2 of 24 | 3 | 11 | 29 | not timed | not timed |
+
+We had expected the sampler to be slow for large vocabularies. With 151,936 tokens it took 0.4 ms of a pass of 37 for one stream, and 8 of 600 for 128, so it is unchanged.
+
+## The enlarged mixture's cost
+It should be within a tenth of the true shape's, and **that has not been shown**. These are ms on 8 threads, in 5 bits, from one run each. The true shape is the one that read too few experts, so it must be timed again, and in 4 bits.
+
+| streams | 1 | 16 | 32 | 128 |
+|---|---|---|---|---|
+| Qwen3-30B-A3B's shape | 37 | 115 | 187 | 593 |
+| enlarged, with 14 copies of each query head and 2 of each KV head | 29 | 171 | 262 | 679 |
+| with 9 copies and 1 | 27 | 169 | 249 | 607 |
+
+At one stream routing does not matter, and the enlarged mixture is a fifth too cheap, because its output matrix is a sixth of the size. More copies of the heads would mend that only by making the large passes dearer still, so the script is unchanged.
