@@ -39,6 +39,12 @@ impl Outlook<'_> {
         JOB_PRICE * (self.shape.streams as f32 * peers.share)
     }
 
+    /// The draft model's own prefill for each token, if it drafts for every stream.
+    fn reading(&self) -> Seconds {
+        let share = |(cost, _): (&CostModel, f32)| cost.prefill_token() / self.cost.prefill_token();
+        self.prefill * self.draft_model.map_or(0.0, share)
+    }
+
     /// The time for a token without its prefill, if the anchor drafts to this `depth` where peers have not.
     fn token_time(&self, peers: Supply, depth: i32, aim: f32) -> Seconds {
         let Self { cost, shape, .. } = *self;
@@ -61,7 +67,8 @@ impl Outlook<'_> {
                 _ => cost.time(PassShape { tokens, context, ..PassShape::ONE_TOKEN }),
             }) * depth as f32
         });
-        (verifying + drafting + self.jobs(peers)) / (1.0 + mean(served, own))
+        let reading = self.reading() * mean(f32::from(own > peers.tokens), f32::from(depth > 0));
+        (verifying + drafting + self.jobs(peers)) / (1.0 + mean(served, own)) + reading
     }
 }
 
@@ -75,4 +82,26 @@ fn verified(accepted: f32, accuracy: f32) -> f32 {
 fn between(tokens: f32, time: impl Fn(usize) -> Seconds) -> Seconds {
     let (fewer, more) = (time(tokens as usize), time(tokens as usize + 1));
     fewer + (more - fewer) * tokens.fract()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::ms;
+    use crate::scheduler::tests::costs;
+
+    #[test]
+    fn long_prompts_leave_peers_their_lead_since_the_draft_model_would_have_to_read_them() {
+        let cost = costs(ms(20.0), ms(0.1), ms(0.0));
+        let draft_model = costs(ms(3.0), ms(0.015), ms(0.0));
+        let outlook = Outlook {
+            cost: &cost,
+            draft_model: Some((&draft_model, 0.8)),
+            shape: PassShape { tokens: 100, prefill: 0, streams: 100, context: 0 },
+            prefill: ms(100.0),
+        };
+        let peers = Supply { share: 1.0, tokens: 1.3, accuracy: 0.8 };
+        let gain = outlook.speed_up(peers) / outlook.speed_up(Supply::default());
+        assert!(gain > 1.06, "{gain}");
+    }
 }
