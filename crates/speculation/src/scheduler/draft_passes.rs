@@ -231,9 +231,8 @@ impl DraftPasses {
         let gains = starts.into_iter().map(|(window, context, unread)| {
             // A window costs a share of the accuracy at each level of the tree.
             let levels = if context == 0 { prices.tokens_a_pass } else { 1.0 };
-            // The tokens since its last use must be read for every use, and the rest only once.
-            let uses_a_pass = if need.has_peer() { self.beside_peers } else { 1.0 };
-            let recurring = (prices.tokens_a_pass / uses_a_pass).min(unread as f32);
+            // The last pass's tokens must be read for every pass, and the rest only once.
+            let recurring = prices.tokens_a_pass.min(unread as f32);
             let read = recurring + (unread as f32 - recurring) / self.passes_of_use(need);
             let attending = self.cost.context_token() * (context + unread) as f32;
             let price = prices.of(self.cost.prefill_token() * read + attending);
