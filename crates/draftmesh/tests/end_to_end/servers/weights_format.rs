@@ -56,8 +56,8 @@ fn write_checkpoint(folder: &Path) {
 }
 
 fn has_four_bits(server: &Server) -> bool {
-    let files = server.path("/var/lib/draftmesh-models/current");
-    hub::has_four_bits(&anchor::ModelFolder::target(&files).unwrap().unwrap())
+    let files = server.path("/var/lib/draftmesh-models/current").read_dir().unwrap();
+    files.flatten().any(|file| hub::has_four_bits(&file.path()))
 }
 
 #[tokio::test(flavor = "multi_thread")]
