@@ -2,7 +2,7 @@
 
 use model::{DraftToken, Token};
 use protocol::Position;
-use protocol::drafting::{Draft, FromPeer, MAX_CHOICES, MAX_DEPTH, MAX_STEPS, Step};
+use protocol::drafting::{Draft, FromPeer, MAX_CHOICES, MAX_DEPTH, MAX_STEPS, Step, USUAL_CHOICES};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -26,11 +26,13 @@ impl Forger {
         Self { random: SmallRng::seed_from_u64(seed), vocabulary_size, last_flood: None }
     }
 
-    /// As many steps as a draft may have, each as deep and as wide as a step may be, along a path
-    /// of the tokens that take the most bytes.
+    /// As many steps as a draft may have, each as deep as a step may be, along a path of the tokens that
+    /// take the most bytes. With more than the usual choices, they would not fit in a message.
     pub(in crate::fleet) fn largest(&mut self) -> Draft {
         let path = vec![Token(u32::MAX); MAX_DEPTH];
-        let steps = (0..MAX_STEPS).map(|_| Step { path: path.clone(), choices: self.choices() });
+        let step =
+            |_| Step { path: path.clone(), choices: self.choices()[..USUAL_CHOICES].to_vec() };
+        let steps = (0..MAX_STEPS).map(step);
         JobView::default().draft(steps.collect())
     }
 

@@ -692,3 +692,23 @@ fn a_member_whose_draft_has_missed_a_pass_is_told_to_send_the_next_sooner() {
     let [prompt, late] = [prompt, late].map(|peer| scene.job(peer).hold(USUAL.pass.duration()));
     assert!(late < prompt.mul_f32(0.97), "{late:?} {prompt:?}");
 }
+
+#[test]
+fn only_a_member_of_a_team_has_more_than_four_of_its_choices_taken() {
+    let taken = |peers: usize| {
+        let mut scene = Scene::new(1);
+        let hired = Vec::from_iter((0..peers).map(|_| scene.hire(0)));
+        hired.iter().for_each(|&peer| scene.draft(peer, &[("", "a")]));
+        let choice = |token| model::DraftToken { token, confidence: 0.1 };
+        let choices = tokens("bcdefg").into_iter().map(choice).collect();
+        let steps = vec![Step { path: tokens("a"), choices }];
+        let draft = Draft {
+            job: scene.job(hired[0]).id,
+            version: Position::after(&scene.streams[&StreamId(0)].text),
+            steps,
+        };
+        scene.peers.hear(&scene.streams, hired[0], &draft, 1_000, scene.now);
+        drafters(&mut scene).best_tree().unwrap().0.len() - 2
+    };
+    assert_eq!([1, 3].map(taken), [4, 6]);
+}
