@@ -62,6 +62,7 @@ With all of them, these are the means of three seeds.
 | 4 | 1 | 1.6 | 72% | 55% |
 | 4 | 2 | 1.7 | 82% | 36% |
 
+- The earlier programs, with the first round's requests at one stream, had a peer's draft on offer in 64% of passes. They made 1.94 tokens a pass, where these made 2.20.
 - The machines were too noisy to price a message. A pass of one token took 33 ms with no peers, and beside a team 29 ms in one round and 45 in the other. We could not tell drift from the team's own cost.
 - At four streams the limit was no longer the peers. The fitted break-even chance swung between 0 and 0.9, so many drafts were not verified, and in each round the cap on chats took the peers away for a time. The fit was not traced.
 - The anchor's own drafts were as unsteady. With no peers they were in only 57 to 61% of one stream's passes.

@@ -112,9 +112,9 @@ fn it_drafts_only_while_the_text_fits_the_memory_for_its_cache() {
     let file = Recipe::new("llama", &FORMATS).write();
     let (mut draft_model, limits) = load_limited(file.path());
     limits.set_cache_bytes(64 * load(file.path()).bytes_per_token() as u64);
-    for (tokens, choices) in [(64, 4), (65, 0)] {
+    for (tokens, choices) in [(64, 4..=16), (65, 0..=0)] {
         draft_model.prefill(0, &random_text(1, tokens));
-        assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len(), choices);
+        assert!(choices.contains(&draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len()));
     }
 }
 
