@@ -37,7 +37,26 @@ that were the drafter's first choice, with the same noise. Its standard error is
 | up to two for 0.1, with a text's last newlines encoded as if nothing followed | .560 | .596 | .735 | .501 | .338 | 1.50 |
 | **SmolLM2-360M-Instruct**, as chosen | .619 | .671 | .804 | .553 | .350 | 1.20 |
 
-As chosen, the right token was among the four candidates .765 of the time for the 135M, and .813 for the 360M.
+As chosen, the right token was among the best four .765 of the time for the 135M, and .813 for the 360M.
+
+The probe is harder. For 200 keys, the 135M was right in .52 of its rounds for SmolLM3 and would pass 180 probes. The 360M was right in .60, and would pass 195.
+
+## Speed
+The aim was 1.4 times for one stream. **SmolLM3-3B itself has not been timed on a quiet machine,** because the only one could not download it. A stand-in was timed there: SmolLM2-360M-Instruct,
+enlarged to the same 3.1 GB with `--query-copies 2 --kv-copies 2 --neuron-copies 12`. Its drafter was the base SmolLM2-135M with two tokens swapped, so that it was translated.
+Each row is one round of `draftmesh bench-real` with one client, over 440 tokens in replies of up to 110. The anchor had eight cores of an AMD EPYC (Zen 3, AVX2).
+
+| drafts | median ms for each token | tokens in a pass | speed-up |
+|---|---|---|---|
+| none | 40.2 | 1.00 | |
+| the anchor's own | 26.4 | 1.94 | 1.52 |
+| four peers of four threads, on the same machine | 32.8 | 1.90 | 1.23 |
+
+Expect less from SmolLM3, since the stand-in has nearly its drafter's vocabulary and so needs few further passes. With the real SmolLM3-3B and SmolLM2-135M-Instruct on an overloaded machine, two runs of the anchor's
+own drafts gave 1.68 and 1.26 tokens in a pass. One peer gave 1.30 at normal priority, and 1.00 at its usual low one. The checked reply of each run equalled `draftmesh generate`'s.
+Those runs' times say nothing: own drafts took 79 and 189 ms for a token, and no drafts took 232 and 154. The 360M has not been timed as a drafter.
+
+`up` and `init` choose the 135M for a large target with no sibling. That rests on the stand-in's times, and on the scheduler, which drafts only when it expects a gain.
 
 ## Wrong guesses
 - Encoding whole words was expected to matter most. It gains 0.6 points here, and 1.5 with Granite as the target. The further passes gain 3.7, and 13 on code.
