@@ -115,7 +115,7 @@ A comparison through both servers ran out of time, and so did one of prefetch di
 A model of over 16 billion weights gets 4 bits in a new cluster, and any other gets 8. Small models lose much by 4 bits, and a dense one gains little once it has many streams. A large one needs the memory, and was already too large to be offered to terminals.
 The rule does not look at the machine, so that two cells which are given one name get one model. **No model of that size had its quality measured.**
 
-Only `init` and `up` choose. Every other command keeps 8 bits unless it is told otherwise, since an anchor that is started by hand must go on getting the file that release 0.3 made. The ledger records the format of the file that is loaded, and not the flag.
+Only `init` and `up` choose. `model` and `restore` keep the cluster's format. Every other command keeps 8 bits unless it is told otherwise, since an anchor that is started by hand must go on getting the file that release 0.3 made. The ledger records the format of the file that is loaded, and not the flag.
 
 ## Wrong guesses
 1. *AVX2 could add many more products in 16 bits, so a further token would be much cheaper.* The bound was 4%, and the kernel ties with the 8-bit one.
