@@ -23,9 +23,7 @@ pub(super) fn begin<'a>(
     conditions: Conditions,
     now: Instant,
 ) {
-    // A reply may end with its first token. A trial on it could show nothing, but would use up its peer's turn.
-    let is_host = |it: &(&Stream, &mut Drafters)| it.1.open_to_trials && it.0.is_decoding();
-    let mut hosts: Vec<_> = streams.filter(is_host).collect();
+    let mut hosts: Vec<_> = streams.filter(|(_, drafters)| drafters.open_to_trials).collect();
     for _ in pool.index().on_trial..MAX_AT_ONCE {
         let offers = hosts.iter_mut().filter_map(|(stream, drafters)| {
             let on_trial =
@@ -78,7 +76,6 @@ mod tests {
     use crate::fixtures::{ms, owned};
     use crate::peers::constants::trials::{LEAST_SERVED, MAX_PASSES};
     use crate::peers::scene::{FAST, Scene, TOO_SLOW};
-    use crate::stream::Phase;
 
     /// How many jobs each stream has, after so many fast newcomers have been offered trials.
     fn trials(streams: u128, newcomers: usize) -> Vec<usize> {
@@ -106,19 +103,6 @@ mod tests {
             scene.pass(0, "ab");
         }
         assert!(matches!(scene.peer(peer).stage, Stage::Drafting(..)));
-    }
-
-    #[test]
-    fn a_newcomer_spends_no_trial_on_a_reply_that_may_end_with_its_first_token() {
-        let mut scene = Scene::new(1);
-        let peer = scene.add_newcomer(FAST);
-        let table = scene.stream(0).table().unwrap();
-        let decoding = std::mem::replace(&mut scene.stream(0).phase, Phase::Queued(table));
-        scene.assign(&[1.0]);
-        assert_eq!(scene.drafters(0), []);
-        scene.stream(0).phase = decoding;
-        scene.assign(&[1.0]);
-        assert_eq!(scene.drafters(0), [peer]);
     }
 
     #[test]

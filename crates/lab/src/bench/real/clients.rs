@@ -32,6 +32,8 @@ pub(super) async fn time_prefill(client: &Client, questions: Questions) -> Resul
     let ask = async |number: u64| {
         let mut request = questions.request(PREFILL_CHATS + number);
         request.chat.max_tokens = Some(1);
+        // A new peer's trial on so short a reply would show nothing, and it would then sit out several chats.
+        request.private = true;
         // With this, not even the system prompt is found in a prefix cache.
         request.chat.messages[0].content.insert_str(0, &format!("{number}. "));
         client.prompt_tokens(request).await.context("cannot time prefill")
