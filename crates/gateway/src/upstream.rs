@@ -176,6 +176,18 @@ impl Upstream {
         &self,
         opening: &OpenStream,
         twin: Option<StreamId>,
+        reading: Reading,
+        arrived: Instant,
+    ) -> Result<Vec<Opened>, Refusal> {
+        self.start_or_find_with(|| opening.routing, opening, twin, reading, arrived).await
+    }
+
+    /// The same, but each attempt gets the `routing` that is then the latest.
+    pub(crate) async fn start_or_find_with(
+        &self,
+        routing: impl Fn() -> Option<protocol::cells::Routing>,
+        opening: &OpenStream,
+        twin: Option<StreamId>,
         Reading { repeatable, seen, .. }: Reading,
         arrived: Instant,
     ) -> Result<Vec<Opened>, Refusal> {
@@ -187,7 +199,7 @@ impl Upstream {
         let attempts = AtomicUsize::new(0);
         let request = |request_id| {
             attempts.fetch_add(1, Ordering::Relaxed);
-            let opening = opening.clone();
+            let opening = OpenStream { routing: routing(), ..opening.clone() };
             match twin {
                 Some(twin) => FromGateway::OpenKeyed { request_id, opening, twin },
                 None => FromGateway::Open { request_id, opening },
@@ -201,7 +213,7 @@ impl Upstream {
             Err(Refusal::Unavailable) => true,
             // One anchor has refused, but another may yet admit the request. A tombstone bars that.
             Err(_) if attempts.into_inner() > 1 => self
-                .erase(opening.stream, StreamAction::Erase, opening.caller, opening.routing)
+                .erase(opening.stream, StreamAction::Erase, opening.caller, routing())
                 .await
                 .is_err(),
             Err(_) => false,

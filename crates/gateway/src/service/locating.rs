@@ -283,7 +283,8 @@ impl Service {
     }
 
     /// Where a stream belongs. A directory that has been replaced answers too, and lacks the later claims. So
-    /// its word is checked if it has no claim, or if no cell in reach is known to obey it.
+    /// its word is checked if it has no claim, or if no cell in reach is known to obey it. If it has been
+    /// replaced, only a cell that has the stream can answer.
     pub(super) async fn route(&self, request: RouteRequest) -> Result<Route, Refusal> {
         let route = self.ask_or_search(request).await?;
         if let Route::Directed(Routing { generation: Some(generation), claim, .. }) = route
@@ -297,7 +298,8 @@ impl Service {
                 self.catch_up_fully().await?;
             }
             if self.cells_now().layout.directory.generation != generation {
-                return Err(Refusal::Unavailable);
+                let traced = self.search(request).await.filter(|it| matches!(it, Route::Traced(_)));
+                return traced.ok_or(Refusal::Unavailable);
             }
         }
         Ok(route)

@@ -4,12 +4,14 @@
 //! may have started it, so a client with an idempotency key is then told to try again. A request that has a spare id is
 //! started once more under that, as its client would have done.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cells::{ClaimRequest, RouteRequest, Routing};
 use protocol::serving::{OpenStream, Opened, Refusal, StreamAction};
 use protocol::{CellId, Position};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::candidates::{Candidates, PAUSES_MS};
@@ -234,20 +236,56 @@ impl Service {
             return Err(Refusal::Unavailable);
         }
         let routing = match routing {
-            Some(routing) if *may_lack_level => {
-                // As if the directory had not answered at all.
-                self.with_chats_level(Routing::default(), &opening.request).await?;
-                Some(Routing { chat_privacy: None, ..routing })
-            }
-            Some(routing) => Some(self.with_chats_level(routing, &opening.request).await?),
+            Some(routing) => Some(self.with_level(routing, opening, *may_lack_level).await?),
             None => None,
         };
         (opening.request.routing, *has_been_sent) = (routing, true);
-        let choices = holder
-            .upstream
-            .start_or_find(&opening.request, opening.name.twin, *reading, *arrived)
-            .await?;
+        let (latest, twin) = (watch::Sender::new(routing), opening.name.twin);
+        let routing = || *latest.borrow();
+        let starting =
+            holder.upstream.start_or_find_with(routing, &opening.request, twin, *reading, *arrived);
+        let choices = tokio::select! {
+            biased;
+            choices = starting => choices?,
+            never = self.renew(&latest, opening, *may_lack_level) => match never {},
+        };
         Ok((holder, choices))
+    }
+
+    async fn with_level(
+        &self,
+        routing: Routing,
+        opening: &Opening,
+        may_lack_level: bool,
+    ) -> Result<Routing, Refusal> {
+        if !may_lack_level {
+            return self.with_chats_level(routing, &opening.request).await;
+        }
+        // As if the directory had not answered at all.
+        self.with_chats_level(Routing::default(), &opening.request).await?;
+        Ok(Routing { chat_privacy: None, ..routing })
+    }
+
+    /// Asks for a `routing` again whenever the layout has another generation of the directory than the one that
+    /// gave it, since no cell would take it. One with a claim is left alone, because a new claim may name another cell.
+    async fn renew(
+        &self,
+        routing: &watch::Sender<Option<Routing>>,
+        opening: &Opening,
+        may_lack_level: bool,
+    ) -> Infallible {
+        let mut layouts = self.shared.layout.subscribe();
+        loop {
+            let given_by =
+                routing.borrow().filter(|it| it.claim.is_none()).and_then(|it| it.generation);
+            if given_by.is_some_and(|it| it != self.cells_now().layout.directory.generation)
+                && let Ok(renewed) = self.route_without_claim(opening).await
+                && let Ok(renewed) = self.with_level(renewed, opening, may_lack_level).await
+            {
+                routing.send_replace(Some(renewed));
+            }
+            layouts.changed().await.expect("the service holds the sender");
+        }
     }
 
     /// Reads the chat's privacy, and records the turn's. Without the directory the stream runs as private,
