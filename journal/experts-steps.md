@@ -69,3 +69,27 @@ It should be within a tenth of the true shape's, and **that has not been shown**
 | with 9 copies and 1 | 27 | 169 | 249 | 607 |
 
 At one stream routing does not matter, and the enlarged mixture is a fifth too cheap, because its output matrix is a sixth of the size. More copies of the heads would mend that only by making the large passes dearer still, so the script is unchanged.
+
+## The finished steps
+These are ms for a forward pass on one quiet VM of a Zen 3, with 200 tokens of context. The builds before and after this work were run alternately, and had a clock around each step. Random shapes have 4 bits.
+
+| model | cores | streams | before | after |
+|---|---|---|---|---|
+| the trained Granite | 32 | 16 | 17, 17, 15 | 14, 14, 14 |
+| the trained Granite | 32 | 133 | 64, 61, 59 | 57, 55, 52 |
+| 12 layers of the 30B | 32 | 133 | 112, 91, 87 | 90, 86, 79 |
+| 12 layers of the 30B | 8 | 133 | 207, 187, 181 | 173, 174, 172 |
+| 12 layers of the 30B, with 8,000 tokens of context | 32 | 1 | 18, 19, 16 | 11, 11, 10 |
+| a few layers of Qwen 3.5 35B-A3B | 8 | 128 | 129, 110, 114 | 100, 97, 101 |
+| SmolLM2-1.7B, with 400 of context and [101 tokens of a prompt](whole-server.md) | 32 | 132 | 245, 237, 238 | 238, 220, 221 |
+
+The whole models ran once each. That VM read 116 GB/s on 32 cores and 99 on 8, and did 3.5 and 1.3 T multiply-adds a second.
+
+| streams | 1 | 16 | 32 | 128 |
+|---|---|---|---|---|
+| the 30B's true shape, 32 cores | 42 | 135 | 179 | 331 |
+| the 30B's true shape, 8 cores | 31 | 163 | 254 | 676 |
+| [the enlarged mixture](enlarged-models.md), 8 cores | 32 | 157 | 230 | 689 |
+
+So the enlarged mixture costs within a tenth of the true shape. **The aim of 1.25 times the limit is missed.** By our count of the bytes and the products, the true shape takes about 1.5 times its limit at 16 streams, and 2.1 to 2.2 times at 128.
+At 128 streams on 32 cores the experts took 171 ms, which is near the time to read them. The other products took 98 and attention 28, and neither overlaps with the experts' reads.
