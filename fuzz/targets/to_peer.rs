@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use arbitrary::Arbitrary;
 use model::{LogitProcessors, Sampling, Token};
 use protocol::drafting::{
-    Draft, DrafterId, FromPeer, Job, MAX_CHOICES, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Processing,
-    Shape, Slot, ToPeer,
+    Branch, Breadth, Draft, DrafterId, FromPeer, Job, MAX_CHOICES, MAX_DEPTH, MAX_MESSAGE_BYTES,
+    MAX_STEPS, Orders, Processing, Shape, Slot, ToPeer,
 };
 use protocol::{JobId, Position};
 use speculation::Slots;
@@ -36,6 +36,8 @@ enum Event {
         confirmed: u8,
         tokens: Vec<u16>,
         branch: Vec<u16>,
+        choices: u8,
+        branches: Vec<(Vec<u16>, f32)>,
         tree: bool,
         steps: u16,
     },
@@ -79,12 +81,15 @@ libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<grammar::
                 let job = Job::Start { id, sampling, text, reuse, window, orders, processing };
                 drafting.handle(slot, job, now);
             }
-            Event::Renew { confirmed, tokens, branch, tree, steps } => {
+            Event::Renew { confirmed, tokens, branch, choices, branches, tree, steps } => {
                 let confirmed = path.drain(..path.len().min(confirmed.into()));
                 let tokens: Vec<_> = confirmed.chain(to_tokens(tokens)).collect();
                 version = version + tokens.len();
                 let orders = orders(to_tokens(branch), tree, steps);
-                drafting.handle(slot, Job::Renew { version, tokens, orders }, now);
+                let branch = |(path, chance)| Branch { path: to_tokens(path), chance };
+                let branches = branches.into_iter().map(branch).collect();
+                let breadth = Breadth { choices, branches };
+                drafting.handle(slot, Job::Renew { version, tokens, orders, breadth }, now);
             }
             Event::Address { drafter, lane } => {
                 slot = Slot { drafter: DrafterId((drafter % 3).into()), lane: lane % 3 };
