@@ -45,3 +45,15 @@ Leaving two cores free helps a short pass by about a tenth, and costs a long one
 ## What could not be timed
 No machine had several memory nodes, so nothing was built for them. Weights and the KV cache are first written by all the model's threads, which should spread their pages over the nodes that those run on.
 No machine had AMX either, so it is still off by default.
+
+## Each family's true shape
+These are ms for a forward pass on 32 cores of a Zen 3, with random weights, from one run each. They are not through the HTTP API. The VM read 115 GB/s.
+
+| shape | bits | 1 stream | 16 | 128 | 1 with 8,000 tokens of context | 4 with 8,000 |
+|---|---|---|---|---|---|---|
+| Qwen 3.5 35B-A3B | 4 | 38 | 125 | 529 | 39 | 67 |
+| Gemma 4 26B-A4B | 4 | 36 | 85 | 319 | 41 | 63 |
+| gpt-oss 20B, in our format and not MXFP4 | 4 | 26 | 100 | 271 | 31 | 65 |
+| Ministral 3 8B | 8 | 75 | 87 | 460 | 84 | 112 |
+
+Qwen 3.5 at 128 streams has the most to gain: its recurrent layers and their states took about 170 ms. Sampling from 250,000 tokens took at most 7 ms.
