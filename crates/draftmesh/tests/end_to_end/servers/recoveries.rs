@@ -133,6 +133,7 @@ async fn witness_that_lacks_a_revocation() -> [Server; 4] {
     until(async || witness.secrets().export().unwrap().keys.knows(&leaked)).await;
     until(async || serving(first).await == Some(3)).await;
     until(async || first.answers(&leaked).await == 200).await;
+    until(async || witness.secrets().anchors().contains(&witness.address())).await;
     witness.stop().await;
     first.run("secrets revoke DIR leaked").await;
     until(async || first.answers(&leaked).await == 401).await;
