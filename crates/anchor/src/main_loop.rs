@@ -197,7 +197,7 @@ impl MainLoop {
             if shows_speed {
                 self.speed.record(&progress.counts, time, now());
             }
-            self.metrics.count_pass(&progress.counts, time);
+            self.metrics.count_pass(&progress, time);
             self.peer_costs.count_pass(&progress.counts);
             self.status.count_pass(progress.time_use);
             self.report_load();

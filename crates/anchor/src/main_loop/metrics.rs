@@ -7,11 +7,12 @@ use metrics::{Labelled, add};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use speculation::{DraftOutput, Engine, TokenCounts};
+use speculation::{DraftOutput, Engine, Progress, TokenCounts};
 
 pub(super) struct PassMetrics {
     passes: Counter,
     seconds: Counter<f64, AtomicU64>,
+    seconds_by_kind: Labelled<Counter<f64, AtomicU64>>,
     self_draft_seconds: Counter<f64, AtomicU64>,
     self_draft_passes: Counter,
     self_draft_tokens: Counter,
@@ -36,6 +37,11 @@ impl PassMetrics {
         Self {
             passes: add(registry, "draftmesh_passes", "Passes of the model"),
             seconds: add(registry, "draftmesh_pass_seconds", "Time spent in passes"),
+            seconds_by_kind: add(
+                registry,
+                "draftmesh_pass_token_seconds",
+                "That time, divided between the kinds of token by the scheduler's cost model",
+            ),
             self_draft_seconds: add(
                 registry,
                 "draftmesh_self_draft_seconds",
@@ -119,7 +125,8 @@ impl PassMetrics {
         self.self_draft_context_tokens.inc_by(work.context as u64);
     }
 
-    pub(super) fn count_pass(&self, counts: &TokenCounts, time: Duration) {
+    pub(super) fn count_pass(&self, Progress { counts, time_use, .. }: &Progress, time: Duration) {
+        tracing::trace!(target: "passes", ?time, ?counts);
         let TokenCounts {
             prompt,
             decode,
@@ -136,12 +143,13 @@ impl PassMetrics {
         self.drafted.inc_by((draft_accepted + draft_rejected) as u64);
         self.accepted.inc_by(draft_accepted as u64);
         let kinds = [
-            ("prompt", prompt),
-            ("decode", decode),
-            ("draft_accepted", draft_accepted),
-            ("draft_rejected", draft_rejected),
+            ("prompt", prompt, time_use.prompts),
+            ("decode", decode, time_use.decoding),
+            ("draft_accepted", draft_accepted, time_use.accepted_drafts),
+            ("draft_rejected", draft_rejected, time_use.rejected_drafts),
         ];
-        for (kind, tokens) in kinds {
+        for (kind, tokens, seconds) in kinds {
+            self.seconds_by_kind.get_or_create(&[("kind", kind)]).inc_by(seconds);
             self.tokens.get_or_create(&[("kind", kind)]).inc_by(tokens as u64);
         }
     }

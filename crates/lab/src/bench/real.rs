@@ -12,6 +12,7 @@ mod options;
 mod ours;
 mod report;
 mod rival;
+mod time_use;
 
 use std::path::Path;
 

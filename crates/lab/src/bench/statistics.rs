@@ -29,9 +29,13 @@ impl Sample {
 
     /// By nearest rank, so that it is a time that some stream really had. In milliseconds.
     pub(super) fn percentile(&self, percent: usize) -> f64 {
-        let rank = (self.0.len() * percent).div_ceil(100).max(1);
-        self.0.get(rank - 1).copied().map_or(0.0, milliseconds)
+        at_percentile(&self.0, percent).copied().map_or(0.0, milliseconds)
     }
+}
+
+/// The item of that nearest rank, among some that are sorted from the least.
+pub(super) fn at_percentile<T>(sorted: &[T], percent: usize) -> Option<&T> {
+    sorted.get((sorted.len() * percent).div_ceil(100).max(1) - 1)
 }
 
 pub(super) fn milliseconds(time: Duration) -> f64 {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::rival::Rival;
+use super::time_use::{Pace, TimeShares};
 use crate::bench::Arm;
 use crate::bench::results::Latencies;
 use crate::bench::statistics::{Percentiles, Sample, ratio};
@@ -49,6 +50,9 @@ pub(super) struct Seen {
     /// This and `broken` cover the warm-up too.
     pub(super) refusals: usize,
     pub(super) broken: Vec<String>,
+    /// Each of the replies that were measured, from the quickest to the slowest.
+    #[serde(default)]
+    pub(super) paces: Vec<Pace>,
 }
 
 /// What the anchors counted while the trial was measured.
@@ -58,6 +62,8 @@ pub(super) struct Anchors {
     pub(super) pass_ms: f64,
     /// The share of the time that went to the target's passes, summed over the anchors.
     pub(super) in_passes: f64,
+    #[serde(default)]
+    pub(super) time: TimeShares,
     /// The tokens of each kind in a mean pass.
     pub(super) prompt: f64,
     pub(super) decoded: f64,
@@ -124,6 +130,7 @@ impl Record {
             tokens_per_s: ratio(tokens as f64, self.seconds()),
             refusals: outcomes().filter(|it| matches!(it, Outcome::Refused(_))).count(),
             broken: exchanges.iter().filter_map(Exchange::breakage).collect(),
+            paces: Pace::of_each(&ended),
         }
     }
 
@@ -138,6 +145,7 @@ impl Record {
             peers: self.after.sum("draftmesh_peers"),
             pass_ms: ratio(1e3 * seconds, passes),
             in_passes: ratio(seconds, self.seconds()),
+            time: TimeShares::of(&counted, self.seconds()),
             prompt,
             decoded,
             accepted,

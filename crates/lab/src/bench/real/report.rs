@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::figures::{Side, Trial};
 use super::options::most_peers;
-use crate::bench::statistics::ratio;
+use crate::bench::statistics::{at_percentile, ratio};
 use crate::bench::{Arm, ttft_limits_ms};
 
 type Figure = fn(&Trial) -> Option<f64>;
@@ -20,8 +20,10 @@ const TTFT: [(&str, Figure); 3] = [
     ("p90", |it| Some(it.seen.ttft_ms.p90)),
     ("p99", |it| Some(it.seen.ttft_ms.p99)),
 ];
-/// Each column's heading, in two lines, and how many decimals it has.
-const COLUMNS: [([&str; 2], usize, Figure); 10] = [
+/// A heading in two lines, a number of decimals, and a figure.
+type Column = ([&'static str; 2], usize, Figure);
+
+const COLUMNS: [Column; 10] = [
     (["TPOT", "p50, ms"], 1, TPOT_P50),
     (["TPOT", "p99, ms"], 1, TPOT_P99),
     (["TTFT", "p50, ms"], 0, TTFT[0].1),
@@ -32,6 +34,20 @@ const COLUMNS: [([&str; 2], usize, Figure); 10] = [
     (["memory,", "MiB"], 0, |it| it.memory_mib),
     (["", "peers"], 0, |it| Some(it.anchors?.peers)),
     (["tokens", "a pass"], 2, |it| it.anchors.map(|it| 1.0 + ratio(it.accepted, it.decoded))),
+];
+const SPEEDUPS: [Column; 2] =
+    [(["speed-up", "at p50"], 2, TPOT_P50), (["speed-up", "at p99"], 2, TPOT_P99)];
+/// Where the anchors' time went, and then what set the pace of the median reply and of the slowest 1%.
+const TIME_COLUMNS: [Column; 9] = [
+    (["prefill,", "%"], 1, |it| Some(100.0 * it.anchors?.time.prefill)),
+    (["decode,", "%"], 1, |it| Some(100.0 * it.anchors?.time.decoding)),
+    (["right", "drafts, %"], 1, |it| Some(100.0 * it.anchors?.time.accepted_drafts)),
+    (["wrong", "drafts, %"], 1, |it| Some(100.0 * it.anchors?.time.rejected_drafts)),
+    (["own", "drafts, %"], 1, |it| Some(100.0 * it.anchors?.time.own_drafts)),
+    (["p50: ms", "a pass"], 0, |it| Some(at_percentile(&it.seen.paces, 50)?.pass_ms)),
+    (["tokens", "a pass"], 2, |it| Some(at_percentile(&it.seen.paces, 50)?.tokens_a_pass)),
+    (["p99: ms", "a pass"], 0, |it| Some(at_percentile(&it.seen.paces, 99)?.pass_ms)),
+    (["tokens", "a pass"], 2, |it| Some(at_percentile(&it.seen.paces, 99)?.tokens_a_pass)),
 ];
 const BASE: Side = Side::Ours(Arm::NoPeers);
 
@@ -70,7 +86,8 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let mut broken = 0;
         for (clients, sides) in self.loads() {
-            write_table(out, clients, &sides)?;
+            write_table(out, &format!("clients: {clients}"), &sides, &COLUMNS, &SPEEDUPS)?;
+            write_table(out, "time", &sides, &TIME_COLUMNS, &[])?;
             for (side, rounds) in &sides {
                 for rule in broken_rules(rounds, sides.get(&BASE).filter(|_| is_ours(side))) {
                     writeln!(out, "This does not count for {side}: {rule}.")?;
@@ -88,25 +105,30 @@ fn is_ours(side: &Side) -> bool {
     matches!(side, Side::Ours(_))
 }
 
-fn write_table(out: &mut fmt::Formatter, clients: usize, sides: &Sides) -> fmt::Result {
+/// The medians of some `columns`, followed by the speed-up in each figure of `speedups`.
+fn write_table(
+    out: &mut fmt::Formatter,
+    title: &str,
+    sides: &Sides,
+    columns: &[Column],
+    speedups: &[Column],
+) -> fmt::Result {
     let width = sides.keys().map(|side| side.to_string().len()).fold(12, usize::max);
-    let titles = [String::new(), format!("clients: {clients}")];
-    let speedups = [["speed-up", "at p50"], ["speed-up", "at p99"]];
-    for (line, title) in titles.iter().enumerate() {
+    for (line, title) in ["", title].iter().enumerate() {
         write!(out, "{title:width$}")?;
-        let mut headings = COLUMNS.iter().map(|(heading, ..)| heading).chain(&speedups);
-        headings.try_for_each(|heading| write!(out, "{:>9}", heading[line]))?;
+        let mut headings = columns.iter().chain(speedups);
+        headings.try_for_each(|(heading, ..)| write!(out, "{:>10}", heading[line]))?;
         writeln!(out)?;
     }
     for (side, rounds) in sides {
         write!(out, "{side:width$}")?;
         let speedup = |of| Some(ratio(median(sides.get(&BASE)?, of)?, median(rounds, of)?));
-        let figures = COLUMNS.map(|(_, decimals, figure)| (median(rounds, figure), decimals));
-        let speedups = [TPOT_P50, TPOT_P99].map(|figure| (speedup(figure), 2));
-        for (figure, decimals) in figures.into_iter().chain(speedups) {
+        let figures = columns.iter().map(|&(_, decimals, of)| (median(rounds, of), decimals));
+        let speedups = speedups.iter().map(|&(_, decimals, of)| (speedup(of), decimals));
+        for (figure, decimals) in figures.chain(speedups) {
             match figure {
-                Some(figure) => write!(out, "{figure:>9.decimals$}")?,
-                None => write!(out, "{:>9}", "-")?,
+                Some(figure) => write!(out, "{figure:>10.decimals$}")?,
+                None => write!(out, "{:>10}", "-")?,
             }
         }
         writeln!(out)?;
@@ -174,7 +196,7 @@ mod tests {
     fn a_speedup_is_the_ratio_of_the_rounds_medians() {
         let text = report(|_| ());
         let row = text.lines().find(|line| line.starts_with("mesh")).unwrap();
-        assert!(row.ends_with("2.00     1.00") && text.ends_with("broken_rules=0"), "{text}");
+        assert!(row.ends_with("2.00      1.00") && text.ends_with("broken_rules=0"), "{text}");
     }
 
     #[test]
