@@ -7,7 +7,7 @@ An independent check attached a picture in Open WebUI, which showed its user "un
 Nothing looked for attachments. A small one failed to parse, and a large one was refused for its length before any parsing.
 
 ## Fix
-`gateway/src/openai/attachments.rs` finds them in every body that is parsed, and the refusal names the part and says that the service only handles text.
+`gateway/src/request/attachments.rs` finds them in every body that is parsed, and the refusal names the part and says that the service only handles text.
 A body that is too long is scanned as it is thrown away. Parsing it instead would need the memory that the limit is there to protect.
 
 ## Cost

@@ -12,7 +12,7 @@ Unknown names are ignored, because SDKs keep adding harmless ones.
 - Refusing the names that look like a request for privacy tells the sender at the first try.
 
 ## Fix
-`gateway/src/openai/privacy_requests.rs` does the last, for the whole body, the query and the headers. It skips schemas and the arguments of calls, where `private` is the caller's own word.
+`gateway/src/request/privacy_requests.rs` does the last, for the whole body, the query and the headers. It skips schemas and the arguments of calls, where `private` is the caller's own word.
 A request whose body is already private is accepted. So is a repeat of one whose stream exists, so that a reply can be resumed across an upgrade. Embeddings are not checked, since their texts never leave the gateway.
 
 ## Cost

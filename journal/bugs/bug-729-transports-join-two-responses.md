@@ -8,7 +8,7 @@ A resume with `Last-Event-ID` had the same gap, if something else had used the f
 
 ## Fix
 Every answer about a stream has the header `X-Draftmesh-Reply`, a digest of when the stream began, its model, its seed and its prompt's length. A request that sends it back may start nothing, and one layer
-for all paths gives 410 if the answer has another tag (`gateway/src/openai/reply_tag.rs`). Both transports send it. An independent check found that a tag with no key still started a stream, so that now gets 400.
+for all paths gives 410 if the answer has another tag (`gateway/src/http/reply_tag.rs`). Both transports send it. An independent check found that a tag with no key still started a stream, so that now gets 400.
 
 Comparing the skipped events in the transports would have needed no change to the gateway. But the resume would still have started a stream that no one wanted.
 

@@ -29,7 +29,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use self::history::{DAY_S, SAMPLE_EVERY};
 use self::monitor::unix_seconds;
 use self::survey::{Search, Survey};
-use crate::openai::headers::NO_STORE;
+use crate::http::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 

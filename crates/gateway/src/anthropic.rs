@@ -24,11 +24,12 @@ use self::message::{AssistantMessage, MessageReply};
 use self::request::{MessagesRequest, Purpose};
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::http::headers::{ResumeHeaders, stream_headers};
+use crate::http::sse::{self, Framing};
 use crate::keep_alive::cut_off;
-use crate::openai::headers::{ResumeHeaders, stream_headers};
-use crate::openai::open::{self, open_all};
-use crate::openai::sse::{self, Framing};
-use crate::openai::{chat, json, tokenize};
+use crate::openai::{chat, tokenize};
+use crate::opening::{open_all, prepare};
+use crate::request::json;
 use crate::state::Gateway;
 use crate::upstream::Reading;
 
@@ -50,7 +51,7 @@ pub(crate) async fn create_message(
     let (request, display) =
         request::read(json::receive(body, &caller.permit).await?, Purpose::Reply)?;
     let (streamed, max_tokens) = (request.streamed, request.chat.max_tokens);
-    let (stream, reading) = open::prepare(&gateway, framing, &caller, &headers, &request).await?;
+    let (stream, reading) = prepare(&gateway, framing, &caller, &headers, &request).await?;
     // A token can make several events or none, so a resumed stream is read again from its start.
     let from_start = Reading { seen: Position(0), ..reading };
     let reply = open_all(&gateway, &caller, request, stream, from_start).await?.remove(0);

@@ -13,11 +13,11 @@ use tokio::time::Instant;
 
 pub(crate) use self::patrons::eraser_of;
 use crate::ApiError;
+use crate::http::headers::{REPEATS_PRIVACY, bearer_token};
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
-use crate::openai::headers::{REPEATS_PRIVACY, bearer_token};
-use crate::openai::privacy_requests;
+use crate::request::privacy_requests;
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
-use crate::openai::error::KEY_PREFIX;
-use crate::openai::headers::{CELL, PRIVACY};
-use crate::openai::reply_tag::REPLY_TAG;
+use crate::http::error::KEY_PREFIX;
+use crate::http::headers::{CELL, PRIVACY};
+use crate::http::reply_tag::REPLY_TAG;
 
 /// In `--allow-origins`, this stands for pages that are served from this machine, on any port.
 const LOCALHOST: &str = "localhost";

@@ -8,7 +8,10 @@
 //! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
 //! | `shutdown` | waits for a load balancer and for running replies before the gateway stops |
 //! | `health`, `openapi` | whether a request would be served; the description of the API |
-//! | `openai` | OpenAI's wire formats, and what all the APIs share; knows nothing of anchors |
+//! | `http` | the errors, headers and server-sent events that all the APIs share |
+//! | `request` | reads what a request for a reply asks, whichever API it came through |
+//! | `opening` | takes such a request to its stream |
+//! | `openai` | OpenAI's wire formats; knows nothing of anchors |
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
 //! | `embedding_model` | whether that model has loaded, and has the files that the ledger records |
@@ -30,13 +33,16 @@ mod cors;
 mod embedding_model;
 mod embedding_queue;
 mod health;
+mod http;
 mod keep_alive;
 mod limits;
 mod metrics;
 mod models;
 mod openai;
 mod openapi;
+mod opening;
 mod pages;
+mod request;
 mod routes;
 mod server;
 mod service;
@@ -68,11 +74,11 @@ pub use admin::terminals::list as terminal_list;
 pub use auth::Operator;
 pub use embedding_model::{EmbeddingModel, EncoderSummary};
 pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
+pub use http::error::{ApiError, ErrorBody};
 pub use limits::proxies::TrustedProxy;
-pub use openai::error::{ApiError, ErrorBody};
 pub use openai::oracle::{describe_reply, parse_chat};
-pub use openai::request::FieldNames;
 pub use pages::PageOptions;
+pub use request::FieldNames;
 pub use upstream::REDIAL_AFTER;
 
 use crate::metrics::Metrics;

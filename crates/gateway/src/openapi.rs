@@ -9,8 +9,8 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
 use crate::anthropic::error::{AnthropicError, is_anthropics_path};
-use crate::openai::error::ErrorBody;
-use crate::openai::headers::API_KEY;
+use crate::http::error::ErrorBody;
+use crate::http::headers::API_KEY;
 use crate::openai::{chat, embeddings, responses, tokenize};
 use crate::{anthropic, health, models};
 

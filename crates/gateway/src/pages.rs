@@ -21,7 +21,7 @@ use secrets::Kind;
 use serde_json::json;
 
 use self::document::Document;
-use crate::openai::headers::NO_STORE;
+use crate::http::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 use crate::{admin, auth};

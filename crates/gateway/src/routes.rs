@@ -10,11 +10,12 @@ use axum::response::Response;
 use axum::routing::{MethodRouter, delete, get, post};
 
 use crate::health::health;
+use crate::http::reply_tag;
 use crate::limits::body;
 use crate::metrics::Metrics;
-use crate::openai::attachments::TEXT_ONLY;
-use crate::openai::{chat, embeddings, reply_tag, responses, tokenize};
+use crate::openai::{chat, embeddings, responses, tokenize};
 use crate::openapi::openapi;
+use crate::request::attachments::TEXT_ONLY;
 use crate::state::Gateway;
 use crate::{ApiError, admin, anthropic, cors, keep_alive, models, pages};
 

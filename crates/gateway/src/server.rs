@@ -23,10 +23,10 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::CancellationToken;
 
+use crate::http::headers::API_KEY;
+use crate::http::sse::Framing;
 use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::limits::response_body::ChargedBody;
-use crate::openai::headers::API_KEY;
-use crate::openai::sse::Framing;
 use crate::shutdown::{ClosingNotice, drain};
 use crate::state::Gateway;
 use crate::{ApiError, Settings};

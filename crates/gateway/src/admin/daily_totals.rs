@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use self::question::Question;
 use self::report::Report;
 use self::sums::Sums;
-use crate::openai::headers::NO_STORE;
+use crate::http::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 

@@ -17,8 +17,8 @@ use secrets::{Grant, KeyLimits, Kind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::openai::headers::NO_STORE;
-use crate::openai::json;
+use crate::http::headers::NO_STORE;
+use crate::request::json;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 

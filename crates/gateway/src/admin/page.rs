@@ -18,8 +18,8 @@ use protocol::page::{Page, PageRefusal};
 use serde_json::{Value, json};
 
 use super::system_prompt;
-use crate::openai::headers::NO_STORE;
-use crate::openai::json;
+use crate::http::headers::NO_STORE;
+use crate::request::json;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 

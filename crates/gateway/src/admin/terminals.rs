@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use self::list::{Filter, List};
 use self::merge::{Merger, WholeList};
-use crate::openai::headers::NO_STORE;
+use crate::http::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::upstream::Upstream;
 use crate::{ApiError, Operator};

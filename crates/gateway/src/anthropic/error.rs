@@ -10,7 +10,7 @@ use serde_json::json;
 use utoipa::ToSchema;
 
 use crate::ApiError;
-use crate::openai::error::ErrorDetails;
+use crate::http::error::ErrorDetails;
 
 /// An error in Anthropic's form, which also has OpenAI's `param` and `code`.
 #[derive(Serialize, ToSchema)]

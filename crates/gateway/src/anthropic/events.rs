@@ -10,10 +10,10 @@ use utoipa::ToSchema;
 use super::error;
 use super::message::{AssistantMessage, ContentBlock, MessageEnd, MessageReply, MessageUsage};
 use crate::ApiError;
-use crate::openai::error::ErrorDetails;
-use crate::openai::headers::LAST_EVENT_ID;
-use crate::openai::json::must_be;
-use crate::openai::sse::{Batch, EventSource, data};
+use crate::http::error::ErrorDetails;
+use crate::http::headers::LAST_EVENT_ID;
+use crate::http::sse::{Batch, EventSource, data};
+use crate::request::json::must_be;
 use crate::upstream::{Progress, StreamError};
 
 #[derive(Serialize, ToSchema)]

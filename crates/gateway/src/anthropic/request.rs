@@ -8,17 +8,15 @@ use utoipa::ToSchema;
 
 use super::turns::{self, Turn};
 use crate::ApiError;
-use crate::openai::arguments::ObjectArguments;
-use crate::openai::json::{self, TextOr, Whole, missing};
-use crate::openai::message::TextPart;
-use crate::openai::request::{
-    ChatRequest, CommonParams, FieldNames, ReasoningEffort, stop_strings,
-};
-use crate::openai::spec::all_of;
-use crate::openai::tools::{Function, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{
+use crate::http::spec::all_of;
+use crate::request::arguments::ObjectArguments;
+use crate::request::json::{self, TextOr, Whole, missing};
+use crate::request::message::TextPart;
+use crate::request::tools::{Function, ResponseFormat, ToolParams};
+use crate::request::unsupported::{
     IN_COMPLETIONS, IN_MESSAGES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse,
 };
+use crate::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, stop_strings};
 
 all_of!(MessagesRequest: CommonParams, MessagesParams);
 

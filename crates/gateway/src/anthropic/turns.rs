@@ -5,9 +5,9 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 
 use crate::ApiError;
-use crate::openai::arguments::ObjectArguments;
-use crate::openai::json::{TextOr, missing, must_be};
-use crate::openai::message::TextPart;
+use crate::request::arguments::ObjectArguments;
+use crate::request::json::{TextOr, missing, must_be};
+use crate::request::message::TextPart;
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct Turn {

@@ -11,7 +11,7 @@ use axum::http::Method;
 use axum::http::request::Parts;
 use protocol::CallerId;
 
-use crate::openai::headers::bearer_token;
+use crate::http::headers::bearer_token;
 
 /// The only paths that patrons may use. They are all that the chat page needs.
 const PATHS: [&str; 2] = ["/v1/chat/completions", "/v1/models"];

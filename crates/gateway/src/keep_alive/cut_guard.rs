@@ -12,7 +12,7 @@ use axum::response::Response;
 
 use super::cut_off::FAILS_OVER;
 use crate::anthropic::error::is_anthropics_path;
-use crate::openai::headers::LAST_EVENT_ID;
+use crate::http::headers::LAST_EVENT_ID;
 
 /// The header in which OpenAI's and Anthropic's SDKs name their language.
 const SDK_LANGUAGE: &str = "x-stainless-lang";

@@ -13,7 +13,7 @@ use axum::response::Response;
 use futures::StreamExt;
 use protocol::CellId;
 
-use crate::openai::sse;
+use crate::http::sse;
 use crate::state::Gateway;
 use crate::upstream::Reply;
 

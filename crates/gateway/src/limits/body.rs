@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::memory;
 use super::quotas::Permit;
 use crate::ApiError;
-use crate::openai::attachments::{self, TEXT_ONLY};
+use crate::request::attachments::{self, TEXT_ONLY};
 
 /// It has room for a prompt that fills the model's context, even with every character escaped.
 pub(crate) const CONVERSATION: Size =

@@ -18,11 +18,11 @@ use self::request::{ChatCompletionRequest, CompletionRequest};
 use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents, Endpoint};
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::http::headers::{self, ResumeHeaders, key_to_erase};
+use crate::http::sse::{self, Framing};
 use crate::keep_alive::cut_off;
-use crate::openai::headers::{self, ResumeHeaders, key_to_erase};
-use crate::openai::json;
-use crate::openai::open::{self, open_all};
-use crate::openai::sse::{self, Framing};
+use crate::opening::{open_all, prepare};
+use crate::request::json;
 use crate::service::StreamName;
 use crate::state::Gateway;
 
@@ -72,7 +72,7 @@ async fn answer(
     // minutes.
     drop(body);
     let streamed = request.streamed;
-    let (stream, reading) = open::prepare(gateway, framing, &caller, headers, &request).await?;
+    let (stream, reading) = prepare(gateway, framing, &caller, headers, &request).await?;
     let replies = open_all(gateway, &caller, request, stream, reading).await?;
     cut_off::note_wait_for(&replies[0]);
 

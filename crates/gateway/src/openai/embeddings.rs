@@ -18,11 +18,11 @@ use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
-use super::headers::NO_STORE;
-use super::json::{self, TextOr, Whole, must_be};
-use super::unsupported::{IN_EMBEDDINGS, refuse};
 use crate::auth::Caller;
+use crate::http::headers::NO_STORE;
 use crate::limits::body;
+use crate::request::json::{self, TextOr, Whole, must_be};
+use crate::request::unsupported::{IN_EMBEDDINGS, refuse};
 use crate::state::Gateway;
 use crate::{ApiError, EmbeddingModel};
 

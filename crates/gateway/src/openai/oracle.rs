@@ -6,9 +6,10 @@ use protocol::serving::Piece;
 use serde_json::{Value, json};
 
 use super::logprobs::TokenLogprob;
-use super::request::FieldNames;
-use super::{chat, json, responses};
+use super::{chat, responses};
 use crate::ApiError;
+use crate::request::FieldNames;
+use crate::request::json;
 use crate::upstream::{PackedPiece, StreamError, finish_reason};
 
 /// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it, and

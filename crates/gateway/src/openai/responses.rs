@@ -29,15 +29,15 @@ use self::request::{ResponseRequest, add_conversation};
 use self::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::openai::headers::{
+use crate::http::headers::{
     LAST_EVENT_ID, ResumeHeaders, idempotency_key, key_to_erase, last_event_id, secret,
     stream_headers,
 };
-use crate::openai::json;
-use crate::openai::memory_estimate::pay_for;
-use crate::openai::open::{check_model, open, opening};
-use crate::openai::request::ChatRequest;
-use crate::openai::sse::{self, Framing};
+use crate::http::sse::{self, Framing};
+use crate::opening::memory_estimate::pay_for;
+use crate::opening::{check_model, open, opening};
+use crate::request::ChatRequest;
+use crate::request::json;
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 

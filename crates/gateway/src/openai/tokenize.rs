@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::chat::request::read_chat;
-use super::json::{self, Whole, missing};
-use super::unsupported::{IN_TOKENIZING, WITH_A_TEXT, refuse};
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::request::json::{self, Whole, missing};
+use crate::request::unsupported::{IN_TOKENIZING, WITH_A_TEXT, refuse};
 use crate::state::{ANY_MODEL, Gateway};
 
 /// The memory that the answer takes for each token. Before a text is tokenized, each of its bytes

@@ -8,17 +8,15 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::ApiError;
-use crate::openai::json::{self, Whole, missing, must_be, within};
-use crate::openai::message::InputMessage;
-use crate::openai::request::{
-    ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs,
-};
-use crate::openai::spec::all_of;
-use crate::openai::template_arguments;
-use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{
+use crate::http::spec::all_of;
+use crate::request::json::{self, Whole, missing, must_be, within};
+use crate::request::message::InputMessage;
+use crate::request::template_arguments;
+use crate::request::tools::{ChatTool, ResponseFormat, ToolParams};
+use crate::request::unsupported::{
     IN_COMPLETIONS, OUTSIDE_CHAT_COMPLETIONS, WITH_A_TEXT, WITHOUT_A_TEMPLATE, refuse,
 };
+use crate::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs};
 
 /// The default `max_tokens` of the Completions API, as at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;

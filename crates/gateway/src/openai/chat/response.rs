@@ -11,10 +11,10 @@ use utoipa::ToSchema;
 use super::choices::{ChoiceStep, Choices, Next};
 use super::request::OutputParams;
 use crate::ApiError;
+use crate::http::error::ErrorBody;
+use crate::http::sse::{Batch, EventSource, data};
 use crate::openai::draft_metrics::{ReplyMetrics, TokenOrigin};
-use crate::openai::error::ErrorBody;
 use crate::openai::logprobs::ChoiceLogprobs;
-use crate::openai::sse::{Batch, EventSource, data};
 use crate::upstream::{Finished, Reply, Step, StreamError};
 
 const CHUNK: &str = "chat.completion.chunk";

@@ -13,10 +13,10 @@ use utoipa::ToSchema;
 
 use super::object::{Ending, OutputItem, OutputPart, ResponseHead, ResponseObject};
 use crate::ApiError;
+use crate::http::error::ErrorDetails;
+use crate::http::sse::{Batch, EventSource, data};
 use crate::keep_alive::cut_off;
-use crate::openai::error::ErrorDetails;
 use crate::openai::logprobs::TokenLogprob;
-use crate::openai::sse::{Batch, EventSource, data};
 use crate::upstream::{Reply, Step, StreamError};
 
 const OPENING_EVENTS: u64 = 4;
@@ -316,7 +316,7 @@ mod tests {
     use super::super::id::ResponseId;
     use super::super::stored::StoredSettings;
     use super::*;
-    use crate::openai::memory_estimate::ReplySize;
+    use crate::opening::memory_estimate::ReplySize;
     use crate::upstream::fixtures::{reply, stops};
 
     fn response_so_far(text: &str) -> ResponseEvents {

@@ -19,7 +19,7 @@ use super::request::{Conversation, Input, Item, Turns};
 use super::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::openai::json::must_be;
+use crate::request::json::must_be;
 use crate::state::Gateway;
 
 /// The most responses that one request may refer to. Each costs a read from the ledger.

@@ -11,16 +11,16 @@ use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
 use crate::ApiError;
-use crate::openai::arguments::Arguments;
-use crate::openai::json::{self, TextOr, Whole, missing, must_be};
-use crate::openai::memory_estimate::ReplySize;
-use crate::openai::message::{InputRole, TextPart};
-use crate::openai::request::{
-    ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs,
+use crate::http::spec::all_of;
+use crate::opening::memory_estimate::ReplySize;
+use crate::request::arguments::Arguments;
+use crate::request::json::{self, TextOr, Whole, missing, must_be};
+use crate::request::message::{InputRole, TextPart};
+use crate::request::tools::{Function, ResponseFormat, ToolParams};
+use crate::request::unsupported::{
+    IN_RESPONSES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse,
 };
-use crate::openai::spec::all_of;
-use crate::openai::tools::{Function, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_RESPONSES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse};
+use crate::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs};
 
 const NAMES: FieldNames =
     FieldNames { messages: "input", max_tokens: "max_output_tokens", format: "text.format" };

@@ -4,7 +4,7 @@ use model::Message;
 use protocol::serving::SealKey;
 use serde::{Deserialize, Serialize};
 
-use crate::openai::memory_estimate::ReplySize;
+use crate::opening::memory_estimate::ReplySize;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredSettings {

@@ -1,5 +1,7 @@
 //! From a parsed request to a stream. Every API opens its streams here.
 
+pub(crate) mod memory_estimate;
+
 use std::time::Duration;
 
 use axum::http::HeaderMap;
@@ -7,12 +9,12 @@ use model::{Chat, Message, PromptForm, Role};
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, Privacy};
 
-use super::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
-use super::memory_estimate::{ReplySize, pay_for};
-use super::request::{ChatRequest, FieldNames};
-use super::sse::Framing;
+use self::memory_estimate::{ReplySize, pay_for};
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::http::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
+use crate::http::sse::Framing;
+use crate::request::{ChatRequest, FieldNames};
 use crate::service::{Opening, StreamName};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
@@ -69,7 +71,7 @@ pub(crate) async fn open_all(
 /// Fails early if `request` does not name a model that is served. The ledger has the last word,
 /// since the model may change while the request waits for an anchor. A `repeatable` request is left
 /// to the ledger altogether: it may repeat one that an earlier model has answered.
-pub(super) async fn check_model(
+pub(crate) async fn check_model(
     gateway: &Gateway,
     request: &ChatRequest,
     repeatable: bool,
@@ -85,17 +87,17 @@ pub(super) async fn check_model(
 }
 
 /// Why a request may not start a stream, although it may find one that it started earlier.
-pub(super) struct Objection(Option<ApiError>);
+pub(crate) struct Objection(Option<ApiError>);
 
 impl Objection {
     /// The error for the client, if opening the stream failed with `error`.
-    pub(super) fn explain(self, error: ApiError) -> ApiError {
+    pub(crate) fn explain(self, error: ApiError) -> ApiError {
         self.0.filter(|_| error.is_gone()).unwrap_or(error)
     }
 }
 
 /// What an anchor is sent for `request`: the chat, and who asks for it.
-pub(super) fn opening(
+pub(crate) fn opening(
     caller: &Caller,
     request: ChatRequest,
     stream: StreamName,
@@ -160,7 +162,7 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
 
 /// Starts or finds the stream of every choice. `names` lets an error name the field at fault as the
 /// client's API spells it.
-pub(super) async fn open(
+pub(crate) async fn open(
     gateway: &Gateway,
     Caller { permit, arrived, .. }: &Caller,
     mut opening: Opening,

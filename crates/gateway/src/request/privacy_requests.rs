@@ -8,8 +8,8 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use serde_json::Value;
 
-use super::headers::REPEATS_PRIVACY;
 use crate::ApiError;
+use crate::http::headers::REPEATS_PRIVACY;
 
 /// Parts of the names that ask for privacy, in lower case and without separators. The last two are OpenRouter's.
 const STEMS: [&str; 7] =

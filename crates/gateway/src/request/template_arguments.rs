@@ -10,7 +10,7 @@ use crate::ApiError;
 
 const FIELD: &str = "chat_template_kwargs";
 /// Refuses a request that gives any.
-pub(super) const NONE: Fields = &[(FIELD, EMPTY)];
+pub(crate) const NONE: Fields = &[(FIELD, EMPTY)];
 /// An anchor parses them outside its sandbox, where each value can take hundreds of bytes.
 const MOST_BYTES: usize = 64 << 10;
 /// The variables that come from the rest of the request, and the arguments that `transformers` keeps for
@@ -26,7 +26,7 @@ const RESERVED: [&str; 7] = [
 ];
 
 /// The variables as JSON, if there are any. They are sorted, so that their order makes no other request.
-pub(super) fn read(body: &Value) -> Result<Option<String>, ApiError> {
+pub(crate) fn read(body: &Value) -> Result<Option<String>, ApiError> {
     if refuse(body, NONE).is_ok() {
         return Ok(None);
     }

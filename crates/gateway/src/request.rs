@@ -1,5 +1,15 @@
 //! What a request for a reply asks, whichever API it came through.
 
+pub(crate) mod arguments;
+pub(crate) mod attachments;
+pub(crate) mod json;
+pub(crate) mod message;
+pub(crate) mod privacy_requests;
+mod schema_numbers;
+pub(crate) mod template_arguments;
+pub(crate) mod tools;
+pub(crate) mod unsupported;
+
 use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
@@ -9,11 +19,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::json::{self, TextOr, Whole, must_be, within};
-use super::privacy_requests;
-use super::unsupported::{
-    IN_A_NEW_REQUEST, IN_ANY_REQUEST, WITH_A_PENALTY, refuse, refuse_best_of,
-};
+use self::json::{TextOr, Whole, must_be, within};
+use self::unsupported::{IN_A_NEW_REQUEST, IN_ANY_REQUEST, WITH_A_PENALTY, refuse, refuse_best_of};
 use crate::ApiError;
 
 const MAX_STOP_STRINGS: usize = 16;
@@ -163,7 +170,7 @@ impl ChatRequest {
             stop: params.stop.map_or(Ok(Vec::new()), |stop| stop_strings("stop", stop))?,
             ignore_eos: params.ignore_eos,
             processors,
-            template_arguments: super::template_arguments::read(body)?,
+            template_arguments: template_arguments::read(body)?,
             ..Chat::new(messages)
         };
         let privacy = if params.private { Privacy::Private } else { level };

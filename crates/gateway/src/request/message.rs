@@ -38,7 +38,7 @@ pub(crate) struct InputMessage {
     _images: Option<Unsupported>,
     /// In the last message, the same as the request's `continue_final_message`.
     #[serde(alias = "partial")]
-    pub(super) prefix: Option<bool>,
+    pub(crate) prefix: Option<bool>,
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -168,7 +168,7 @@ mod tests {
     use serde_json::{Value, json};
 
     use crate::ApiError;
-    use crate::openai::json::parse;
+    use crate::request::json::parse;
 
     fn read(schema: &str) -> Result<Value, ApiError> {
         let body = format!(r#"{{"stop": "\\\" [", "response_format": {{"schema": {schema}}}}}"#);

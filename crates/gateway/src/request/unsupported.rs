@@ -12,7 +12,7 @@ use crate::ApiError;
 pub(crate) type Fields = &'static [(&'static str, &'static [&'static str])];
 
 const NEVER: &[&str] = &[];
-pub(super) const EMPTY: &[&str] = &[r#""""#, "[]", "{}"];
+pub(crate) const EMPTY: &[&str] = &[r#""""#, "[]", "{}"];
 const FALSE: &[&str] = &["false"];
 const TRUE: &[&str] = &["true"];
 const ZERO: &[&str] = &["0"];
@@ -22,7 +22,7 @@ const NO_LIMIT: &[&str] = &["0", "-1"];
 /// They come from OpenAI, vLLM, llama.cpp, SGLang, TGI, Ollama, OpenRouter, KoboldCpp, NIM, TabbyAPI,
 /// Mistral, text-generation-webui and `transformers`. A setting that only tunes one of these, as
 /// `mirostat_tau` does, changes nothing by itself and is left out.
-pub(super) const IN_ANY_REQUEST: Fields = &[
+pub(crate) const IN_ANY_REQUEST: Fields = &[
     // Constraints on the reply.
     ("grammar ebnf regex json_schema structural_tag structured_outputs format", EMPTY),
     ("guided_json guided_regex guided_choice guided_grammar guided_whitespace_pattern", EMPTY),
@@ -74,7 +74,7 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
 
 /// These refuse only a request that would start a stream. An earlier release ignored them, so a repeat
 /// that has one may belong to a stream that exists.
-pub(super) const IN_A_NEW_REQUEST: Fields = &[
+pub(crate) const IN_A_NEW_REQUEST: Fields = &[
     // Python's SDKs merge this into the body. Sent as it is, it would hide a field such as `private`.
     ("extra_body extraBody", EMPTY),
     // The reply.
@@ -106,7 +106,7 @@ pub(super) const IN_A_NEW_REQUEST: Fields = &[
 pub(crate) const WITHOUT_CHOICES: Fields = &[("return_token_ids return_token_origins", FALSE)];
 
 /// The same for what only a chat template can do.
-pub(super) const WITHOUT_A_TEMPLATE: Fields =
+pub(crate) const WITHOUT_A_TEMPLATE: Fields =
     &[("reasoning_effort", NEVER), ("tool_choice", &[r#""none""#, r#""auto""#])];
 
 /// How Chat Completions alone is told whether to continue the last message.
@@ -118,7 +118,7 @@ pub(crate) const IN_COMPLETIONS: Fields =
     &[("previous_response_id instructions input text reasoning", EMPTY)];
 
 /// What only the other two APIs have, and OpenAI's stored prompts.
-pub(super) const IN_RESPONSES: Fields = &[
+pub(crate) const IN_RESPONSES: Fields = &[
     ("messages prompt reasoning_effort", NEVER),
     ("response_format", &[r#"{"type": "text"}"#]),
     ("logprobs", FALSE),
@@ -136,7 +136,7 @@ pub(crate) const IN_MESSAGES: Fields = &[
 
 /// What would change a vector in vLLM, llama.cpp, SGLang, Text Embeddings Inference, Infinity, Ollama,
 /// NIM, Mistral, Voyage, Jina or Cohere.
-pub(super) const IN_EMBEDDINGS: Fields = &[
+pub(crate) const IN_EMBEDDINGS: Fields = &[
     // The text that the model reads.
     ("messages prompt_name input_type task task_type max_tokens", NEVER),
     ("instruction prompt chat_template options lora lora_path extra_body extraBody", EMPTY),
@@ -155,14 +155,14 @@ pub(super) const IN_EMBEDDINGS: Fields = &[
 ];
 
 /// What would change the tokens of a prompt that the caller has written whole.
-pub(super) const WITH_A_TEXT: Fields =
+pub(crate) const WITH_A_TEXT: Fields =
     &[("add_special_tokens add_special add_bos_token parse_special", TRUE)];
 
 /// What asks `/tokenize` for each token's text.
-pub(super) const IN_TOKENIZING: Fields = &[("with_pieces return_token_strs", FALSE)];
+pub(crate) const IN_TOKENIZING: Fields = &[("with_pieces return_token_strs", FALSE)];
 
 /// The window of a penalty. Here it is always the whole text.
-pub(super) const WITH_A_PENALTY: Fields =
+pub(crate) const WITH_A_PENALTY: Fields =
     &[("repeat_last_n", &["-1"]), ("repetition_penalty_range rep_pen_range", ZERO)];
 
 /// Refuses the first of `fields` that `body` gives a value that is not harmless.
@@ -192,7 +192,7 @@ fn first_harmful(value: &Value, path: &str, harmless: &[&str]) -> Option<String>
 }
 
 /// `best_of` changes nothing if every one of those replies is returned.
-pub(super) fn refuse_best_of(body: &Value) -> Result<(), ApiError> {
+pub(crate) fn refuse_best_of(body: &Value) -> Result<(), ApiError> {
     let choices = body.get("n").map_or(Some(1.0), Value::as_f64);
     match body.get("best_of").map(Value::as_f64) == Some(choices) {
         true => Ok(()),

@@ -24,21 +24,21 @@ const TRAFFIC_BYTES_PER_ENTRY: usize = 48;
 
 /// How large a reply can be.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct ReplySize {
-    pub(super) tokens: u32,
+pub(crate) struct ReplySize {
+    pub(crate) tokens: u32,
     /// How many log probabilities each token has: its own, and those of the likeliest alternatives.
-    pub(super) logprobs: u8,
+    pub(crate) logprobs: u8,
 }
 
 impl ReplySize {
-    pub(super) fn of(chat: &Chat) -> Self {
+    pub(crate) fn of(chat: &Chat) -> Self {
         let tokens = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS).min(MOST_CHARGED_TOKENS);
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
     }
 
     /// A reply that may begin with reasoning has a higher default limit. A limit that only equals the usual
     /// default is taken for it, since a stored size does not say which it is.
-    pub(super) fn in_format(self, format: &ReplyFormat) -> Self {
+    pub(crate) fn in_format(self, format: &ReplyFormat) -> Self {
         match self.tokens {
             DEFAULT_MAX_TOKENS => {
                 Self { tokens: RequestSettings::default().default_limit(format), ..self }
@@ -48,20 +48,20 @@ impl ReplySize {
     }
 
     /// A reply ends when the context is full, whatever its `max_tokens`.
-    pub(super) fn within(self, context_tokens: u32) -> Self {
+    pub(crate) fn within(self, context_tokens: u32) -> Self {
         Self { tokens: self.tokens.min(context_tokens), ..self }
     }
 
     /// The traffic of reading the reply's first `committed` tokens again. A gateway needs all of
     /// them to decode the next, even for a client that wants only the last.
-    pub(super) fn replay_traffic(self, committed: Position) -> usize {
+    pub(crate) fn replay_traffic(self, committed: Position) -> usize {
         committed.index() * (1 + usize::from(self.logprobs)) * TRAFFIC_BYTES_PER_ENTRY
     }
 
     /// The most memory that reading the reply can take, if the response holds `whole_copies` copies
     /// of the whole reply. A streamed completion holds none, and one that is not streamed holds
     /// one.
-    pub(super) fn memory(self, whole_copies: usize) -> usize {
+    pub(crate) fn memory(self, whole_copies: usize) -> usize {
         let (tokens, logprobs) = (self.tokens as usize, usize::from(self.logprobs));
         let json = logprobs * JSON_LOGPROB_BYTES;
         let transcript = tokens * (PACKED_TOKEN_BYTES + logprobs * PACKED_LOGPROB_BYTES);
@@ -72,14 +72,14 @@ impl ReplySize {
 }
 
 /// The memory that messages take beyond their encoding.
-pub(super) fn overhead(messages: &[Message]) -> usize {
+pub(crate) fn overhead(messages: &[Message]) -> usize {
     let calls: usize = messages.iter().map(|message| size_of_val(&*message.tool_calls)).sum();
     // Doubled, because even a short string takes a whole allocation.
     2 * (size_of_val(messages) + calls) + messages.iter().map(Message::detail_bytes).sum::<usize>()
 }
 
 /// Reserves the memory and traffic for opening a completion's choices and reading their replies.
-pub(super) fn pay_for(
+pub(crate) fn pay_for(
     permit: &Permit,
     opening: &OpenStream,
     context_tokens: u32,
@@ -103,7 +103,7 @@ pub(super) fn pay_for(
 }
 
 /// What has been reserved for each reply of a completion.
-pub(super) struct Paid {
+pub(crate) struct Paid {
     size: ReplySize,
     context_tokens: u32,
     whole_copies: usize,
@@ -111,7 +111,7 @@ pub(super) struct Paid {
 
 impl Paid {
     /// Reserves what more the `replies` need if they may reason, which only an anchor could tell.
-    pub(super) fn add_reasoning(
+    pub(crate) fn add_reasoning(
         self,
         permit: &Permit,
         replies: Vec<Reply>,
