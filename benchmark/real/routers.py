@@ -70,6 +70,8 @@ def shared_with_neighbour(chosen: Any) -> float:
 def fit(inputs: list[Any], wanted: float) -> Any:
     rows = torch.cat(inputs).float()
     mean, deviation = rows.mean(0), rows.std(0)
+    # A few inputs hardly vary. Their weights would magnify rounding errors, or overflow.
+    deviation = deviation.clamp(min=float(deviation.median()) / 4)
     # A router has no bias, so it reads a preference from the direction in which the inputs vary least
     # in proportion to their mean.
     covariance = rows.T.cov() + torch.diag(0.01 * deviation**2)
