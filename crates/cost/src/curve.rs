@@ -89,8 +89,12 @@ impl Curve {
 
     /// The time of a pass with so many tokens of each kind.
     pub fn pass(&self, decoded: usize, drafts: usize, prompt: usize) -> Duration {
-        let size =
-            decoded as f64 + self.draft_weight * drafts as f64 + self.prompt_weight * prompt as f64;
+        self.mean_pass(decoded as f64, drafts as f64, prompt as f64)
+    }
+
+    /// The same for numbers that are whole only in each single pass.
+    pub fn mean_pass(&self, decoded: f64, drafts: f64, prompt: f64) -> Duration {
+        let size = decoded + self.draft_weight * drafts + self.prompt_weight * prompt;
         Duration::from_secs_f64(interpolate(&self.points, size.max(self.points[0].0)))
     }
 

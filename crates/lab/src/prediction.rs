@@ -63,6 +63,22 @@ impl Measurements {
         is_reliable.then(|| self.tpot_ms(evening, arm))
     }
 
+    /// The speed-up that the best drafter would give so many `streams`, if its drafts were free and always ready.
+    pub(crate) fn ceiling(&self, streams: usize) -> f64 {
+        let prefill_a_token = self.shape.prompt_tokens as f64 / self.shape.reply_tokens as f64;
+        let token_time = |[tokens, drafts]: [f64; 2]| {
+            let [drafts, prefill] =
+                [drafts, tokens * prefill_a_token].map(|it| it * streams as f64);
+            self.target.mean_pass(streams as f64, drafts, prefill).as_secs_f64() / tokens
+        };
+        let best = self.drafters.iter().flat_map(|drafter| {
+            let chances = (1..=40).map(|step| 0.9_f32.powi(step));
+            chances.map(|chance| token_time(drafter.recording.tokens_and_drafts(chance)))
+        });
+        let plain = token_time([1.0, 0.0]);
+        plain / best.fold(plain, f64::min)
+    }
+
     fn tpot_ms(&self, evening: Evening, arm: Arm) -> f64 {
         let (shape, streams, own) = (self.shape, evening.streams, &self.drafters[0].recording);
         let measured = Measured {

@@ -73,11 +73,43 @@ impl Recording {
         steps().filter(|step| step.0 == 0).count() as f32 / steps().count() as f32
     }
 
+    /// The tokens that a pass would give a stream, and the draft tokens that it would verify for it, if it always
+    /// had every draft that the model gave at least this `chance`. Both are means, for the whole text.
+    pub fn tokens_and_drafts(&self, chance: f32) -> [f64; 2] {
+        let [mut passes, mut tokens, mut drafts] = [0; 3];
+        for tracks in &self.replies {
+            let mut steps = &track(tracks, None).steps[..];
+            while !steps.is_empty() {
+                let gained = (1 + accepted(steps, chance)).min(steps.len());
+                (passes, tokens) = (passes + 1, tokens + gained);
+                drafts += tree_size(steps, chance);
+                steps = &steps[gained..];
+            }
+        }
+        [tokens, drafts].map(|count| count as f64 / passes as f64)
+    }
+
     /// The step for the `position`th token of the reply whose noise has this key.
     pub(crate) fn step(&self, key: u64, window: Option<usize>, position: u32) -> &RecordedStep {
         let steps = &track(&self.replies[key as usize % self.replies.len()], window).steps;
         &steps[position as usize % steps.len()]
     }
+}
+
+/// How many of the target's tokens are on a path whose confidences multiply to at least `chance`.
+fn accepted(steps: &[RecordedStep], chance: f32) -> usize {
+    let follow = |path: &mut f32, RecordedStep(rank, percents): &RecordedStep| {
+        *path *= percents.get(usize::from(*rank))? / 100.0;
+        (*path >= chance).then_some(())
+    };
+    steps.iter().scan(1.0, follow).count()
+}
+
+/// How many such paths there are. A wrong branch was not recorded, so it has the right one's confidences.
+fn tree_size(steps: &[RecordedStep], chance: f32) -> usize {
+    let Some((RecordedStep(_, percents), later)) = steps.split_first() else { return 0 };
+    let likely = percents.iter().map(|percent| percent / 100.0).filter(|&it| it >= chance);
+    likely.map(|confidence| 1 + tree_size(later, chance / confidence)).sum()
 }
 
 /// The track with the narrowest window that is at least `window`.
@@ -92,6 +124,15 @@ mod tests {
 
     use super::*;
     use crate::{StandInDraft, Weights};
+
+    #[test]
+    fn a_lower_chance_buys_more_tokens_a_pass_with_more_drafts() {
+        let steps = [0, 1, 2, 0, 0, 2].map(|rank| RecordedStep(rank, vec![50.0, 25.0])).into();
+        let recording = Recording { replies: vec![vec![Track { window: None, steps }]] };
+        assert_eq!(recording.tokens_and_drafts(0.6), [1.0, 0.0]);
+        assert_eq!(recording.tokens_and_drafts(0.5), [1.5, 1.0]);
+        assert_eq!(recording.tokens_and_drafts(0.25), [2.0, 3.0]);
+    }
 
     #[test]
     fn a_replay_puts_the_targets_token_where_the_recorded_model_had_it() {

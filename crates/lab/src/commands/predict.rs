@@ -170,7 +170,7 @@ impl Flags {
     fn predict(&self, measured: &Measurements) {
         println!("\nExpected time per output token, as the median over replies:\n");
         let headings = ARMS.map(|(_, heading)| format!("{heading:>20}")).concat();
-        println!("streams  peers{headings}");
+        println!("streams  peers{headings}  ceiling");
         let (mut helped, mut unhelped, mut unpredicted) = (Vec::new(), Vec::new(), Vec::new());
         for &streams in &self.streams {
             let (streams, peers) = (streams.into(), self.peers.unwrap_or(streams).into());
@@ -185,7 +185,7 @@ impl Flags {
                 let cell = ms.map_or("-".into(), |ms| format!("{ms:.1} ms ({:.2}x)", alone / ms));
                 format!("{cell:>20}")
             });
-            println!("{streams:>7}{peers:>7}{}", cells.concat());
+            println!("{streams:>7}{peers:>7}{}{:>8.2}x", cells.concat(), measured.ceiling(streams));
             match times {
                 [_, Some(own), _, Some(both)] if own / both >= CLEAR_GAIN => helped.push(streams),
                 [.., Some(_)] => unhelped.push(streams),
@@ -193,7 +193,8 @@ impl Flags {
             }
         }
         println!(
-            "\nStreams and peers are for each anchor. An anchor needs no peers for its own drafts."
+            "\nStreams and peers are for each anchor. An anchor needs no peers for its own drafts.\n\
+             The ceiling is the speed-up from drafts that cost nothing to make and are always ready."
         );
         let too_few = format!(
             "What peers gain is predicted only from {FEWEST_STREAMS_WITH_PEERS} streams up, and so not"
