@@ -30,6 +30,28 @@ macro_rules! vectorize {
     };
 }
 
+/// Runs `$body` with `$step` bound to each number below 8, and keeps the compiler from mixing the steps.
+/// `$steps` comes from [`eight_steps`].
+///
+/// In straight code the compiler adds the products of several steps to each other before it adds them to their
+/// sum, and runs out of registers. It moves nothing across these branches, which are never taken.
+macro_rules! in_order {
+    ($step:ident in $steps:expr => $body:block) => {
+        'steps: {
+            in_order!('steps, $step, $steps, $body, 0 1 2 3 4 5 6);
+            let $step: usize = 7;
+            $body
+        }
+    };
+    ($label:lifetime, $step:ident, $steps:expr, $body:block, $($index:literal)*) => {$(
+        let $step: usize = $index;
+        $body
+        if $steps == $index + 1 {
+            break $label;
+        }
+    )*};
+}
+
 #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
 mod amx;
 pub(crate) mod attention;
@@ -45,6 +67,8 @@ pub(crate) mod matmul;
 mod narrow_four_bits;
 #[cfg(target_arch = "x86_64")]
 mod narrow_matmul;
+#[cfg(target_arch = "x86_64")]
+mod narrow_tile;
 mod rotated_matmul;
 pub(crate) mod rotated_product;
 #[cfg(test)]
@@ -188,6 +212,18 @@ impl Line {
 #[inline(always)]
 fn align_stack_frame() {
     std::hint::black_box(&mut Line([0; 64]));
+}
+
+/// The number of steps that `in_order!` runs, which the compiler must not know.
+#[inline(always)]
+fn eight_steps() -> usize {
+    std::hint::black_box(8)
+}
+
+/// Runs plain code that the compiler can vectorize. The closure must be marked `#[inline(always)]`.
+#[inline(always)]
+pub(crate) fn with_instructions(set: InstructionSet, work: impl FnOnce()) {
+    dispatch!(set, simd => vectorize!(simd, work()));
 }
 
 /// Asks the processor to fetch all of `value` into its cache.

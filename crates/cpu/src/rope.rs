@@ -66,6 +66,7 @@ impl Rotations {
         self.query_scales[token]
     }
 
+    #[inline(always)]
     pub(crate) fn rotate(&self, token: usize, head: &mut [f32]) {
         let turns = &self.turns[token];
         let turn = |((x, y), &(sin, cos)): ((&mut f32, &mut f32), &(f32, f32))| {

@@ -37,9 +37,9 @@ pub(super) fn levels<S: Instructions>(simd: S, words: i32x16<S>, quad: usize) ->
     simd.look_up(&const { table(0) }, words >> (BITS * quad) as u32)
 }
 
-/// Turns a block into one of 8 bits, which it returns. Each level is increased by `PLUS`.
+/// Turns a block into one of 8 bits, which it returns.
 #[inline(always)]
-pub(super) fn widen<'a, S: Instructions, const PLUS: i8>(
+pub(super) fn widen<'a, S: Instructions>(
     simd: S,
     block: &[Line],
     room: &'a mut [Line; BLOCK_LINES],
@@ -51,9 +51,7 @@ pub(super) fn widen<'a, S: Instructions, const PLUS: i8>(
         for (lines, wide) in packed.iter().zip(wide.as_chunks_mut::<4>().0) {
             let words = [lines[0].words(simd), lines[1].words(simd)];
             for (index, wide) in wide.iter_mut().enumerate() {
-                let indexes = words[index % 2] >> (BITS * (index / 2)) as u32;
-                let levels = simd.look_up(&const { table(PLUS) }, indexes);
-                levels.store_array(bytemuck::cast_mut(wide));
+                levels(simd, words[index % 2], index / 2).store_array(bytemuck::cast_mut(wide));
             }
         }
     });

@@ -32,6 +32,12 @@ pub(super) trait Instructions: Simd {
     /// must keep to the [limit on pairs](crate::matrix::rotated).
     fn add_quad(self, sums: i32x16<Self>, inputs: i32, weights: i32x16<Self>) -> i32x16<Self>;
 
+    /// In each lane, adds the dot product of two numbers of 16 bits with the two `factors`. No sum may overflow.
+    #[inline(always)]
+    fn add_pair(self, sums: i32x16<Self>, numbers: i16x32<Self>, factors: i32) -> i32x16<Self> {
+        sums + numbers.pairwise_dot_product(i32x16::splat(self, factors).bitcast::<i16x32<Self>>())
+    }
+
     /// Replaces each byte by the entry of `table` that its low four bits select. The table has its 16 entries
     /// four times over.
     #[inline(always)]
@@ -186,6 +192,13 @@ mod x86 {
             dot_512(self, sums.into(), inputs, weights.into()).simd_into(self)
         }
 
+        /// The compiler would split the instruction that does not saturate into a multiplication and an addition.
+        #[inline(always)]
+        fn add_pair(self, sums: i32x16<Self>, numbers: i16x32<Self>, factors: i32) -> i32x16<Self> {
+            let factors = i32x16::splat(self, factors).into();
+            add_pair_512(self, sums.into(), numbers.into(), factors).simd_into(self)
+        }
+
         /// This shuffle reads six bits of each byte, so it needs no mask.
         #[inline(always)]
         fn look_up(self, table: &Line, indexes: i32x16<Self>) -> i32x16<Self> {
@@ -275,6 +288,13 @@ mod x86 {
         #[inline(always)]
         fn dot_512(simd: Avx512, sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, unsigned, signed)
+        }
+    );
+
+    kernel!(
+        #[inline(always)]
+        fn add_pair_512(simd: Avx512, sums: __m512i, left: __m512i, right: __m512i) -> __m512i {
+            _mm512_dpwssds_epi32(sums, left, right)
         }
     );
 

@@ -1,105 +1,96 @@
 //! The product of [`rotated_matmul`] for AVX2, with the same bits and about half the multiplications.
 //!
-//! AVX2 yields products as 16-bit sums of pairs, and widening those takes a second multiplication. So this
-//! kernel adds up a whole group in 16 bits, and widens once. The sums wrap around on the way, but the
+//! A [run](super::narrow_tile) is one group. Its sums wrap around on the way, but the
 //! [limits on lengths](super::rotation::INPUT_LENGTH) ensure that the final ones fit.
 
+use bytemuck::cast_mut;
 use fearless_simd::prelude::*;
-use fearless_simd::{Avx2, i16x32, i32x16};
+use fearless_simd::{Avx2, i16x32};
 
-use super::Floats;
 use super::checksum::Fletcher;
 use super::instructions::pair_products;
+use super::narrow_tile::{MOST_TOKENS, Room};
 use super::rotated_matmul::{self, Sweep};
 use super::rotation::{BLOCK_GROUPS, Rounded, ZEROS};
+use super::{Floats, eight_steps, even_ranges};
 use crate::matrix::rotated::{BITS, Block};
 
-const TILE_TOKENS: usize = 2;
 /// Finding the offsets costs as much as one more token, which fewer tokens than this do not repay.
 const LEAST_TOKENS: usize = 4;
 
-/// Two sums for each of a strip's rows: one of the even pairs of columns, and one of the odd pairs.
-type PairSums = [i16x32<Avx2>; 2];
+type Kernel = fn(Avx2, &mut Room, &mut Sweep, &[Rounded], &mut [Floats]);
 
 /// Does what [`rotated_matmul::add_block`] does.
 pub(super) fn add_block(
     simd: Avx2,
+    room: &mut Room,
     block: Block,
     is_first: bool,
     inputs: &[Rounded],
     outputs: &mut [Floats],
     checksum: Option<&mut Fletcher>,
 ) {
-    let tokens = outputs.len();
-    if tokens < LEAST_TOKENS {
+    if outputs.len() < LEAST_TOKENS {
         return rotated_matmul::add_block::<_, BITS>(
             simd, block, is_first, inputs, outputs, checksum,
         );
     }
-    let zero = [i16x32::splat(simd, 0); 2];
-    let (mut offsets, whole) = ([zero; BLOCK_GROUPS], tokens - tokens % TILE_TOKENS);
-    let sweep = &mut Sweep::new(block, is_first, 1 + 2 * tokens.div_ceil(TILE_TOKENS));
-    vectorize!(simd, {
-        for (offsets, weights) in offsets.iter_mut().zip(block.groups::<BITS>()) {
-            sweep.prefetch(simd);
-            for [low, high] in weights {
-                offsets[0] -= pair_products(simd, ZEROS, low.words(simd));
-                offsets[1] -= pair_products(simd, ZEROS, high.words(simd));
-            }
-        }
-    });
-    add_tiles::<TILE_TOKENS>(simd, sweep, &offsets, &inputs[..whole], &mut outputs[..whole]);
-    add_tiles::<1>(simd, sweep, &offsets, &inputs[whole..], &mut outputs[whole..]);
+    let tiles = even_ranges(outputs.len(), MOST_TOKENS);
+    let sweep = &mut Sweep::new(block, is_first, 2 * tiles.len());
+    for tile in tiles {
+        let kernel = if tile.start == 0 { kernel::<true> } else { kernel::<false> }(tile.len());
+        kernel(simd, room, sweep, &inputs[tile.clone()], &mut outputs[tile]);
+    }
     if let Some(checksum) = checksum {
         vectorize!(simd, checksum.add_lines(simd, block.lines));
     }
 }
 
-/// `offsets` correct each group's sums for inputs that are stored plus 128.
-fn add_tiles<const TOKENS: usize>(
+/// [`add_tile`], compiled for this many tokens.
+fn kernel<const IS_FIRST: bool>(tokens: usize) -> Kernel {
+    match tokens {
+        3 => add_tile::<IS_FIRST, 3>,
+        4 => add_tile::<IS_FIRST, 4>,
+        5 => add_tile::<IS_FIRST, 5>,
+        6 => add_tile::<IS_FIRST, 6>,
+        _ => unreachable!(),
+    }
+}
+
+/// A block's first tile finds each group's offsets as it comes to them. So it reads the weights in their order
+/// and at an even pace, at which memory can deliver them.
+fn add_tile<const IS_FIRST: bool, const TOKENS: usize>(
     simd: Avx2,
+    Room { sums: room, offsets, .. }: &mut Room,
     shared: &mut Sweep,
-    offsets: &[PairSums; BLOCK_GROUPS],
     inputs: &[Rounded],
     outputs: &mut [Floats],
 ) {
     vectorize!(simd, {
-        super::align_stack_frame();
-        let mut sweep = *shared;
-        for (inputs, outputs) in
-            inputs.as_chunks::<TOKENS>().0.iter().zip(outputs.chunks_exact_mut(TOKENS))
-        {
-            let low = dot_products(simd, &mut sweep, offsets, inputs, 0);
-            let high = dot_products(simd, &mut sweep, offsets, inputs, 1);
-            for token in 0..TOKENS {
-                sweep.add_scaled([low[token], high[token]], &inputs[token], &mut outputs[token]);
+        let (mut sweep, inputs, quads) = (*shared, &inputs[..TOKENS], eight_steps());
+        let groups = sweep.block.groups::<BITS>();
+        // The compiler would unroll two loops, into more code than a processor keeps decoded.
+        for (group, half) in (0..2 * groups.len().min(BLOCK_GROUPS)).map(|it| (it / 2, it % 2)) {
+            let weights = &groups[group];
+            sweep.prefetch(simd);
+            let mut offset = offsets[group][half].words(simd).bitcast();
+            if IS_FIRST {
+                offset = i16x32::splat(simd, 0);
+                for weights in std::hint::black_box(weights) {
+                    offset -= pair_products(simd, ZEROS, weights[half].words(simd));
+                }
+                offset.store_array(cast_mut(&mut offsets[group][half]));
             }
+            let mut sums = [offset; TOKENS];
+            in_order!(quad in quads => {
+                let weights = weights[quad][half].words(simd);
+                for (sums, input) in sums.iter_mut().zip(inputs) {
+                    *sums += pair_products(simd, input.quads[group][quad], weights);
+                }
+            });
+            room.set(group, half, sums);
         }
+        room.add_to(simd, &sweep, groups.len(), inputs, outputs);
         *shared = sweep;
     });
-}
-
-/// Each token's dot products with rows 0 to 15 of a block, or with rows 16 to 31.
-#[inline(always)]
-fn dot_products<const TOKENS: usize>(
-    simd: Avx2,
-    sweep: &mut Sweep,
-    offsets: &[PairSums; BLOCK_GROUPS],
-    inputs: &[Rounded; TOKENS],
-    half: usize,
-) -> [i32x16<Avx2>; TOKENS] {
-    let mut dots = [i32x16::splat(simd, 0); TOKENS];
-    for (group, weights) in (0..BLOCK_GROUPS).zip(sweep.block.groups::<BITS>()) {
-        sweep.prefetch(simd);
-        let mut sums = [offsets[group][half]; TOKENS];
-        for (quad, weights) in weights.iter().enumerate() {
-            for (sums, input) in sums.iter_mut().zip(inputs) {
-                *sums += pair_products(simd, input.quads[group][quad], weights[half].words(simd));
-            }
-        }
-        for token in 0..TOKENS {
-            dots[token] += sums[token].pairwise_dot_product(i16x32::splat(simd, 1));
-        }
-    }
-    dots
 }

@@ -63,20 +63,12 @@ pub(crate) fn multiply_four_bits(
     };
     match set.0 {
         #[cfg(target_arch = "x86_64")]
-        super::Level::Avx2(simd) => {
-            use super::narrow_four_bits::{TILE_TOKENS, add_packed_block, add_widened_block};
-            if tokens <= TILE_TOKENS {
-                return run(&mut |block, is_first, inputs, outputs, checksum| {
-                    add_packed_block(simd, block, is_first, inputs, outputs);
-                    add_to_checksum(set, block, checksum);
-                });
-            }
-            let room = &mut [Line::zeroed(); BLOCK_LINES];
+        super::Level::Avx2(simd) => super::narrow_tile::ROOM.with_borrow_mut(|room| {
             run(&mut |block, is_first, inputs, outputs, checksum| {
-                add_widened_block(simd, (block, room), is_first, inputs, outputs);
-                add_to_checksum(set, block, checksum);
+                let add_block = super::narrow_four_bits::add_block;
+                add_block(simd, room, block, is_first, inputs, outputs, checksum);
             })
-        }
+        }),
         #[cfg(target_arch = "x86_64")]
         super::Level::Avx512(simd) if tokens < MANY_TOKENS => {
             run(&mut |block, is_first, inputs, outputs, checksum| {
@@ -108,7 +100,7 @@ pub(crate) fn widen_four_bits<'a>(
     block: &[Line],
     room: &'a mut [Line; BLOCK_LINES],
 ) -> &'a [Line] {
-    dispatch!(set, simd => codebook::widen::<_, 0>(simd, block, room))
+    dispatch!(set, simd => codebook::widen(simd, block, room))
 }
 
 /// Like [`multiply_rotated`], for weights of 5 bits.
@@ -146,7 +138,8 @@ fn with_kernel<R>(set: InstructionSet, work: impl FnOnce(AddBlock) -> R) -> R {
             with!(super::tile_matmul::add_block, simd, &mut tiles)
         }
         #[cfg(target_arch = "x86_64")]
-        super::Level::Avx2(simd) => with!(super::narrow_matmul::add_block, simd),
+        super::Level::Avx2(simd) => super::narrow_tile::ROOM
+            .with_borrow_mut(|room| with!(super::narrow_matmul::add_block, simd, &mut **room)),
         _ => dispatch!(set, simd => with!(rotated_matmul::add_block::<_, BITS>, simd)),
     }
 }

@@ -6,7 +6,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x16, i16x16, i32x16};
+use fearless_simd::{f32x16, i16x16, i32x16, u64x8};
 
 use super::codebook::PEAK;
 use super::{Floats, GROUP, InstructionSet};
@@ -126,16 +126,36 @@ pub(super) fn hadamard_points(groups: usize) -> usize {
 /// block's length, and at most 256. So a block of 192 values gets three transforms of 64 points.
 #[inline(always)]
 pub(super) fn hadamard<S: Simd>(simd: S, block: &mut [Floats]) {
-    for _ in 0..GROUP.ilog2() {
-        for group in &mut *block {
-            let [low, high] = group.load(simd);
-            let (even, odd) = low.deinterleave(high);
-            group.store([even + odd, even - odd]);
-        }
+    for group in &mut *block {
+        let [low, high] = group.load(simd);
+        let (low, high) = (transform_lanes(low), transform_lanes(high));
+        group.store([low + high, low - high]);
     }
     butterflies(simd, block, 1);
     butterflies(simd, block, 2);
     butterflies(simd, block, 4);
+}
+
+/// The first four stages, which pair lanes of one vector. Products with 1 and -1 are exact, so it does not
+/// matter whether a multiply-add is fused.
+#[inline(always)]
+fn transform_lanes<S: Simd>(x: f32x16<S>) -> f32x16<S> {
+    let pairs: u64x8<S> = x.bitcast();
+    let x =
+        x.mul_add(stage_signs(x.simd, 1), ((pairs << 32) | (pairs >> 32)).bitcast::<f32x16<S>>());
+    let x = x.mul_add(stage_signs(x.simd, 2), x.slide_within_blocks::<2>(x));
+    let (low, high) = x.split();
+    let partners = low.rotate_elements_left::<4>().combine(high.rotate_elements_left::<4>());
+    let x = x.mul_add(stage_signs(x.simd, 4), partners);
+    let (low, high) = x.split();
+    x.mul_add(stage_signs(x.simd, 8), high.combine(low))
+}
+
+/// Is 1 in the first lane of each pair at this `distance`, and -1 in the second.
+#[inline(always)]
+fn stage_signs<S: Simd>(simd: S, distance: usize) -> f32x16<S> {
+    std::array::from_fn::<_, 16, _>(|lane| if lane & distance == 0 { 1.0 } else { -1.0 })
+        .simd_into(simd)
 }
 
 /// The stage of the transform that pairs groups at this `distance`, if the block has that stage.

@@ -6,8 +6,9 @@
 
 use std::array::from_fn;
 use std::f32::consts::LOG2_E;
+use std::hint::black_box;
 
-use bytemuck::{Pod, Zeroable, cast_slice};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16};
 
@@ -17,7 +18,7 @@ use super::int8_page::{
 use super::sweep::{Kernel, Tile, highest, sweep};
 use super::{Job, Spans, span_cells};
 use crate::kernels::rotation::{hadamard, hadamard_points};
-use crate::kernels::{Floats, GROUP, Instructions, Line};
+use crate::kernels::{Floats, GROUP, Instructions, Line, eight_steps};
 
 /// A span is short enough that its sums fit in 32 bits. Its weights are rounded with a scale of their
 /// own, so a long text's many small weights are not lost beside one large one. Changing this changes
@@ -133,7 +134,7 @@ pub(super) fn attend<S: Instructions>(
 
 #[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
 impl<S: Instructions> Kernel<S> for Int8<'_> {
-    const TILE_QUERIES: usize = if S::IS_WIDE { 8 } else { 4 };
+    const TILE_QUERIES: usize = if S::IS_WIDE { 8 } else { 6 };
 
     /// The scores still lack the query's own scale.
     #[inline(always)]
@@ -148,12 +149,20 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
             value_scales.resize(tile.page + 1, Floats::default());
         }
         value_scales[tile.page] = scales[1];
+        let queries = &queries[tile.first_query * self.groups..][..QUERIES * self.groups];
+        let mut queries = queries.chunks_exact(squares.len());
+        let queries: [_; QUERIES] = from_fn(|_| queries.next().expect("the tile has its queries"));
         for from in (0..2).step_by(halves::<S>()) {
             let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
             for (group, square) in squares.iter().enumerate() {
-                let queries = from_fn(|it| &queries[(tile.first_query + it) * self.groups + group]);
                 let upcoming = tile.upcoming.wrapping_add(SCALE_LINES + group * SQUARE_LINES);
-                add_dots(simd, (square, from), upcoming, queries, &mut dots);
+                add_dots(
+                    simd,
+                    (square, from),
+                    upcoming,
+                    from_fn(|it| &queries[it][group]),
+                    &mut dots,
+                );
             }
             for half in 0..halves::<S>() {
                 let lanes = 16 * (from + half)..16 * (from + half + 1);
@@ -177,18 +186,25 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
     #[inline(always)]
     fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
         let weights = from_fn(|query| as_pairs(&tile.scores[query * tile.stride]));
-        let (cells, sums) = (span_cells(self.groups), &mut self.buffers.span[..]);
+        let cells = span_cells(self.groups);
+        let sums = &mut self.buffers.span[tile.first_query * cells..][..QUERIES * cells];
+        let sums: &mut [[[i32; 16]; 2]] = cast_slice_mut(sums);
         for (group, square) in cast_slice(tile.lines).iter().enumerate() {
             for from in (0..2).step_by(halves::<S>()) {
                 let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
-                let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
-                add_dots(simd, (square, from), upcoming, weights, &mut dots);
                 for query in 0..QUERIES {
-                    let cell = &mut sums[(tile.first_query + query) * cells + group];
-                    let cell: &mut [[i32; 16]; 2] = bytemuck::cast_mut(cell);
                     for half in 0..halves::<S>() {
-                        let sums = &mut cell[from + half];
-                        (i32x16::load_array_ref(simd, sums) + dots[query][half]).store_array(sums);
+                        let sums = &sums[query * cells + group][from + half];
+                        dots[query][half] = i32x16::load_array_ref(simd, sums);
+                    }
+                }
+                let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
+                // The compiler would otherwise copy all the weights to the stack before the first square.
+                add_dots(simd, (square, from), upcoming, black_box(weights), &mut dots);
+                for query in 0..QUERIES {
+                    for half in 0..halves::<S>() {
+                        dots[query][half]
+                            .store_array(&mut sums[query * cells + group][from + half]);
                     }
                 }
             }
@@ -276,27 +292,37 @@ fn add_dots<S: Instructions, const QUERIES: usize>(
     factors: [&Pairs; QUERIES],
     dots: &mut [[i32x16<S>; 2]; QUERIES],
 ) {
-    let halves = &square[from..][..halves::<S>()];
     // Taking all the even bytes before the odd ones needs fewer registers, of which AVX2 is short.
-    for parity in 0..2 {
-        for line in 0..8 {
-            if parity < halves.len() {
-                simd.prefetch_near(upcoming.wrapping_add(8 * (from + parity) + line));
-            }
-            let mut columns = [i16x32::splat(simd, 0); 2];
-            for (column, lines) in columns.iter_mut().zip(halves) {
-                let bytes: i16x32<S> = i32x16::load_array_ref(simd, &lines[line]).bitcast();
-                *column = if parity == 0 { (bytes << 8) >> 8 } else { bytes >> 8 };
-            }
-            for query in 0..QUERIES {
-                let pair: i16x32<S> =
-                    i32x16::splat(simd, factors[query][8 * parity + line]).bitcast();
-                for half in 0..halves.len() {
-                    dots[query][half] += columns[half].pairwise_dot_product(pair);
-                }
+    add_bytes::<S, QUERIES, 0>(simd, (square, from), upcoming, factors, dots);
+    add_bytes::<S, QUERIES, 1>(simd, (square, from), upcoming, factors, dots);
+}
+
+/// Does that for the even bytes of each word, or for the odd ones.
+#[inline(always)]
+fn add_bytes<S: Instructions, const QUERIES: usize, const PARITY: usize>(
+    simd: S,
+    (square, from): (&Square, usize),
+    upcoming: *const Line,
+    factors: [&Pairs; QUERIES],
+    dots: &mut [[i32x16<S>; 2]; QUERIES],
+) {
+    let (halves, lines) = (&square[from..][..halves::<S>()], eight_steps());
+    in_order!(line in lines => {
+        if PARITY < halves.len() {
+            simd.prefetch_near(upcoming.wrapping_add(8 * (from + PARITY) + line));
+        }
+        let mut columns = [i16x32::splat(simd, 0); 2];
+        for (column, lines) in columns.iter_mut().zip(halves) {
+            let bytes: i16x32<S> = i32x16::load_array_ref(simd, &lines[line]).bitcast();
+            *column = if PARITY == 0 { (bytes << 8) >> 8 } else { bytes >> 8 };
+        }
+        for query in 0..QUERIES {
+            for half in 0..halves.len() {
+                let factors = factors[query][8 * PARITY + line];
+                dots[query][half] = simd.add_pair(dots[query][half], columns[half], factors);
             }
         }
-    }
+    });
 }
 
 /// The weights that [`weigh`] has left in the place of a page's scores.

@@ -114,6 +114,8 @@ impl Sweep<'_> {
         scores: &mut [Floats],
         stride: usize,
     ) {
+        let each = span[0].masks.len();
+        let tile_queries = each.div_ceil(each.div_ceil(K::TILE_QUERIES));
         for (block, MaskedBlock { masks, .. }) in span.iter().enumerate() {
             let seen = masks.iter().fold(0, |seen, mask| seen | mask);
             for head in 0..self.kv_heads {
@@ -127,7 +129,7 @@ impl Sweep<'_> {
                     let tile = Tile { first_query, page, lines, upcoming, seen, scores, stride };
                     macro_rules! by_size {
                         ($($size:literal)*) => {
-                            match queries.len().min(K::TILE_QUERIES) {
+                            match queries.len().min(tile_queries) {
                                 $($size if const { $size <= K::TILE_QUERIES } => match PART {
                                     KEYS => kernel.score::<$size>(simd, tile),
                                     _ => kernel.mix::<$size>(simd, tile),
@@ -137,7 +139,7 @@ impl Sweep<'_> {
                         };
                     }
                     by_size!(1 2 3 4 5 6 7 8);
-                    queries.start += K::TILE_QUERIES;
+                    queries.start += tile_queries;
                 }
                 // The lines are still in the L1 cache, and any damage before their use is found.
                 let index = (self.first_block + block) * self.kv_heads + head;

@@ -4,15 +4,19 @@ use std::ops::Range;
 
 use bumpalo::Bump;
 use bumpalo::collections::Vec as BumpVec;
+use bytemuck::cast_slice_mut;
 
 use super::pieces::RunJob;
 use super::runs::{Run, Write};
 use super::visibility::Visibility;
 use super::{AttentionPlan, AttentionStep, Projected};
 use crate::kernels::attention::{Job, MaskedBlock, Spans};
-use crate::kernels::{Floats, GROUP, elementwise, prefetch};
+use crate::kernels::{Floats, GROUP, elementwise, prefetch, with_instructions};
 use crate::kv_cache::{PageMut, PagesMut};
 use crate::ops::rms_factor;
+
+/// A head's squares are added one after another. Doing that for this many heads at once hides the waits.
+const NORMED_HEADS: usize = 4;
 
 /// The projections, in the order in which a layer has them.
 #[derive(Clone, Copy, PartialEq)]
@@ -97,8 +101,8 @@ impl<'a> Task<'a> {
             let (page, head, tokens) = &mut edits[index];
             page.edit(|[keys, values]| {
                 for &token in *tokens {
-                    self.read_head(Part::Key, [token, *head], key);
-                    self.read_head(Part::Value, [token, *head], value);
+                    self.read_heads(Part::Key, &[[token, *head]], key);
+                    self.read_heads(Part::Value, &[[token, *head]], value);
                     let offset = self.plan.batch[token].slot().offset;
                     precision.store(set, [key, value], [keys, values], offset);
                 }
@@ -124,8 +128,10 @@ impl<'a> Task<'a> {
         let cells = heads.iter().flat_map(|&head| self.cells(Part::Query, head));
         cells.for_each(|cell| prefetch(backend.instructions, cell));
         let queries = self.memory.alloc_slice_fill_default(heads.len() * groups);
-        for (&head, query) in heads.iter().zip(queries.chunks_mut(groups)) {
-            self.read_head(Part::Query, head, query);
+        for (heads, queries) in
+            heads.chunks(NORMED_HEADS).zip(queries.chunks_mut(NORMED_HEADS * groups))
+        {
+            self.read_heads(Part::Query, heads, queries);
         }
         queries
     }
@@ -187,28 +193,59 @@ impl<'a> Task<'a> {
         (head * groups..(head + 1) * groups).map(move |group| &self.step.qkv.group(group)[token])
     }
 
-    /// One head of one token, with its bias, norm, rotation and scale.
-    fn read_head(&self, part: Part, [token, head]: [usize; 2], groups: &mut [Floats]) {
+    /// Up to [`NORMED_HEADS`] heads, each of some token, with their bias, norm, rotation and scale.
+    fn read_heads(&self, part: Part, places: &[[usize; 2]], groups: &mut [Floats]) {
         let AttentionStep { heads, rotations, .. } = self.step;
         let width = self.plan.shape.head_width;
-        for (group, cell) in groups.iter_mut().zip(self.cells(part, [token, head])) {
-            *group = *cell;
-        }
-        let values: &mut [f32] = bytemuck::cast_slice_mut(groups);
-        if let Some(biases) = &heads.biases[part as usize] {
-            values.iter_mut().zip(&biases[head * width..]).for_each(|(value, bias)| *value += bias);
-        }
-        if let Some(norm) = &heads.norms[part as usize] {
-            let squares = values.iter().map(|value| value * value).sum();
-            let factor = rms_factor(squares, width, heads.norm_epsilon);
-            values.iter_mut().zip(norm).for_each(|(value, weight)| *value *= factor * weight);
-        }
-        if part != Part::Value {
-            rotations.rotate(token, values);
-        }
-        if part == Part::Query {
-            let scale = heads.query_scale * rotations.query_scale(token);
-            values.iter_mut().for_each(|value| *value *= scale);
-        }
+        with_instructions(
+            self.plan.backend.instructions,
+            #[inline(always)]
+            || {
+                for (&[token, head], groups) in places.iter().zip(groups.chunks_mut(width / GROUP))
+                {
+                    groups
+                        .iter_mut()
+                        .zip(self.cells(part, [token, head]))
+                        .for_each(|(to, it)| *to = *it);
+                    if let Some(biases) = &heads.biases[part as usize] {
+                        let values = cast_slice_mut::<_, f32>(groups).iter_mut();
+                        values
+                            .zip(&biases[head * width..])
+                            .for_each(|(value, bias)| *value += bias);
+                    }
+                }
+                let values: &mut [f32] = cast_slice_mut(groups);
+                if let Some(norm) = &heads.norms[part as usize] {
+                    let squares = sums_of_squares(values, width);
+                    for (values, squares) in values.chunks_mut(width).zip(squares) {
+                        let factor = rms_factor(squares, width, heads.norm_epsilon);
+                        values
+                            .iter_mut()
+                            .zip(norm)
+                            .for_each(|(value, weight)| *value *= factor * weight);
+                    }
+                }
+                for (&[token, _], values) in places.iter().zip(values.chunks_mut(width)) {
+                    if part != Part::Value {
+                        rotations.rotate(token, values);
+                    }
+                    if part == Part::Query {
+                        let scale = heads.query_scale * rotations.query_scale(token);
+                        values.iter_mut().for_each(|value| *value *= scale);
+                    }
+                }
+            },
+        );
     }
+}
+
+/// That of each head in `values`. If there are too few heads, the last one is repeated.
+#[inline(always)]
+fn sums_of_squares(values: &[f32], width: usize) -> [f32; NORMED_HEADS] {
+    let head = |index: usize| &values[(index * width).min(values.len() - width)..][..width];
+    let (heads, mut sums) = (std::array::from_fn::<_, NORMED_HEADS, _>(head), [0.0; NORMED_HEADS]);
+    for index in 0..width {
+        sums.iter_mut().zip(heads).for_each(|(sum, head)| *sum += head[index] * head[index]);
+    }
+    sums
 }
