@@ -14,9 +14,9 @@ use directory::Borrower;
 use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
-use protocol::AnchorId;
 use protocol::report::{PeersGain, Report, Supplement};
-use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
+use protocol::serving::{FromGateway, Prefill, Refusal, Status, ToGateway};
+use protocol::{AnchorId, StreamId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -142,6 +142,7 @@ impl Connection {
         &mut self,
         mut receiver: link::Receiver<FromGateway>,
     ) -> Result<std::convert::Infallible, CloseReason> {
+        let mut prefills = self.service.status_client.prefills.subscribe();
         loop {
             let (is_open, next_probe) = (self.window.is_open(), self.window.next_probe());
             let deadline = next_probe.unwrap_or(self.window.last_change() + SEND_TIMEOUT);
@@ -191,6 +192,10 @@ impl Connection {
                     }
                 }
                 updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
+                Ok(()) = prefills.changed(), if self.link_version >= Prefill::LINK_VERSION => {
+                    let latest = prefills.borrow_and_update().clone();
+                    self.send_prefills(latest).await?;
+                }
                 () = sleep_until(deadline), if !is_open => {
                     next_probe.ok_or(CloseReason::NotReading)?;
                 }
@@ -366,6 +371,14 @@ impl Connection {
             self.send(ToGateway::Gone(stream)).await?;
         }
         Ok(())
+    }
+
+    async fn send_prefills(
+        &mut self,
+        mut all: Vec<(StreamId, Prefill)>,
+    ) -> Result<(), CloseReason> {
+        all.retain(|&(stream, _)| self.follower.follows(stream));
+        if all.is_empty() { Ok(()) } else { self.send(ToGateway::Prefills(all)).await }
     }
 
     async fn send_tokens(&mut self, committed: &[Committed]) -> Result<(), CloseReason> {

@@ -6,7 +6,7 @@ use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::http::error::KEY_PREFIX;
-use crate::http::headers::{CELL, PRIVACY};
+use crate::http::headers::{CELL, DROPPED_MESSAGES, PRIVACY};
 use crate::http::reply_tag::REPLY_TAG;
 
 /// In `--allow-origins`, this stands for pages that are served from this machine, on any port.
@@ -16,8 +16,16 @@ const PREFLIGHT_LIFE: Duration = Duration::from_secs(600);
 /// The CORS rules for these origins. They do not allow credentials, since keys are sent in a header
 /// and never in a cookie.
 pub(crate) fn layer(origins: Vec<String>) -> CorsLayer {
-    let ours = ["x-draftmesh-seed", "x-draftmesh-anchor", CELL, PRIVACY, KEY_PREFIX, REPLY_TAG]
-        .map(HeaderName::from_static);
+    let ours = [
+        "x-draftmesh-seed",
+        "x-draftmesh-anchor",
+        CELL,
+        DROPPED_MESSAGES,
+        PRIVACY,
+        KEY_PREFIX,
+        REPLY_TAG,
+    ]
+    .map(HeaderName::from_static);
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(move |origin, _| {
             origins.iter().any(|listed| matches(listed, origin))

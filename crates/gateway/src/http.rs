@@ -2,6 +2,7 @@
 
 pub(crate) mod error;
 pub(crate) mod headers;
+pub(crate) mod progress;
 pub(crate) mod reply_tag;
 pub(crate) mod spec;
 pub(crate) mod sse;

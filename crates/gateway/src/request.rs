@@ -92,6 +92,11 @@ pub(crate) struct CommonParams {
     privacy: Option<String>,
     /// Share the prefix cache only with this key's other requests that have the same salt.
     cache_salt: Option<String>,
+    /// With `auto`, a chat that leaves too little room for a reply loses its oldest messages. With any other
+    /// value the model reads all of it, or it is refused.
+    #[schema(value_type = Option<String>, default = "disabled")]
+    #[serde(default)]
+    truncation: Value,
     /// Variables for the chat template, such as `{"enable_thinking": false}`.
     #[schema(value_type = Option<Object>)]
     #[serde(rename = "chat_template_kwargs")]
@@ -171,6 +176,7 @@ impl ChatRequest {
             ignore_eos: params.ignore_eos,
             processors,
             template_arguments: template_arguments::read(body)?,
+            truncates: params.truncation == "auto",
             ..Chat::new(messages)
         };
         let privacy = if params.private { Privacy::Private } else { level };
@@ -249,7 +255,11 @@ impl ReasoningEffort {
 impl FieldNames {
     /// An error about a field of the [`Chat`], under the name that the client used.
     pub fn error_for(self, field: &str, message: &str, exceeds_context: bool) -> ApiError {
-        let message = message.replace("max_tokens", self.max_tokens);
+        let mut message = message.replace("max_tokens", self.max_tokens);
+        // Clients of the Responses API recognise this error by other words than those of Chat Completions.
+        if exceeds_context && self.of(field) == "input" {
+            message.insert_str(0, "Your input exceeds the context window of this model. ");
+        }
         let code = match field {
             _ if exceeds_context => "context_length_exceeded",
             "response_format" => "invalid_json_schema",

@@ -129,6 +129,11 @@ impl Follower {
         self.cursors.len()
     }
 
+    /// Whether it follows this one.
+    pub fn follows(&self, stream: StreamId) -> bool {
+        self.cursors.contains_key(&stream)
+    }
+
     /// Follows a stream from a position in its reply, in place of any earlier follow. A sealed stream
     /// needs its `key`.
     pub fn follow(&mut self, stream: StreamId, from: Position, key: Option<SealKey>) {

@@ -8,7 +8,7 @@ use model::{Chat, Fingerprint, PromptVersion, Request};
 use protocol::cells::Routing;
 use protocol::cells::leases::Shortage;
 use protocol::drafting::TicketKey;
-use protocol::serving::{OpenStream, Origin, SealKey};
+use protocol::serving::{OpenStream, Origin, SealKey, label_after_dropping};
 use protocol::{AccountId, CacheScope, CellId, ChatId, ChatTurn, Privacy, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +153,12 @@ impl StreamRequest {
             third_chat: opening.turn_with_third_id().map(|it| it.former_chat),
             is_later_turn: !opening.is_first_turn(),
         }
+    }
+
+    /// Records that so many of the chat's `messages` were dropped to make it fit.
+    pub fn after_dropping(self, messages: u32) -> Self {
+        let label = label_after_dropping(self.label, messages);
+        Self { most_bytes: most_bytes(&label, &self.generation), label, ..self }
     }
 
     /// Has the request refused if it is new, and `twin` is on record.

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::truncation::FittedPrompt;
 use crate::{
-    LastTurn, LogitProcessors, Message, PromptDate, PromptOptions, PromptVersion, ReplyFormat,
-    RequestSettings, Role, Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
+    LastTurn, LogitProcessors, Message, Overflow, PromptDate, PromptOptions, PromptVersion,
+    ReplyFormat, RequestSettings, Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
 };
 
 /// A conversation and how to continue it, as the caller put it.
@@ -46,6 +47,9 @@ pub struct Chat {
     /// See [`PromptOptions::arguments`]. It too is one of the details.
     #[serde(skip)]
     pub template_arguments: Option<String>,
+    /// Drop the oldest messages if the chat is too long, instead of refusing it. This is a detail too.
+    #[serde(skip)]
+    pub truncates: bool,
     /// The date that the chat template may mention. It is set by whoever tokenizes the chat, and is
     /// never sent or stored. So a request that is repeated after midnight is still the same
     /// request, and gets the prompt that was recorded first.
@@ -92,6 +96,7 @@ impl Chat {
             reasoning_effort: None,
             last_turn: LastTurn::Closed,
             template_arguments: None,
+            truncates: false,
             date: PromptDate::default(),
             must_be_quick: false,
             settings: RequestSettings::default(),
@@ -105,20 +110,22 @@ impl Chat {
         context_tokens: usize,
         fallback_seed: i64,
     ) -> Result<Request, Unservable> {
-        let mut request = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
+        let (mut request, _) = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
         request.try_grammar(self, 0, 0, tokenizer)?;
         Ok(request)
     }
 
-    /// [`Self::prepare`], for a server that queues each [`Request::try_grammar`] itself.
+    /// [`Self::prepare`], for a server that queues each [`Request::try_grammar`] itself. It also says how
+    /// many messages were [dropped](Self::truncates).
     pub fn prepare_untried(
         &self,
         tokenizer: &dyn Tokenizer,
         context_tokens: usize,
         fallback_seed: i64,
-    ) -> Result<Request, Unservable> {
+    ) -> Result<(Request, u32), Unservable> {
         self.check_settings(tokenizer)?;
-        let (prompt, format) = self.prompt(tokenizer)?;
+        let FittedPrompt { tokens: prompt, format, dropped_messages } =
+            self.fitted_prompt(tokenizer, context_tokens)?;
         let room = self.room_for_reply(tokenizer, prompt.len(), context_tokens)?;
         let max_tokens = room.min(self.max_tokens.unwrap_or(self.settings.default_limit(&format)));
         let seed = self.seed.unwrap_or(fallback_seed);
@@ -147,7 +154,7 @@ impl Chat {
         if self.settings.prompt_version >= PromptVersion::V2 {
             request.apply_to_special_tokens(tokenizer);
         }
-        Ok(request)
+        Ok((request, dropped_messages))
     }
 
     /// The prompt's tokens, and the format of the reply that they ask for.
@@ -236,26 +243,16 @@ impl Chat {
         if room > 0 {
             return Ok(room);
         }
-        let advice = match self.system_prompt_tokens(tokenizer) >= Some(context_tokens) {
-            true => "The system prompt alone leaves no room for a reply.",
-            false => "Shorten them to leave room for a reply.",
+        let advice = if self.form == PromptForm::Templated
+            && self.system_prompt_tokens(tokenizer).is_ok_and(|tokens| tokens >= context_tokens)
+        {
+            "The system prompt alone, with any tools, leaves no room for a reply."
+        } else if self.is_truncated_to_fit() {
+            "The last turn alone leaves no room for a reply."
+        } else {
+            "Please reduce the length of the messages."
         };
-        // Begin the message with OpenAI's words, since client libraries recognise the error by
-        // them.
-        let message = format!(
-            "This model's maximum context length is {context_tokens} tokens, and the messages take \
-             {prompt_tokens}. {advice}"
-        );
-        Err(Unservable { exceeds_context: true, ..Unservable::new("messages", message) })
-    }
-
-    /// The length of the prompt if it had only the system prompt and the shortest of questions.
-    fn system_prompt_tokens(&self, tokenizer: &dyn Tokenizer) -> Option<usize> {
-        let system = self.messages.first().filter(|it| it.role == Role::System)?;
-        let messages = vec![system.clone(), Message::new(Role::User, "?")];
-        let Self { must_be_quick, date, settings, .. } = *self;
-        let shortest = Self { must_be_quick, date, settings, ..Self::new(messages) };
-        Some(shortest.prompt(tokenizer).ok()?.0.len())
+        Err(Overflow { context_tokens, prompt_tokens }.error(advice))
     }
 }
 

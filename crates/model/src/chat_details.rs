@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Chat, LastTurn, Message, PromptVersion, Role, ToolChoice, Unservable};
 
-/// A chat's [`LastTurn`], its arguments for the template, and each of its messages' name and reasoning.
+/// A chat's [`LastTurn`], its arguments for the template, whether it may be truncated, and each of its
+/// messages' name and reasoning.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChatDetails {
     last_turn: LastTurn,
     template_arguments: Option<String>,
+    truncates: bool,
     messages: Vec<(Option<String>, Option<String>)>,
 }
 
@@ -21,10 +23,12 @@ impl Chat {
         let has_some = |it: &Message| it.name.is_some() || it.reasoning.is_some();
         let parts = self.messages.iter().map(|it| (it.name.clone(), it.reasoning.clone()));
         let (last_turn, template_arguments) = (self.last_turn, self.template_arguments.clone());
-        let has_own = last_turn != LastTurn::Closed || template_arguments.is_some();
+        let has_own =
+            last_turn != LastTurn::Closed || template_arguments.is_some() || self.truncates;
         (has_own || self.messages.iter().any(has_some)).then(|| ChatDetails {
             last_turn,
             template_arguments,
+            truncates: self.truncates,
             messages: parts.collect(),
         })
     }
@@ -32,6 +36,7 @@ impl Chat {
     /// Puts back what [`Self::details`] gave.
     pub fn add_details(&mut self, details: ChatDetails) {
         (self.last_turn, self.template_arguments) = (details.last_turn, details.template_arguments);
+        self.truncates = details.truncates;
         for (message, parts) in self.messages.iter_mut().zip(details.messages) {
             (message.name, message.reasoning) = parts;
         }

@@ -24,6 +24,7 @@ mod message;
 mod model_id;
 pub mod noise;
 mod oracle;
+mod overflow;
 mod pass;
 mod reply_format;
 mod reply_reader;
@@ -34,6 +35,7 @@ mod special_tokens;
 mod tokenizer;
 pub mod tool_parameters;
 mod tools;
+mod truncation;
 
 pub use batch_draft::{
     BatchDraftModel, DraftSegment, DraftWork, Gap, SequenceId, time_draft_passes,
@@ -55,6 +57,7 @@ pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{LastTurn, Message, Role, TAG_OPENERS, ToolCall, with_spaced_tags};
 pub use model_id::{check_fixed_chats, model_id};
 pub use oracle::{Reply, generate};
+pub use overflow::Overflow;
 pub use pass::{
     BlockId, DraftNode, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
 };

@@ -66,7 +66,7 @@ fn constrained(chat: &Chat, tokenizer: &dyn Tokenizer, context_tokens: usize) ->
     let processors = processors();
     let chat =
         Chat { json_schema: Some("{}".into()), processors, max_tokens: Some(16), ..chat.clone() };
-    let mut request = chat.prepare_untried(tokenizer, context_tokens, 1).ok()?;
+    let (mut request, _) = chat.prepare_untried(tokenizer, context_tokens, 1).ok()?;
     request.processors.grammar =
         Some(tokenizer.grammars().for_answer(FIXED_ANSWER, &request.format));
     request.try_grammar(&chat, 0, 0, tokenizer).ok()?;

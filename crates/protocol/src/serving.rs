@@ -12,11 +12,12 @@ mod refusal;
 mod stream;
 mod to_gateway;
 mod tokenizing;
+mod truncation;
 
 pub use self::cells::{CellLoad, Traces};
 pub use self::chat_identity::first_turn;
 pub use self::delivery::{
-    Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs, Summary,
+    Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs, Prefill, Summary,
 };
 pub use self::from_gateway::FromGateway;
 pub use self::limit::Limit;
@@ -24,3 +25,4 @@ pub use self::refusal::Refusal;
 pub use self::stream::{OpenStream, Opened, SealKey, StreamAction};
 pub use self::to_gateway::{Status, ToGateway};
 pub use self::tokenizing::{Tokenized, TokenizerTask};
+pub use self::truncation::label_after_dropping;

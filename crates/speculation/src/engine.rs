@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use model::{DraftWork, Segment, Tokenizer};
 use protocol::report::TimeUse;
-use protocol::serving::DraftSource;
+use protocol::serving::{DraftSource, Prefill};
 use protocol::{Append, LoadReport, OwnedStream, SpeedUp, StreamId};
 
 use self::standby_prefill::StandbyPrefill;
@@ -365,6 +365,12 @@ impl Engine {
     pub fn stream_counts(&self) -> (usize, usize) {
         let running = self.streams.values().filter(|stream| stream.table().is_some()).count();
         (running - self.standby_prefill.running.len(), self.streams.len() - running)
+    }
+
+    /// How far each long prefill of a new stream's prompt has come.
+    pub fn long_prefills(&self, now: Instant) -> Vec<(StreamId, Prefill)> {
+        let own = self.streams.values().filter(|it| !self.standby_prefill.running.contains(&it.id));
+        own.filter_map(|stream| Some((stream.id, stream.long_prefill(now)?))).collect()
     }
 
     /// The anchor's prefill backlog and measured speeds. The speed of imports is left at zero,

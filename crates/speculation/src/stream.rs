@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use model::{Ending, Finish, Request, Token, Tokenizer};
 use protocol::drafting::TicketKey;
 use protocol::integrity::{Checked, CheckedVec, checksum, verify};
-use protocol::serving::{DraftCounts, DraftSource};
+use protocol::serving::{DraftCounts, DraftSource, Prefill};
 use protocol::{
     AccountId, AnchorId, Append, CacheScope, Epoch, OwnedStream, Position, Privacy, StreamId,
 };
@@ -17,6 +17,10 @@ use crate::kv_cache::{Admission, KvCache, TableId};
 use crate::lookup::Lookup;
 use crate::seconds::Seconds;
 use crate::stream_sampler::StreamSampler;
+
+/// A prefill is reported to its client if it has so many tokens to compute, once it has taken so long.
+const LONG_PREFILL_TOKENS: usize = 256;
+const LONG_PREFILL_TIME: Duration = Duration::from_millis(500);
 
 /// The phases of a stream from its arrival to its first token. It moves through them in order,
 /// except that it can go back and forth between `Queued` and `Deferred`, and between `Prefilling`
@@ -213,6 +217,15 @@ impl Stream {
     /// How much of [`Self::unread`] will be left once `cache` has shared and imported what it can.
     pub(crate) fn tokens_to_prefill(&self, cache: &KvCache) -> usize {
         self.text.len() - self.table().map_or(0, |table| cache.available_tokens(table))
+    }
+
+    /// How far its prefill has come, if that is long enough for its client to want to know.
+    pub(crate) fn long_prefill(&self, now: Instant) -> Option<Prefill> {
+        let tokens = self.request.prompt.len();
+        let is_long = self.text.len() == tokens
+            && tokens >= self.skipped + LONG_PREFILL_TOKENS
+            && now >= self.arrived + LONG_PREFILL_TIME;
+        is_long.then(|| Prefill { done: *self.cached as u32, tokens: tokens as u32 })
     }
 
     pub(crate) fn is_decoding(&self) -> bool {

@@ -29,7 +29,7 @@ fn a_reply_outlasts_a_shortage_of_descriptors_and_a_peer_goes_on_without_its_gra
         json_schema: Some(r#"{"type": "boolean"}"#.into()),
         ..Chat::new(vec![Message::new(Role::User, "Is it overdue?")])
     };
-    let request = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
+    let (request, _) = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
     setrlimit(Resource::Nofile, Rlimit { current: Some(64), ..getrlimit(Resource::Nofile) })
         .unwrap();
     let descriptors: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();

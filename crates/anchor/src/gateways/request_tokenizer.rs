@@ -98,7 +98,7 @@ impl RequestTokenizer {
         let deadline = Instant::now() + VERDICT_WAIT;
         opening.chat.date = PromptDate::today();
         let opening = Arc::new(opening);
-        let (mut request, common_tokens) = self.tokenize(opening.clone()).await?;
+        let (mut request, common_tokens, dropped_messages) = self.tokenize(opening.clone()).await?;
         let scope = StreamRequest::scope_of(&opening);
         let is_untried = match self.tokenizing {
             Tokenizing::OnThreads => request.needs_trial(scope, &*self.tokenizer),
@@ -121,19 +121,21 @@ impl RequestTokenizer {
                 Err(_) => return Err(UNTRIED),
             }
         }
-        Ok(StreamRequest::new(&opening, request, common_tokens))
+        Ok(StreamRequest::new(&opening, request, common_tokens).after_dropping(dropped_messages))
     }
 
-    async fn tokenize(&self, opening: Arc<OpenStream>) -> Result<(Request, u32), Refusal> {
+    /// Returns the request, its [`common_tokens`], and how many messages were dropped to make it fit.
+    async fn tokenize(&self, opening: Arc<OpenStream>) -> Result<(Request, u32, u32), Refusal> {
         let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
         let account = opening.account;
         let bytes = overhead(&opening.chat.messages) + protocol::encoded_len(&*opening);
         let work = move |must_be_quick| {
             let seed = ledger::fallback_seed(opening.stream);
             let chat = Chat { must_be_quick, ..opening.chat.clone() };
-            let request = chat.prepare_untried(&*tokenizer, context_tokens, seed)?;
+            let (request, dropped_messages) =
+                chat.prepare_untried(&*tokenizer, context_tokens, seed)?;
             let common_tokens = common_tokens(&opening, &request.prompt, &*tokenizer);
-            Ok((request, common_tokens))
+            Ok((request, common_tokens, dropped_messages))
         };
         self.in_turn(account, bytes, work).await
     }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
-use protocol::Privacy;
 use protocol::report::{
     GatewayReport, LISTED_OF_EACH_STATE, PeerState, PeerStats, PeersGain, PeersVerdict, Report,
     TimeUse, WorkReport,
 };
+use protocol::serving::Prefill;
+use protocol::{Privacy, StreamId};
 use speculation::{Engine, PeerId, Strike};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::terminals::PoolSample;
 
@@ -39,6 +40,8 @@ pub struct StatusClient {
     started: Instant,
     privacy: Privacy,
     gateways: Arc<Mutex<Vec<Published>>>,
+    /// The long prefills that are under way.
+    pub(crate) prefills: watch::Sender<Vec<(StreamId, Prefill)>>,
 }
 
 /// A gateway's latest report.
@@ -60,10 +63,11 @@ impl StatusClient {
     /// anchor's `--privacy`.
     pub fn new(privacy: Privacy) -> (Self, StatusRecorder) {
         let (ask, questions) = mpsc::channel(MAX_QUESTIONS);
-        let client =
-            Self { questions: ask, started: Instant::now(), privacy, gateways: Arc::default() };
+        let (gateways, prefills) = Default::default();
+        let client = Self { questions: ask, started: Instant::now(), privacy, gateways, prefills };
+        let prefills = client.prefills.clone();
         let (names, rounds, verdict) = Default::default();
-        (client, StatusRecorder { questions, names, rounds, verdict })
+        (client, StatusRecorder { questions, names, rounds, verdict, prefills })
     }
 
     /// The anchor's report, without the part about the ledger. It lists only the peers whose names
@@ -119,6 +123,7 @@ pub struct StatusRecorder {
     rounds: VecDeque<(Instant, TimeUse)>,
     /// What was last logged of the peers' use.
     verdict: PeersVerdict,
+    prefills: watch::Sender<Vec<(StreamId, Prefill)>>,
 }
 
 impl StatusRecorder {
@@ -145,7 +150,7 @@ impl StatusRecorder {
         }
     }
 
-    /// Answers a few waiting requests for reports, and begins a new round.
+    /// Answers a few waiting requests for reports, tells gateways of prefills, and begins a new round.
     pub(super) fn close_round(&mut self, engine: &mut Engine, now: Instant) {
         for _ in 0..ANSWERS_A_ROUND {
             match self.questions.try_recv() {
@@ -164,6 +169,10 @@ impl StatusRecorder {
             && std::mem::replace(&mut self.verdict, verdict) != verdict
         {
             tracing::info!(?verdict, speed_up, slowdown, "the use of peers has been reviewed");
+        }
+        let prefills = engine.long_prefills(now);
+        if *self.prefills.borrow() != prefills {
+            self.prefills.send_replace(prefills);
         }
         if self.rounds.len() == ROUNDS {
             self.rounds.pop_front();

@@ -289,6 +289,7 @@ pub(crate) struct Gateway {
     pub membership: Option<Membership>,
     pub grants: Grants,
     pub replies: BTreeMap<u128, Reply>,
+    pub prefills: Vec<protocol::serving::Prefill>,
     /// How long it takes over each message of tokens.
     pub reading_time: Duration,
     /// Whether its acknowledgements are held up, as they would be behind large requests.
@@ -326,6 +327,7 @@ impl Gateway {
             membership: None,
             grants: Grants::default(),
             replies: BTreeMap::new(),
+            prefills: Vec::new(),
             reading_time: Duration::ZERO,
             is_congested: false,
             acknowledged: 0,
@@ -453,6 +455,7 @@ impl Gateway {
             | ToGateway::Witnesses(_)
             | ToGateway::LedgerVersion(_)
             | ToGateway::Declined(_) => {}
+            ToGateway::Prefills(all) => self.prefills.extend(all.into_iter().map(|it| it.1)),
             ToGateway::Summaries(summaries) => {
                 for (stream, summary) in summaries {
                     self.replies.get_mut(&stream.0).unwrap().summary = Some(summary);

@@ -21,6 +21,7 @@ mod stale_copies;
 mod stale_replicas;
 mod stuck;
 mod timing;
+mod truncation;
 mod unread;
 mod unstored;
 mod upgrade;

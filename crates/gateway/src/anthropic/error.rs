@@ -5,6 +5,7 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use model::Overflow;
 use serde::Serialize;
 use serde_json::json;
 use utoipa::ToSchema;
@@ -58,9 +59,12 @@ pub(super) fn details(error: &ApiError) -> ErrorDetails {
     {
         details.message = format!("{field}: {}", details.message);
     }
-    // They recognise this error by Anthropic's words, and then shorten the conversation.
-    if details.code == "context_length_exceeded" {
-        details.message.insert_str(0, "prompt is too long: ");
+    // They recognise this error by Anthropic's words, and shorten the conversation by its numbers.
+    if details.code == "context_length_exceeded"
+        && let Some(Overflow { context_tokens, prompt_tokens }) = Overflow::read(&details.message)
+    {
+        let longest = context_tokens.saturating_sub(1);
+        details.message = format!("prompt is too long: {prompt_tokens} tokens > {longest} maximum");
     }
     // Their tool runner asks for a thread by itself. Told this, it sends whole conversations instead.
     if details.param.as_deref() == Some("thread") {

@@ -16,6 +16,7 @@ pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 /// Where Anthropic's clients send their key.
 pub(crate) const API_KEY: &str = "x-api-key";
 pub(crate) const CELL: &str = "x-draftmesh-cell";
+pub(crate) const DROPPED_MESSAGES: &str = "x-draftmesh-dropped-messages";
 pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
 pub(crate) const REPEATS_PRIVACY: &str = "x-draftmesh-repeats-privacy";
 /// Keeps an answer out of every cache.
@@ -91,5 +92,6 @@ pub(crate) fn stream_headers(
     let in_a_service = |cell: CellId| {
         [(CELL, cell.0.to_string()), (PRIVACY, opened.privacy.applied().to_string())]
     };
-    (always, cell.map(in_a_service))
+    let dropped = Some(opened.dropped_messages()).filter(|&count| count > 0);
+    (always, cell.map(in_a_service), dropped.map(|count| [(DROPPED_MESSAGES, count)]))
 }

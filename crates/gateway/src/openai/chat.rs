@@ -19,6 +19,7 @@ use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionE
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::http::headers::{self, ResumeHeaders, key_to_erase};
+use crate::http::progress::{self, WithProgress};
 use crate::http::sse::{self, Framing};
 use crate::keep_alive::cut_off;
 use crate::opening::{open_all, prepare};
@@ -79,8 +80,9 @@ async fn answer(
     let stream_headers = headers::stream_headers(&replies[0].opened, replies[0].cell);
     let encoder = CompletionEncoder::new(endpoint, replies[0].stream, &replies[0].opened, output);
     if streamed {
+        let prefill = progress::asked_for(headers, &replies[0]);
         let events = CompletionEvents(encoder, Choices::new(replies, reading.seen));
-        return Ok((stream_headers, sse::respond(events)).into_response());
+        return Ok((stream_headers, sse::respond(WithProgress(events, prefill))).into_response());
     }
     let json = [(header::CONTENT_TYPE, "application/json")];
     Ok((stream_headers, json, encoder.whole(replies).await?).into_response())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::integrity::Checked;
-use protocol::serving::{Delivery, FromGateway, Opened, SealKey, Summary};
+use protocol::serving::{Delivery, FromGateway, Opened, Prefill, SealKey, Summary};
 use protocol::{AnchorId, Epoch, StreamId};
 use tokio::sync::watch;
 
@@ -151,6 +151,13 @@ impl Follows {
                 transcript.summary = Checked::new(Some(summary));
                 false
             });
+        }
+    }
+
+    pub(super) fn note_prefills(&mut self, prefills: Vec<(StreamId, Prefill)>) {
+        for (stream, prefill) in prefills {
+            let Some(follow) = self.streams.get(&stream) else { continue };
+            follow.transcript.send_if_modified(|it| it.prefill.replace(prefill) != Some(prefill));
         }
     }
 

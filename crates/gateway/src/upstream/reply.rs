@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::checked_parser::CheckedParser;
 use super::transcript::{PackedPiece, StreamError, Transcript};
 use super::unread::Left;
-use super::{LiveTurn, Upstream};
+use super::{LiveTurn, PrefillReader, Upstream};
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
@@ -199,6 +199,10 @@ impl Reply {
     /// still running then.
     pub(crate) fn has_caught_up(&self) -> bool {
         !self.opened.ended && self.read >= self.opened.committed
+    }
+
+    pub(crate) fn prefill(&self) -> PrefillReader {
+        PrefillReader::new(self.transcript.clone())
     }
 
     /// The stop string that ended the answer, once that has been read.

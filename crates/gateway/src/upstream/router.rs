@@ -319,6 +319,7 @@ impl AnchorRouter {
                 }
             }
             ToGateway::Summaries(summaries) => self.follows.summarize(summaries),
+            ToGateway::Prefills(prefills) => self.follows.note_prefills(prefills),
             ToGateway::Load(load) => self.load = Some(load),
             ToGateway::ChangingModel(is_changing) => self.is_changing_model = is_changing,
             ToGateway::Anchors(listed) => self.handle_listing(listed),

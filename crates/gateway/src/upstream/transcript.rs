@@ -5,7 +5,7 @@ use std::sync::Arc;
 use model::Finish;
 use protocol::Position;
 use protocol::integrity::{Checked, checksum, verify};
-use protocol::serving::{Delivery, DraftCounts, End, Piece, Summary};
+use protocol::serving::{Delivery, DraftCounts, End, Piece, Prefill, Summary};
 use serde::Serialize;
 
 /// Why a reply will never be complete.
@@ -63,6 +63,8 @@ pub(super) struct Transcript {
     pieces: Vec<PackedPiece>,
     end: Checked<Option<Result<(Finish, DraftCounts), StreamError>>>,
     pub(super) summary: Checked<Option<Summary>>,
+    /// What the stream's owner last said of its prefill.
+    pub(super) prefill: Option<Prefill>,
 }
 
 /// The result of merging a delivery into a transcript. Only `Grew` and `Ended` changed it.

@@ -212,7 +212,10 @@ fn a_request_means_the_same_however_a_client_spells_it() {
         (json!({"max_tokens": -1}), json!({"max_tokens": 1e30})),
         (json!({"repeat_penalty": 1.5}), json!({"repetition_penalty": 1.5})),
         (json!({"grammar": "", "mirostat": 0, "typical_p": 1.0, "repeat_last_n": 64}), json!({})),
-        (json!({"input": "Hi", "max_tokens": 5.0, "truncation": "auto"}), json!({"max_tokens": 5})),
+        (
+            json!({"input": "Hi", "max_tokens": 5.0, "truncation": "auto"}),
+            json!({"max_tokens": 5, "truncation": "auto"}),
+        ),
         (json!({"instructions": "Hi"}), json!({"messages": [{"role": "system", "content": "Hi"}]})),
         (
             json!({"response_format": {"type": "json_object", "value": {"type": "null"}}}),

@@ -88,6 +88,20 @@ impl Summary {
     pub const LINK_VERSION: u8 = 16;
 }
 
+/// How far a stream's owner has come with its prompt. No ledger records it, and it can fall after a failover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefill {
+    /// The tokens that are in the KV cache.
+    pub done: u32,
+    /// The length of the prompt.
+    pub tokens: u32,
+}
+
+impl Prefill {
+    /// The first link version that carries one.
+    pub const LINK_VERSION: u8 = 16;
+}
+
 /// Statistics of a stream's drafts, counted only on the anchor that finished it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftCounts {

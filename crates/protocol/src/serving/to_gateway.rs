@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{CellLoad, Delivery, Opened, Refusal, Summary, Tokenized, Traces};
+use super::{CellLoad, Delivery, Opened, Prefill, Refusal, Summary, Tokenized, Traces};
 use crate::cells::{Layout, Routing};
 use crate::changes::ChangeCount;
 use crate::cluster::{Awaited, LedgerId, Membership};
@@ -153,6 +153,8 @@ pub enum ToGateway {
     Summaries(Vec<(StreamId, Summary)>),
     /// Belongs to the `Report` that follows. From link version 16 on.
     PeersGain(PeersGain),
+    /// The followed streams whose long prompts this anchor is prefilling. From link version 16 on.
+    Prefills(Vec<(StreamId, Prefill)>),
 }
 
 /// How an anchor is doing.

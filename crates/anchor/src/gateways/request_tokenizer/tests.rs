@@ -410,7 +410,7 @@ async fn a_schema_that_has_passed_its_trial_is_new_to_another_caller_or_salt() {
         ..Chat::new(vec![Message::new(Role::User, "Who has the atlas?")])
     };
     let opening = |caller| OpenStream::new(StreamId(0), CallerId(caller), chat.clone());
-    let (request, _) = tokenizer.tokenize(opening(1).into()).await.unwrap();
+    let (request, ..) = tokenizer.tokenize(opening(1).into()).await.unwrap();
     let deadline = Instant::now() + Duration::from_secs(3600);
     tokenizer.try_grammar(opening(1).into(), request.clone(), deadline).await.unwrap();
     let salted = OpenStream { cache_salt: Some("salt".into()), ..opening(1) };

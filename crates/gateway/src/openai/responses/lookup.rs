@@ -105,7 +105,7 @@ impl StoredResponse {
 
     /// `None` if the label is withheld, as a sealed response's is from anyone who lacks its key.
     fn head(&self, opened: Opened) -> Result<Option<ResponseHead>, ApiError> {
-        let Some(label) = StoredSettings::decode(&opened.label) else { return Ok(None) };
+        let Some(label) = StoredSettings::decode(opened.gateways_label()) else { return Ok(None) };
         self.permit.reserve_memory(
             memory::for_json(&opened.label) + memory_estimate::overhead(&label.input),
         )?;

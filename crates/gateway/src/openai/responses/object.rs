@@ -114,7 +114,7 @@ impl ResponseHead {
         let unused =
             ["completed_at", "error", "max_tool_calls", "safety_identifier", "prompt_cache_key"];
         settings.extend(unused.map(|name| (name.into(), Value::Null)));
-        settings.insert("truncation".into(), "disabled".into());
+        settings.entry("truncation".into()).or_insert("disabled".into());
         settings.insert("service_tier".into(), "default".into());
         ResponseObject {
             id: self.name.to_string(),

@@ -300,6 +300,11 @@ impl ResponseParams {
         let (mut echo, chat) = (self.echo(body), &mut request.chat);
         let unsorted_echo = echo.to_string();
         echo["metadata"].sort_all_objects();
+        let digested_echo = echo.to_string();
+        // Release 0.3 ignored this setting, so no digest covers it.
+        if chat.truncates {
+            echo["truncation"] = "auto".into();
+        }
         let echo = echo.to_string();
         chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
         // An earlier response's output says that it is complete, and the next reply is then a new turn.
@@ -316,8 +321,8 @@ impl ResponseParams {
         let (stop, privacy) = (chat.stop.clone(), request.privacy);
         let inputs = &digested(inputs);
         let hash = |echo| blake3::hash(&protocol::encode(&(&*chat, echo, privacy, inputs))).into();
-        let digest = hash(&echo);
-        let unsorted_digest = (unsorted_echo != echo).then(|| hash(&unsorted_echo));
+        let digest = hash(&digested_echo);
+        let unsorted_digest = (unsorted_echo != digested_echo).then(|| hash(&unsorted_echo));
         let (size, input) = (ReplySize::of(chat), Vec::new());
         Ok((
             request,
