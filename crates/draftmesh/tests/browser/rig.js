@@ -162,8 +162,8 @@ export const draftmesh = (flags, input) =>
   execFileSync(PROGRAM, flags, { input, encoding: "utf8", stdio: "pipe" });
 
 /** The text that a request must get, by `draftmesh generate`. */
-export const oracle = (body) =>
-  JSON.parse(draftmesh(["generate"], `${JSON.stringify(body)}\n`)).text;
+export const oracle = (body, modelFlags = []) =>
+  JSON.parse(draftmesh(["generate", ...modelFlags], `${JSON.stringify(body)}\n`)).text;
 
 /** The path in the environment's `variable`, or else that of the program `name`. */
 export function findBrowser(name, variable) {

@@ -1,0 +1,2 @@
+// The tests call `chrome.tabs` in this worker.
+chrome.runtime.onInstalled.addListener(() => {});
