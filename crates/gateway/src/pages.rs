@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Redirect, Response};
@@ -56,7 +56,12 @@ static CHAT: LazyLock<Document> = LazyLock::new(|| Document::assemble("chat/chat
 static DASHBOARD: LazyLock<Document> =
     LazyLock::new(|| Document::assemble("dashboard/dashboard.html"));
 
-/// The content security policy of anything but a page.
+/// The chat page's worker, which is ten times as large as the page, and so is fetched only when needed.
+static PDF_READER: LazyLock<String> = LazyLock::new(|| bundle::bundle("chat/pdf-reader.js"));
+
+/// A worker has a policy of its own. This one can load no further code, and fetch only from the gateway.
+const PDF_READER_POLICY: &str = "default-src 'none'; connect-src 'self'; frame-ancestors 'none'";
+/// The content security policy of anything but a page or a worker.
 const RUN_NOTHING: &str = "default-src 'none'; frame-ancestors 'none'";
 
 pub(crate) fn router() -> Router<Arc<Gateway>> {
@@ -67,6 +72,8 @@ pub(crate) fn router() -> Router<Arc<Gateway>> {
         .route("/operator/", get(async || Redirect::permanent("../operator")))
         .route("/assets/icon.svg", get(async || icon()))
         .route("/assets/logo", get(logo))
+        .route("/assets/pdf-reader.js", get(async || pdf_reader()))
+        .route("/assets/cmaps/{name}", get(character_map))
         .route("/assets/settings.json", get(settings))
 }
 
@@ -76,6 +83,18 @@ fn page(document: &'static Document) -> Response {
 
 fn icon() -> Response {
     (headers("image/svg+xml", RUN_NOTHING), files::text("icon.svg")).into_response()
+}
+
+fn pdf_reader() -> Response {
+    let headers = headers("text/javascript; charset=utf-8", PDF_READER_POLICY);
+    (headers, PDF_READER.as_str()).into_response()
+}
+
+async fn character_map(Path(name): Path<String>) -> Response {
+    match files::CHARACTER_MAPS.iter().find(|map| map.0 == name) {
+        Some(&(_, map)) => (headers("application/octet-stream", RUN_NOTHING), map).into_response(),
+        None => StatusCode::NOT_FOUND.into_response(),
+    }
 }
 
 fn headers(content_type: &'static str, policy: &'static str) -> [(HeaderName, &'static str); 6] {
@@ -128,6 +147,7 @@ async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl I
         "name": page.name,
         "greeting": page.greeting,
         "sampling": page.sampling,
+        "context_tokens": gateway.service.context_tokens(None),
         "erase_after_s": gateway.page.erase_after.as_secs(),
         "privacy": privacy,
         "has_peers": admin::has_peers(&gateway).await,

@@ -25,7 +25,7 @@ test("a whole chat can be had by keyboard, and is spoken once for each reply", a
   await patron.sees("Other library computers can read this chat");
   await assertAccessible(page);
 
-  await press("Tab", "Tab", "Tab", "Tab");
+  await press("Tab", "Tab", "Tab", "Tab", "Tab");
   await page.keyboard.type("Où puis-je rendre un livre? 📚");
   await press("Enter");
   await patron.getsExactlyTheRightReply();
@@ -395,7 +395,7 @@ test("a question that is too long goes back to its box, with advice that fits", 
   await patron.getsExactlyTheRightReply();
   assert.equal(patron.asked.at(-1).body.messages.length, 1);
   await patron.ask("📚".repeat(7000));
-  await patron.sees("This chat has grown too long");
+  await patron.sees("Your question is too long");
 });
 
 test("a gateway that is not open to patrons asks for a key", async (t) => {

@@ -36,6 +36,12 @@ export class Patron {
     await this.page.keyboard.press("Enter");
   }
 
+  async attach(name, buffer) {
+    const chooser = this.page.waitForEvent("filechooser");
+    await this.page.getByRole("button", { name: "Attach a PDF or text file" }).press("Enter");
+    await (await chooser).setFiles({ name, mimeType: "application/octet-stream", buffer });
+  }
+
   /** A window that a page opens gets a copy of its sessionStorage, as a duplicated tab does. */
   async duplicateTab(shownText) {
     const opened = this.page.waitForEvent("popup");

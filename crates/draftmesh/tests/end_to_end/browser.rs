@@ -80,3 +80,34 @@ fn the_pages_work_beside_a_gateway_of_another_release() {
 fn the_chat_page_serves_a_real_model_in_firefox() {
     run("firefox.test.js");
 }
+
+#[test]
+fn a_chat_goes_on_past_the_context_on_the_page_and_in_every_api() {
+    run("long.test.js");
+}
+
+#[test]
+fn the_chat_page_reads_a_patrons_file_or_says_why_not() {
+    run("files.test.js");
+}
+
+#[test]
+fn the_chat_page_asks_each_patron_anew_for_a_language_and_consent() {
+    run("arriving.test.js");
+}
+
+#[test]
+fn a_discarded_tab_keeps_a_real_models_reply_until_the_chat_is_ended() {
+    run("discarded.test.js");
+}
+
+#[test]
+fn the_dashboard_divides_a_real_models_chats_at_midnight() {
+    run("midnight.test.js");
+}
+
+#[test]
+#[ignore = "it downloads and runs a model of 3 billion weights"]
+fn the_chat_page_shows_a_real_models_reasoning() {
+    run("thinking.test.js");
+}

@@ -1,14 +1,15 @@
 // The chat page: what the patron does, and what they see and hear.
 
 import { byId, element, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
+import { drawAttachment, isReadingFile, stopReadingFile, watchForFiles } from "./attachment.js";
 import { copy, emptyClipboardAt, rescheduleClipboard, watchClipboard } from "./clipboard.js";
 import { Conversation } from "./conversation.js";
 import { endVisit, privateChats, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
 import { watchForIdleness } from "./idle.js";
 import { check, follow } from "./service.js";
-import { loadSettings, say, settings } from "./settings.js";
-import { setStatus } from "./status.js";
+import { loadSettings, pickLanguage, presentLanguage, say, settings, terms } from "./settings.js";
+import { setProgress, setStatus } from "./status.js";
 import { streams } from "./streams.js";
 import {
   drawLastReply,
@@ -33,13 +34,24 @@ function draw() {
   drawTurns(chat.turns, chat.edited);
   drawBox();
   byId("stand-in").hidden = !settings.is_stand_in;
-  byId("welcome").hidden = chat.turns.length > 0 || !byId("sign-in").hidden;
+  drawEntrance();
   drawControls();
-  scrollToEnd();
+  if (byId("terms").hidden) scrollToEnd();
+}
+
+/** A chat can begin once it has any key that it needs, and the patron has agreed to any terms. */
+function drawEntrance() {
+  const needsKey = !byId("sign-in").hidden;
+  const needsConsent = Boolean(terms()) && !chat.hasAgreed && !chat.turns.length;
+  setText(byId("terms-text"), terms() ?? "");
+  byId("terms").hidden = needsKey || !needsConsent;
+  byId("composer").hidden = needsKey || needsConsent;
+  byId("welcome").hidden = needsKey || needsConsent || chat.turns.length > 0;
 }
 
 function drawBox() {
   if (question.value !== chat.typed) question.value = chat.typed;
+  drawAttachment(chat.attached);
   setStatus({ warning: chat.edit && "editing" });
 }
 
@@ -48,6 +60,7 @@ function drawControls() {
   const hadFocus = [byId("send"), byId("stop")].includes(document.activeElement);
   byId("send").hidden = isWriting;
   byId("stop").hidden = !isWriting;
+  if (!isWriting) setProgress(null);
   // Move the focus to the conversation and not to Stop, where a second press of Enter would end the
   // reply.
   if (hadFocus) byId("scroller").focus({ preventScroll: true });
@@ -113,6 +126,16 @@ async function write(turn, { isNew = false } = {}) {
       turn.tag = tag;
       if (!chat.eraser && !chat.hasKey) checkCredential();
     },
+    onDropped(count) {
+      const lost = chat.noteDropped(turn, count);
+      if (lost.length) setStatus({ notice: lost.some((it) => it.file) ? "forgot_file" : "forgot" });
+      keepingUp(() => drawTurns(chat.turns, chat.edited));
+    },
+    onProgress(share) {
+      setProgress(share);
+      // A long prompt can take longer to read than a chat may be idle.
+      if (share !== null) putOffErasure();
+    },
     onRepeatedToken: putOffErasure,
     onTrouble(trouble) {
       const whileRepeating = turn.wasMadePrivate ? "making_private" : "offline";
@@ -161,10 +184,12 @@ const isTooLong = ({ status, code, param }) =>
 
 /** Asks the patron to shorten a question only if that could help. */
 function adviceOnLength(turn, { message }) {
-  const isFirst = turn === chat.turns[0];
+  // Earlier turns count against a question only until every server can drop them.
+  const isAlone = turn === chat.turns[0] || message.includes("The last turn alone");
   if (message.includes("The system prompt alone")) return "refused";
-  if (turn.origin === "button") return isFirst ? "refused" : "chat_full";
-  return isFirst ? "question_too_long" : "chat_too_long";
+  if (turn.origin === "button") return isAlone ? "refused" : "chat_full";
+  if (!isAlone) return "chat_too_long";
+  return turn.file ? "file_too_long" : "question_too_long";
 }
 
 /** Ends a turn whose reply is not whole. It replaces no others unless some of the reply came. */
@@ -208,11 +233,33 @@ function ask(asking) {
 function send() {
   // A lone surrogate cannot be sent as UTF-8.
   const text = question.value.trim().replace(/\p{Surrogate}/gu, "\uFFFD");
-  if (chat.unfinished || !text) return;
-  const { edit } = chat;
-  chat.typed = "";
-  chat.edit = null;
-  ask({ question: text, origin: edit ? "edit" : "draft", index: edit?.index });
+  const { edit, attached: file } = chat;
+  if (chat.unfinished || isReadingFile()) return;
+  if (!text) return file && setStatus({ notice: "file_attached" });
+  [chat.typed, chat.attached, chat.edit] = ["", null, null];
+  ask({ question: text, file, origin: edit ? "edit" : "draft", index: edit?.index });
+}
+
+/** People's files are often personal, and they may not think of what is in one. So no peer is sent any. */
+function attach(file) {
+  chat.attached = file;
+  if (file && !chat.private) makePrivate();
+  putOffErasure();
+  keepingUp(drawBox);
+  question.focus();
+}
+
+function changeLanguage() {
+  pickLanguage((chat.language = byId("language").value));
+  putOffErasure();
+  draw();
+}
+
+function agree() {
+  chat.hasAgreed = true;
+  putOffErasure();
+  draw();
+  question.focus();
 }
 
 function stop() {
@@ -223,7 +270,7 @@ function stop() {
 
 /** Puts a turn's question in the box, or with no turn, puts the draft back. */
 function edit(turn) {
-  chat.edit = turn && { index: chat.turns.indexOf(turn), text: turn.question };
+  chat.edit = turn && { index: chat.turns.indexOf(turn), text: turn.question, file: turn.file };
   chat.save();
   setStatus({ notice: null });
   drawBox();
@@ -244,7 +291,7 @@ const ACTIONS = {
   },
   retry(turn) {
     byId("scroller").focus({ preventScroll: true });
-    ask({ question: turn.question, origin: "button", index: chat.turns.indexOf(turn) });
+    ask({ ...turn, origin: "button", index: chat.turns.indexOf(turn) });
   },
   print: () => print(),
 };
@@ -259,8 +306,12 @@ function endChat() {
 
 async function eraseChat({ erasesAll = true } = {}) {
   writing.abort();
+  stopReadingFile();
   chat.end();
   const next = (chat = new Conversation());
+  // The patron who is leaving may not read the language to which the page returns.
+  const language = presentLanguage();
+  pickLanguage(null);
   // Replace the input box with a new one, since the old one's undo history would bring back what
   // the patron typed.
   question.value = "";
@@ -270,10 +321,10 @@ async function eraseChat({ erasesAll = true } = {}) {
   setText(spoken, "");
   draw();
   checkCredential();
-  setStatus({ notice: "erasing", trouble: null });
+  setStatus({ notice: "erasing", trouble: null }, { language });
   const allErased = (await eraser.drain()) && erasesAll;
   if (chat === next && !chat.turns.length)
-    setStatus({ notice: allErased ? "erased" : "erased_here" });
+    setStatus({ notice: allErased ? "erased" : "erased_here" }, { language });
 }
 
 function makePrivate() {
@@ -312,7 +363,7 @@ async function checkCredential() {
 
 function askForKey() {
   byId("sign-in").hidden = false;
-  byId("composer").hidden = byId("welcome").hidden = true;
+  drawEntrance();
   byId("key").focus();
 }
 
@@ -327,20 +378,22 @@ async function signIn() {
   putOffErasure();
   byId("key").value = "";
   byId("sign-in").hidden = true;
-  byId("composer").hidden = false;
   draw();
   question.focus();
 }
 
 await loadSettings(chat.credential);
+pickLanguage(chat.language);
 ignoreSecondClicks();
-document.addEventListener("input", () => {
+document.addEventListener("input", ({ target }) => {
+  if (target === byId("language")) return changeLanguage();
   chat.wasTypedIn = true;
   chat.typed = question.value;
   putOffErasure();
 });
 onSubmit("composer", send);
 onSubmit("sign-in", signIn);
+onSubmit("terms", agree);
 document.addEventListener("keydown", (event) => {
   if (event.key === "Escape" && !byId("idle").open) (chat.edit ? ACTIONS.keep : stop)();
   if (event.target !== question || event.key !== "Enter" || event.shiftKey || event.isComposing)
@@ -362,10 +415,12 @@ byId("turns").addEventListener(
 setInterval(async () => {
   if (chat.turns.length) return;
   await loadSettings(chat.credential);
+  drawEntrance();
   drawControls();
 }, SETTINGS_EVERY_MS);
 window.addEventListener("storage", heedOtherTabs);
 watchClipboard(noteCopy);
+watchForFiles(attach);
 watchForIdleness({ deadline: () => chat.deadline, onActivity: putOffErasure, erase: eraseChat });
 
 for (const part of document.querySelectorAll("header, main")) part.hidden = false;

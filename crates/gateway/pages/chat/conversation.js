@@ -3,6 +3,7 @@
 
 import { privateChats, visit, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
+import { firstSeen, firstToSend, messagesOf } from "./history.js";
 import { settings } from "./settings.js";
 import { inThisTab } from "./storage.js";
 import { streams } from "./streams.js";
@@ -26,8 +27,14 @@ export class Conversation {
   replaced = [];
   /** The next question, as far as it has been typed. */
   draft = "";
-  /** While an earlier question is in the box instead: its turn's `index`, and its new `text`. */
+  /** The `name` and `text` of the file that goes with that question. */
+  file = null;
+  /** While an earlier question is in the box instead: its turn's `index`, and its new `text` and `file`. */
   edit = null;
+  /** The language that the patron has picked, if they have. */
+  language = null;
+  /** The patron has agreed to the terms of use. */
+  hasAgreed = false;
   /** A turn that has since been dropped was not private. */
   wasShared = false;
   /** Text that was typed and then deleted is still in the undo history. */
@@ -52,7 +59,8 @@ export class Conversation {
   }
 
   get isEmpty() {
-    return !(this.turns.length || this.wasTypedIn || this.hasKey || this.wasCopied);
+    const hasChosen = this.language || this.hasAgreed || this.file;
+    return !(this.turns.length || this.wasTypedIn || this.hasKey || this.wasCopied || hasChosen);
   }
 
   /** The time from which it must not be shown, or null while there is nothing to erase. */
@@ -92,6 +100,15 @@ export class Conversation {
     else this.draft = text;
   }
 
+  /** The file that goes with the text in the box. */
+  get attached() {
+    return (this.edit ?? this).file;
+  }
+
+  set attached(file) {
+    (this.edit ?? this).file = file;
+  }
+
   /** The turn whose question is back in the box, if any is. */
   get edited() {
     return this.turns[this.edit?.index];
@@ -106,16 +123,18 @@ export class Conversation {
    * Adds a turn in place of those from `index` on. `origin` is where its question came from:
    * "draft", "edit" or "button".
    */
-  ask({ question, origin, index = this.turns.length }, privacy) {
+  ask({ question, file, origin, index = this.turns.length }, privacy) {
     const [seed] = random(1);
     const wasTrusted = this.turns.some((turn) => turn.privacy === "trusted");
     const turn = {
       id: secret(),
       question,
+      file,
       origin,
       privacy: privacy === "open" && wasTrusted ? "trusted" : privacy,
       seed,
       sampling: { ...settings.sampling, temperature: settings.sampling.temperature ?? 0.7 },
+      truncation: "auto",
       keys: [],
       reasoning: "",
       reply: "",
@@ -125,6 +144,7 @@ export class Conversation {
     // Later turns repeat this one, so they must be as private as it was.
     this.private ||= privacy === "private";
     this.replaced = this.turns.splice(index, Infinity, turn);
+    turn.firstSent = firstToSend(this.turns);
     this.newKey(turn);
     return turn;
   }
@@ -154,8 +174,10 @@ export class Conversation {
     const turn = this.turns.pop();
     const index = this.turns.length;
     this.turns.push(...this.replaced.splice(0));
-    if (turn.origin === "edit" && !this.edit) this.edit = { index, text: turn.question };
-    else if (turn.origin !== "button") this.draft = `${turn.question}\n\n${this.draft}`.trimEnd();
+    const { origin, question: text, file } = turn;
+    if (origin === "edit" && !this.edit) this.edit = { index, text, file };
+    else if (origin !== "button")
+      [this.draft, this.file] = [`${text}\n\n${this.draft}`.trimEnd(), this.file ?? file];
     // A peer may have been sent a question that was accepted and then stopped.
     this.wasShared ||= turn.end === "stopped" && isShared(turn);
     this.abandon(turn);
@@ -186,14 +208,17 @@ export class Conversation {
 
   /** The same every time for one key, as a resume needs. */
   request(turn) {
-    const earlier = this.turns.slice(0, this.turns.indexOf(turn)).filter(({ reply }) => reply);
-    const messages = earlier.flatMap(({ question, reply }) => [
-      { role: "user", content: question },
-      { role: "assistant", content: reply },
-    ]);
-    messages.push({ role: "user", content: turn.question });
-    const { sampling, seed, privacy } = turn;
-    return { model: "default", messages, stream: true, ...sampling, seed, privacy };
+    const { sampling, seed, privacy, truncation } = turn;
+    const messages = messagesOf(this.turns, turn);
+    return { model: "default", messages, stream: true, ...sampling, seed, privacy, truncation };
+  }
+
+  /** Notes how many messages the service has dropped for `turn`, and returns the turns that have newly lost their questions. */
+  noteDropped(turn, count) {
+    const before = this.turns.findLast((it) => "firstSeen" in it)?.firstSeen ?? 0;
+    turn.firstSeen = firstSeen(this.turns, turn, count);
+    this.save();
+    return this.turns.slice(Math.ceil(before / 2), Math.ceil(turn.firstSeen / 2));
   }
 
   /** Begins to erase the streams of this copy's turns from the servers. */

@@ -7,6 +7,8 @@ const COMPLETIONS = "v1/chat/completions";
 const SILENCE_MS = 10_000;
 /** A resume sends this header of the first answer back, so that it can get no other reply. */
 const REPLY_TAG = "X-Draftmesh-Reply";
+/** How many of the chat's first messages the service has dropped, to make it fit. */
+const DROPPED = "X-Draftmesh-Dropped-Messages";
 const HEALTH_MS = 2000;
 /** Every key must be erased in the end, so a turn takes only so many that the gateway offers. */
 const MOST_OFFERS = 8;
@@ -72,9 +74,11 @@ export async function erase({ credential, key, isSuperseded = false }) {
  * token, and `isUnused` that it has never been sent. `onTrouble` hears "busy", "offline", "repeating" or null.
  * `tag` names the reply that `key` has given, and `onTag` records it. `onRepeatedToken` hears of each
  * token with which a new stream catches up. `beforeAttempt` runs before each request, and may abort.
+ * `onDropped` hears how many messages the model is not shown, and `onProgress` what share of the rest it
+ * has read, until that ends with null.
  */
 export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }) {
-  const { credential, body, shown, shownReasoning, newKey, onTrouble, signal } = options;
+  const { shown, shownReasoning, newKey, onTrouble, signal } = options;
   let [resumeAfter, text, reasoning] = [isRepeat ? 0 : seen, "", ""];
   const onTag = (answered) => options.onTag?.((tag = answered));
   /** The body names its seed, so a new stream repeats the old one, and then goes on. */
@@ -86,13 +90,17 @@ export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }
     signal.throwIfAborted();
     let waitMs = Math.min(200 * 2 ** failures, 3000);
     try {
-      const request = { credential, body, key, tag, resumeAfter, onTag, signal };
-      for await (const token of attempt(request)) {
+      for await (const token of attempt({ ...options, key, tag, resumeAfter, onTag })) {
         if (token === PING) {
           // A long prefill is silent too, so before the first token the gateway is asked why.
           const isStalled = resumeAfter > 0 || !(await isServing());
           signal.throwIfAborted();
           onTrouble(isStalled ? "offline" : resumeAfter < seen ? "repeating" : null);
+          continue;
+        }
+        options.onProgress?.(token.shareRead ?? null);
+        if (token.shareRead !== undefined) {
+          onTrouble(resumeAfter < seen ? "repeating" : null);
           continue;
         }
         onTrouble(token.id <= seen ? "repeating" : null);
@@ -141,8 +149,8 @@ function hasLapsed(error, resumeAfter) {
   return isGone || (resumeAfter > 0 && error.param === "Last-Event-ID");
 }
 
-/** One connection's worth of tokens and pings. */
-async function* attempt({ credential, body, key, tag, resumeAfter, onTag, signal }) {
+/** One connection's worth of tokens, pings and reports of progress. */
+async function* attempt({ credential, body, key, tag, resumeAfter, onTag, onDropped, signal }) {
   const connection = new AbortController();
   const hangUp = () => connection.abort();
   signal.addEventListener("abort", hangUp);
@@ -161,6 +169,7 @@ async function* attempt({ credential, body, key, tag, resumeAfter, onTag, signal
       // No later turn asks for less privacy, so a chat can begin while its level cannot be recorded.
       "X-Draftmesh-Repeats-Privacy": "1",
       "X-Draftmesh-Fails-Over": "1",
+      "X-Draftmesh-Progress": "1",
     };
     const request = {
       method: "POST",
@@ -176,6 +185,7 @@ async function* attempt({ credential, body, key, tag, resumeAfter, onTag, signal
     }
     signal.throwIfAborted();
     onTag(answer.headers.get(REPLY_TAG));
+    onDropped?.(Number(answer.headers.get(DROPPED)));
     const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let unfinished = ""; ;) {
       const { value, done } = await reader.read();
@@ -189,6 +199,8 @@ async function* attempt({ credential, body, key, tag, resumeAfter, onTag, signal
         yield* tokensIn(event);
       }
       if (unfinished.endsWith(": ping\n")) yield PING;
+      const [, read, all] = unfinished.match(/(?:^|\n): prefill (\d+)\/(\d+)\n$/) ?? [];
+      if (all) yield { shareRead: read / all };
       // A load balancer can give the next attempt to a gateway that reaches the anchors.
       if (/(^|\n): cut off\n$/.test(unfinished) && (await mayReconnect())) return;
     }

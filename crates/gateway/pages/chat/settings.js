@@ -1,14 +1,42 @@
-// The operator's settings, and the page's texts in the browser's language.
+// The operator's settings, and the page's texts in the patron's language.
 
-import { sleep } from "../dom.js";
+import { byId, element, patch, sleep } from "../dom.js";
 import { default as builtIn } from "../languages.json";
 
 /** `sampling`, `erase_after_s`, `has_peers`, `is_stand_in`, and `privacy`: the least that a chat is given. */
 export const settings = {};
 let texts = {};
+/** The language that the patron has picked. With none, the browser's languages count. */
+let picked = null;
 
-export const say = (name, values = {}) =>
-  texts[name].replace(/\{(\w+)\}/g, (all, key) => values[key] ?? all);
+export const say = (name, values = {}) => presentLanguage().say(name, values);
+
+/** The page's language as it is now, which goes on working after another has been picked. */
+export function presentLanguage() {
+  const [own, tag] = [texts, document.documentElement.lang];
+  const fill = (values) => (all, key) => values[key]?.toLocaleString(locale(tag)) ?? all;
+  return { tag, say: (name, values) => own[name].replace(/\{(\w+)\}/g, fill(values)) };
+}
+
+/** An operator's file may have a name that is no language's tag. */
+function locale(tag) {
+  try {
+    return Intl.getCanonicalLocales(tag)[0];
+  } catch {
+    return undefined;
+  }
+}
+
+/** The operator's terms of use in the patron's language, if there are any. */
+export const terms = () => texts.terms;
+
+/** A gateway that has yet to hear from an anchor does not know it. */
+export const contextTokens = () => settings.context_tokens || Infinity;
+
+export function pickLanguage(tag) {
+  picked = tag;
+  translate(settings);
+}
 
 /** Keeps trying until the gateway answers. */
 export async function loadSettings(credential) {
@@ -32,9 +60,22 @@ function choose(translations, tags) {
   return tags.map(textFor).find(Boolean)?.[1] ?? translations[""];
 }
 
-function translate({ languages, name, greeting }) {
+/** A language's name in that language, which is how its speakers look for it. */
+function nameOf(tag) {
+  const name = locale(tag) ? new Intl.DisplayNames(tag, { type: "language" }).of(tag) : tag;
+  return name.replace(/^./u, (first) => first.toLocaleUpperCase(locale(tag)));
+}
+
+function drawPicker(tags, chosen) {
+  const option = (tag) =>
+    Object.assign(element("option", "", nameOf(tag)), { value: tag, lang: tag });
+  patch(byId("language"), tags.map(option));
+  byId("language").value = chosen;
+}
+
+function translate({ languages, name, greeting, terms = {} }) {
   // For "es-MX", first "es-mx" and then "es".
-  const wanted = navigator.languages
+  const wanted = (picked ? [picked] : navigator.languages)
     .flatMap((tag) => [tag, tag.split("-")[0]])
     .map((tag) => tag.toLowerCase());
   const language = wanted.find((tag) => languages[tag]) ?? "en";
@@ -45,13 +86,17 @@ function translate({ languages, name, greeting }) {
   const preferred = tags.slice(0, tags.indexOf(language) + 1);
   texts.name = choose(name, preferred) ?? texts.name;
   texts.greeting = choose(greeting, preferred) ?? texts.greeting;
+  // Terms in another language are better than none.
+  texts.terms = choose(terms, preferred) ?? Object.values(terms)[0];
 
   document.documentElement.lang = language;
   document.dir = texts.direction;
   document.title = texts.name;
+  drawPicker(Object.keys(languages), language);
   for (const [key, property] of [
     ["text", "textContent"],
     ["label", "ariaLabel"],
+    ["title", "title"],
     ["placeholder", "placeholder"],
   ]) {
     for (const target of document.querySelectorAll(`[data-${key}]`))

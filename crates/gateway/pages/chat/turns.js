@@ -20,6 +20,8 @@ function reasoningOf(turn) {
   return Object.assign(fold, { hidden: !turn.reasoning, open: unfolded.has(turn) });
 }
 
+const forgotten = () => element("p", "forgotten", say("forgotten"));
+
 export const rememberFold = (turn, isOpen) => (isOpen ? unfolded.add(turn) : unfolded.delete(turn));
 
 function actionsOf(turn, index, { isLast, isEdited }) {
@@ -35,6 +37,7 @@ function actionsOf(turn, index, { isLast, isEdited }) {
 
 /** `edited` is the turn whose question is back in the box, if any is. */
 export function drawTurns(turns, edited) {
+  const firstSeen = turns.findLast((turn) => "firstSeen" in turn)?.firstSeen;
   const draw = (turn, index) => {
     const [isLast, isEdited] = [index === turns.length - 1, turn === edited];
     const asker = element(
@@ -48,6 +51,8 @@ export function drawTurns(turns, edited) {
     question.dir = reply.dir = "auto";
     const item = element("li", "", asker, question, answerer, reasoningOf(turn), reply);
     item.dataset.index = index;
+    if (turn.file) question.before(element("bdi", "file", turn.file.name));
+    if (firstSeen) [asker, answerer][firstSeen - 2 * index]?.before(forgotten());
     if (noteOn(turn)) item.append(element("p", "note", noteOn(turn)));
     item.append(turn.end ? actionsOf(turn, index, { isLast, isEdited }) : element("p", "writing"));
     return item;

@@ -14,7 +14,7 @@ pub(super) struct Document {
     pub(super) html: String,
     /// The page's content security policy. It allows only the page's own scripts and styles, by their
     /// digests, and nothing from another origin. With `trusted-types`, the browser lets only DOMPurify
-    /// turn a string into markup.
+    /// turn a string into markup, and lets the page start no worker but its reader of PDFs.
     pub(super) policy: String,
 }
 
@@ -36,8 +36,8 @@ impl Document {
         }
         let policy = format!(
             "default-src 'none'; script-src{scripts}; style-src{styles}; img-src 'self'; \
-             connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-             require-trusted-types-for 'script'; trusted-types dompurify"
+             connect-src 'self'; worker-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+             require-trusted-types-for 'script'; trusted-types dompurify pdf-reader"
         );
         Self { html, policy }
     }

@@ -16,6 +16,7 @@ const OURS: &[File] = ours![
     "base.css",
     "dom.js",
     "icon.svg",
+    "chat/attachment.js",
     "chat/chat.css",
     "chat/chat.html",
     "chat/chat.js",
@@ -23,8 +24,11 @@ const OURS: &[File] = ours![
     "chat/conversation.js",
     "chat/decisions.js",
     "chat/eraser.js",
+    "chat/files.js",
+    "chat/history.js",
     "chat/idle.js",
     "chat/markdown.js",
+    "chat/pdf-reader.js",
     "chat/service.js",
     "chat/settings.js",
     "chat/status.js",
@@ -46,7 +50,11 @@ const OURS: &[File] = ours![
 ];
 
 /// These are empty in a gateway that was built without npm.
-pub(super) const LIBRARIES: &[File] = built!["marked.js", "dompurify.js", "uplot.js", "uplot.css"];
+pub(super) const LIBRARIES: &[File] =
+    built!["marked.js", "dompurify.js", "pdf.js", "pdf.worker.js", "uplot.js", "uplot.css"];
+
+/// The tables by which pdf.js reads some Chinese, Japanese and Korean texts, with their files' names.
+pub(super) const CHARACTER_MAPS: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/cmaps.rs"));
 
 pub(super) const LANGUAGES: File =
     ("languages.json", include_str!(concat!(env!("OUT_DIR"), "/languages.json")));
