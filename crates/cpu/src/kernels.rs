@@ -227,13 +227,12 @@ pub(crate) fn with_instructions(set: InstructionSet, work: impl FnOnce()) {
 }
 
 /// Asks the processor to fetch all of `value` into its cache.
-pub(crate) fn prefetch<T: ?Sized>(set: InstructionSet, value: &T) {
+#[inline(always)]
+pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     let first = std::ptr::from_ref(value).cast::<Line>();
-    dispatch!(set, simd => vectorize!(simd, {
-        for line in 0..size_of_val(value).div_ceil(size_of::<Line>()) {
-            simd.prefetch(first.wrapping_add(line));
-        }
-    }));
+    for line in 0..size_of_val(value).div_ceil(size_of::<Line>()) {
+        portable().prefetch(first.wrapping_add(line));
+    }
 }
 
 /// Cuts `0..count` into the fewest ranges of at most `most`, as evenly as can be.

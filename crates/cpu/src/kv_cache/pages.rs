@@ -64,7 +64,7 @@ impl<'a> Pages<'a> {
 
     /// Fetches the pages' own checksums, which are stored apart from them.
     pub(crate) fn prefetch_checksums(self) {
-        self.checks.inspect(|&set| prefetch(set, self.checksums));
+        self.checks.inspect(|_| prefetch(self.checksums));
     }
 }
 
@@ -141,8 +141,8 @@ impl<'a> PageMut<'a> {
     }
 
     /// Fetches the page for a later [`Self::edit`].
-    pub(crate) fn prefetch(&self, set: InstructionSet) {
-        self.lines.iter().for_each(|lines| prefetch(set, *lines));
+    pub(crate) fn prefetch(&self) {
+        self.lines.iter().for_each(|lines| prefetch(*lines));
     }
 
     /// Verifies the page first, so that damage never gets a checksum of its own.

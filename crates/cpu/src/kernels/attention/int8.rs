@@ -4,7 +4,6 @@
 //! over keys is a sum of integers, so its order cannot change a bit. The spans' results are then
 //! added as floats, in the order of the text.
 
-use std::array::from_fn;
 use std::f32::consts::LOG2_E;
 use std::hint::black_box;
 
@@ -58,13 +57,16 @@ struct SpanSoftmax {
 
 #[derive(Default)]
 pub(super) struct Buffers {
-    /// Each query's groups in turn.
+    /// Every query's first group, then every query's second, and so on. A tile's queries are so at constant
+    /// distances from each other, and need only one register for their address.
     queries: Vec<Pairs>,
     softmaxes: Vec<Softmax>,
     /// Those of each page of the current span.
     value_scales: Vec<Floats>,
-    /// The span's result for each query: its weighted sums of the values, which hold the bits of integers,
-    /// and then a [`SpanSoftmax`].
+    /// Every query's rounded weights for the span's first block, then for its second, and so on.
+    weights: Vec<Pairs>,
+    /// The span's results, laid out as `queries` is. They are the weighted sums of the values, which hold the
+    /// bits of integers, and then a [`SpanSoftmax`] as if it were a further group.
     span: Vec<Floats>,
 }
 
@@ -85,17 +87,19 @@ pub(super) fn attend<S: Instructions>(
     scores: &mut Vec<Floats>,
     buffers: &mut Buffers,
 ) {
-    let groups = heads.len() / job.queries();
+    let (count, groups) = (job.queries(), heads.len() / job.queries());
     let points = hadamard_points(groups) as f32;
-    buffers.queries.clear();
+    buffers.queries.resize(heads.len(), [0; 16]);
     buffers.softmaxes.clear();
     buffers.span.clear();
-    buffers.span.resize(job.queries() * span_cells(groups), Floats::default());
+    buffers.span.resize(count * span_cells(groups), Floats::default());
     for (query, head) in heads.chunks_exact_mut(groups).enumerate() {
         hadamard(simd, head);
         let rounding = Rounding::of(simd, head, QUERY_LIMIT);
-        for group in head {
-            buffers.queries.push(rounding.pairs(std::mem::take(group).load(simd)).to_array());
+        for (group, pairs) in
+            head.iter_mut().zip(buffers.queries[query..].iter_mut().step_by(count))
+        {
+            *pairs = rounding.pairs(std::mem::take(group).load(simd)).to_array();
         }
         // The scale must be above zero, so that a hidden key's score stays at minus infinity.
         let query_scale = rounding.scale * (LOG2_E / points) + f32::MIN_POSITIVE;
@@ -139,7 +143,7 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
     /// The scores still lack the query's own scale.
     #[inline(always)]
     fn score<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
-        let Buffers { queries, value_scales, .. } = &mut *self.buffers;
+        let Buffers { queries, softmaxes, value_scales, .. } = &mut *self.buffers;
         let (scales, squares) = parts(tile.lines);
         for line in 0..SCALE_LINES {
             simd.prefetch_near(tile.upcoming.wrapping_add(line));
@@ -149,20 +153,12 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
             value_scales.resize(tile.page + 1, Floats::default());
         }
         value_scales[tile.page] = scales[1];
-        let queries = &queries[tile.first_query * self.groups..][..QUERIES * self.groups];
-        let mut queries = queries.chunks_exact(squares.len());
-        let queries: [_; QUERIES] = from_fn(|_| queries.next().expect("the tile has its queries"));
         for from in (0..2).step_by(halves::<S>()) {
             let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
             for (group, square) in squares.iter().enumerate() {
                 let upcoming = tile.upcoming.wrapping_add(SCALE_LINES + group * SQUARE_LINES);
-                add_dots(
-                    simd,
-                    (square, from),
-                    upcoming,
-                    from_fn(|it| &queries[it][group]),
-                    &mut dots,
-                );
+                let queries = tile_of(queries, group * softmaxes.len() + tile.first_query);
+                add_dots(simd, (square, from), upcoming, queries, &mut dots);
             }
             for half in 0..halves::<S>() {
                 let lanes = 16 * (from + half)..16 * (from + half + 1);
@@ -177,25 +173,28 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
 
     #[inline(always)]
     fn weigh(&mut self, simd: S, query: usize, first_page: usize, scores: &mut [Floats]) {
-        let Buffers { softmaxes, value_scales, span, .. } = &mut *self.buffers;
-        let softmax =
+        let Buffers { softmaxes, value_scales, weights, span, .. } = &mut *self.buffers;
+        let (softmax, rounding) =
             weigh(simd, softmaxes[query].query_scale, scores, &value_scales[first_page..]);
-        span[(query + 1) * span_cells(self.groups) - 1] = bytemuck::cast(softmax);
+        span[self.groups * softmaxes.len() + query] = bytemuck::cast(softmax);
+        weights.resize(weights.len().max(scores.len() * softmaxes.len()), [0; 16]);
+        for (block, page) in scores.iter().enumerate() {
+            weights[block * softmaxes.len() + query] = rounding.pairs(page.load(simd)).to_array();
+        }
     }
 
     #[inline(always)]
     fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
-        let weights = from_fn(|query| as_pairs(&tile.scores[query * tile.stride]));
-        let cells = span_cells(self.groups);
-        let sums = &mut self.buffers.span[tile.first_query * cells..][..QUERIES * cells];
-        let sums: &mut [[[i32; 16]; 2]] = cast_slice_mut(sums);
+        let Buffers { softmaxes, weights, span, .. } = &mut *self.buffers;
+        let weights = tile_of(weights, tile.block * softmaxes.len() + tile.first_query);
         for (group, square) in cast_slice(tile.lines).iter().enumerate() {
+            let sums = &mut span[group * softmaxes.len() + tile.first_query..][..QUERIES];
+            let sums: &mut [[[i32; 16]; 2]] = cast_slice_mut(sums);
             for from in (0..2).step_by(halves::<S>()) {
                 let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
                 for query in 0..QUERIES {
                     for half in 0..halves::<S>() {
-                        let sums = &sums[query * cells + group][from + half];
-                        dots[query][half] = i32x16::load_array_ref(simd, sums);
+                        dots[query][half] = i32x16::load_array_ref(simd, &sums[query][from + half]);
                     }
                 }
                 let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
@@ -203,8 +202,7 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
                 add_dots(simd, (square, from), upcoming, black_box(weights), &mut dots);
                 for query in 0..QUERIES {
                     for half in 0..halves::<S>() {
-                        dots[query][half]
-                            .store_array(&mut sums[query * cells + group][from + half]);
+                        dots[query][half].store_array(&mut sums[query][from + half]);
                     }
                 }
             }
@@ -227,15 +225,15 @@ impl<S: Instructions> Kernel<S> for Int8<'_> {
 /// Adds a span's results to each query's softmax and `sums`. Nothing changes for a query that sees none of it.
 #[inline(always)]
 fn add_span<S: Simd>(simd: S, span: &[Floats], softmaxes: &mut [Softmax], sums: &mut [Floats]) {
-    let groups = sums.len() / softmaxes.len();
-    let queries = span.chunks_exact(span_cells(groups)).zip(sums.chunks_exact_mut(groups));
-    for ((added, sums), softmax) in queries.zip(softmaxes) {
-        let SpanSoftmax { ceiling, total, scale, .. } = *bytemuck::cast_ref(&added[groups]);
+    let (count, groups) = (softmaxes.len(), sums.len() / softmaxes.len());
+    for (query, (sums, softmax)) in sums.chunks_exact_mut(groups).zip(softmaxes).enumerate() {
+        let SpanSoftmax { ceiling, total, scale, .. } =
+            *bytemuck::cast_ref(&span[groups * count + query]);
         let highest = softmax.ceiling.max(ceiling);
         let (old, new) = (power_of_two(softmax.ceiling - highest), power_of_two(ceiling - highest));
         (softmax.ceiling, softmax.total) = (highest, softmax.total * old + total * new);
-        for (cell, added) in sums.iter_mut().zip(added) {
-            let (mut sums, added) = (cell.load(simd), added.load(simd));
+        for (group, cell) in sums.iter_mut().enumerate() {
+            let (mut sums, added) = (cell.load(simd), span[group * count + query].load(simd));
             for half in 0..2 {
                 let added: f32x16<S> = added[half].bitcast::<i32x16<S>>().to_float();
                 sums[half] = sums[half] * old + added * (new * scale);
@@ -245,36 +243,30 @@ fn add_span<S: Simd>(simd: S, span: &[Floats], softmaxes: &mut [Softmax], sums: 
     }
 }
 
-/// Replaces one query's scores for a span by rounded weights, which include the values' scales.
+/// Replaces one query's scores for a span by weights, which include the values' scales. Also returns how those
+/// are to be rounded.
 #[inline(always)]
 fn weigh<S: Simd>(
     simd: S,
     query_scale: f32,
     scores: &mut [Floats],
     value_scales: &[Floats],
-) -> SpanSoftmax {
+) -> (SpanSoftmax, Rounding) {
     let ceiling = (highest(simd, scores) * query_scale).ceil().max(f32::MIN);
     let (mut total, mut largest) = (i32x16::splat(simd, 0), i32x16::splat(simd, 0));
-    for (page, value_scales) in scores.iter_mut().zip(value_scales) {
-        let mut halves = page.load(simd);
-        for (half, value_scales) in halves.iter_mut().zip(value_scales.load(simd)) {
-            let weights = exp2(*half * query_scale - ceiling);
-            total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
-            *half = weights * value_scales;
-            largest = largest.max(magnitude_bits(*half));
-        }
-        page.store(halves);
+    let halves = cast_slice_mut::<_, [f32; 16]>(scores).iter_mut();
+    for (half, value_scales) in halves.zip(cast_slice::<_, [f32; 16]>(value_scales)) {
+        let weights = exp2(f32x16::load_array_ref(simd, half) * query_scale - ceiling);
+        total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
+        let weights = weights * f32x16::load_array_ref(simd, value_scales);
+        largest = largest.max(magnitude_bits(weights));
+        weights.store_array(half);
     }
     let largest = f32::from_bits(largest.reduce_max().cast_unsigned());
     let rounding = Rounding::new(largest, WEIGHT_LIMIT);
-    for page in &mut *scores {
-        let weights: f32x16<S> = rounding.pairs(page.load(simd)).bitcast();
-        weights.store_slice(&mut page.0[..16]);
-    }
-
     let rounders = ROUNDER.to_bits().wrapping_mul((GROUP * scores.len()) as u32);
     let total = total.reduce_sum().cast_unsigned().wrapping_sub(rounders) as f32 / UNIT_WEIGHT;
-    SpanSoftmax { ceiling, total, scale: rounding.scale, ..Zeroable::zeroed() }
+    (SpanSoftmax { ceiling, total, scale: rounding.scale, ..Zeroable::zeroed() }, rounding)
 }
 
 /// How many of a square's two halves the registers have room for.
@@ -289,7 +281,7 @@ fn add_dots<S: Instructions, const QUERIES: usize>(
     simd: S,
     (square, from): (&Square, usize),
     upcoming: *const Line,
-    factors: [&Pairs; QUERIES],
+    factors: &[Pairs; QUERIES],
     dots: &mut [[i32x16<S>; 2]; QUERIES],
 ) {
     // Taking all the even bytes before the odd ones needs fewer registers, of which AVX2 is short.
@@ -303,7 +295,7 @@ fn add_bytes<S: Instructions, const QUERIES: usize, const PARITY: usize>(
     simd: S,
     (square, from): (&Square, usize),
     upcoming: *const Line,
-    factors: [&Pairs; QUERIES],
+    factors: &[Pairs; QUERIES],
     dots: &mut [[i32x16<S>; 2]; QUERIES],
 ) {
     let (halves, lines) = (&square[from..][..halves::<S>()], eight_steps());
@@ -325,10 +317,9 @@ fn add_bytes<S: Instructions, const QUERIES: usize, const PARITY: usize>(
     });
 }
 
-/// The weights that [`weigh`] has left in the place of a page's scores.
 #[inline(always)]
-fn as_pairs(weights: &Floats) -> &Pairs {
-    &bytemuck::cast_ref::<Floats, [Pairs; 2]>(weights)[0]
+fn tile_of<const QUERIES: usize>(factors: &[Pairs], first: usize) -> &[Pairs; QUERIES] {
+    factors[first..].first_chunk().expect("each query has factors")
 }
 
 /// `2^x` to five digits, for an `x` of at most zero. NaN stays NaN.

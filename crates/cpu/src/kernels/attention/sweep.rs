@@ -36,6 +36,8 @@ pub(super) trait Kernel<S: Instructions> {
 /// A few queries, and the keys or the values of one page.
 pub(super) struct Tile<'a> {
     pub(super) first_query: usize,
+    /// Its number within the span.
+    pub(super) block: usize,
     /// Numbers the pages of a span by KV head first.
     pub(super) page: usize,
     pub(super) lines: &'a [Line],
@@ -126,7 +128,8 @@ impl Sweep<'_> {
                 while !queries.is_empty() {
                     let first_query = queries.start;
                     let scores = &mut scores[first_query * stride + block..];
-                    let tile = Tile { first_query, page, lines, upcoming, seen, scores, stride };
+                    let tile =
+                        Tile { first_query, block, page, lines, upcoming, seen, scores, stride };
                     macro_rules! by_size {
                         ($($size:literal)*) => {
                             match queries.len().min(tile_queries) {

@@ -93,11 +93,11 @@ impl<'a> Task<'a> {
         for &(_, head, tokens) in &*edits {
             for &token in tokens {
                 let cells = [Part::Key, Part::Value].map(|part| self.cells(part, [token, head]));
-                cells.into_iter().flatten().for_each(|cell| prefetch(set, cell));
+                cells.into_iter().flatten().for_each(prefetch);
             }
         }
         for index in 0..edits.len() {
-            edits.get(index + 1).inspect(|(next, ..)| next.prefetch(set));
+            edits.get(index + 1).inspect(|(next, ..)| next.prefetch());
             let (page, head, tokens) = &mut edits[index];
             page.edit(|[keys, values]| {
                 for &token in *tokens {
@@ -124,9 +124,9 @@ impl<'a> Task<'a> {
     }
 
     fn read_queries(&self, heads: &[[usize; 2]]) -> &'a mut [Floats] {
-        let (backend, groups) = (self.plan.backend, self.plan.shape.head_width / GROUP);
+        let groups = self.plan.shape.head_width / GROUP;
         let cells = heads.iter().flat_map(|&head| self.cells(Part::Query, head));
-        cells.for_each(|cell| prefetch(backend.instructions, cell));
+        cells.for_each(prefetch);
         let queries = self.memory.alloc_slice_fill_default(heads.len() * groups);
         for (heads, queries) in
             heads.chunks(NORMED_HEADS).zip(queries.chunks_mut(NORMED_HEADS * groups))
