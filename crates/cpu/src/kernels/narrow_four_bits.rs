@@ -15,7 +15,7 @@ use super::narrow_tile::{MOST_TOKENS, Room};
 use super::rotated_matmul::Sweep;
 use super::rotation::{BLOCK_GROUPS, RUN_GROUPS, Rounded, ZEROS};
 use super::{Floats, Instructions, eight_steps, even_ranges};
-use crate::matrix::rotated::Block;
+use crate::matrix::rotated::{Block, HEADER_LINES};
 
 /// The most tokens whose sums leave two registers for looking up the levels.
 const LOOKING_TOKENS: usize = 4;
@@ -88,12 +88,12 @@ fn add_tile<const PLACE: u8, const TOKENS: usize>(
                 (i32x8::load_array_ref(simd, stored) ^ ZEROS).store_array(&mut signed[token]);
             }
         }
+        sweep.prefetch_lines(simd, HEADER_LINES);
         let groups = sweep.block.groups::<BITS>();
         let groups = &groups[..groups.len().min(BLOCK_GROUPS)];
         let runs = groups.len().div_ceil(RUN_GROUPS);
         for run in 0..runs {
             for half in 0..2 {
-                sweep.prefetch(simd);
                 let mut sums = [i16x32::splat(simd, 0); TOKENS];
                 for (sums, input) in sums.iter_mut().zip(inputs) {
                     *sums = i32x16::splat(simd, input.run_offsets[run]).bitcast();
@@ -101,6 +101,7 @@ fn add_tile<const PLACE: u8, const TOKENS: usize>(
                 for group in RUN_GROUPS * run..groups.len().min(RUN_GROUPS * (run + 1)) {
                     let (words, kept, signed) = (&groups[group], &mut kept[group], &signed[group]);
                     in_order!(quad in quads => {
+                        sweep.prefetch_lines(simd, quad % 2);
                         let levels = match PLACE {
                             LATER => kept[quad][half].words(simd),
                             _ => simd.look_up(

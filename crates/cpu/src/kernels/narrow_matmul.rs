@@ -13,7 +13,7 @@ use super::narrow_tile::{MOST_TOKENS, Room};
 use super::rotated_matmul::{self, Sweep};
 use super::rotation::{BLOCK_GROUPS, Rounded, ZEROS};
 use super::{Floats, eight_steps, even_ranges};
-use crate::matrix::rotated::{BITS, Block};
+use crate::matrix::rotated::{BITS, Block, HEADER_LINES};
 
 /// Finding the offsets costs as much as one more token, which fewer tokens than this do not repay.
 const LEAST_TOKENS: usize = 4;
@@ -36,7 +36,7 @@ pub(super) fn add_block(
         );
     }
     let tiles = even_ranges(outputs.len(), MOST_TOKENS);
-    let sweep = &mut Sweep::new(block, is_first, 2 * tiles.len());
+    let sweep = &mut Sweep::new(block, is_first, tiles.len());
     for tile in tiles {
         let kernel = if tile.start == 0 { kernel::<true> } else { kernel::<false> }(tile.len());
         kernel(simd, room, sweep, &inputs[tile.clone()], &mut outputs[tile]);
@@ -68,27 +68,31 @@ fn add_tile<const IS_FIRST: bool, const TOKENS: usize>(
 ) {
     vectorize!(simd, {
         let (mut sweep, inputs, quads) = (*shared, &inputs[..TOKENS], eight_steps());
+        sweep.prefetch_lines(simd, HEADER_LINES);
         let groups = sweep.block.groups::<BITS>();
-        // The compiler would unroll two loops, into more code than a processor keeps decoded.
-        for (group, half) in (0..2 * groups.len().min(BLOCK_GROUPS)).map(|it| (it / 2, it % 2)) {
-            let weights = &groups[group];
-            sweep.prefetch(simd);
-            let mut offset = offsets[group][half].words(simd).bitcast();
-            if IS_FIRST {
-                offset = i16x32::splat(simd, 0);
-                for weights in std::hint::black_box(weights) {
-                    offset -= pair_products(simd, ZEROS, weights[half].words(simd));
+        for (group, weights) in groups.iter().enumerate() {
+            // With a check of this index the compiler would know the loop's length, and unroll it into more code
+            // than a processor keeps decoded.
+            let group = group % BLOCK_GROUPS;
+            for half in 0..2 {
+                let mut offset = offsets[group][half].words(simd).bitcast();
+                if IS_FIRST {
+                    offset = i16x32::splat(simd, 0);
+                    for weights in std::hint::black_box(weights) {
+                        offset -= pair_products(simd, ZEROS, weights[half].words(simd));
+                    }
+                    offset.store_array(cast_mut(&mut offsets[group][half]));
                 }
-                offset.store_array(cast_mut(&mut offsets[group][half]));
+                let mut sums = [offset; TOKENS];
+                in_order!(quad in quads => {
+                    sweep.prefetch_lines(simd, 1);
+                    let weights = weights[quad][half].words(simd);
+                    for (sums, input) in sums.iter_mut().zip(inputs) {
+                        *sums += pair_products(simd, input.quads[group][quad], weights);
+                    }
+                });
+                room.set(group, half, sums);
             }
-            let mut sums = [offset; TOKENS];
-            in_order!(quad in quads => {
-                let weights = weights[quad][half].words(simd);
-                for (sums, input) in sums.iter_mut().zip(inputs) {
-                    *sums += pair_products(simd, input.quads[group][quad], weights);
-                }
-            });
-            room.set(group, half, sums);
         }
         room.add_to(simd, &sweep, groups.len(), inputs, outputs);
         *shared = sweep;

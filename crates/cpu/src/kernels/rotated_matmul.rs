@@ -125,6 +125,9 @@ pub(super) struct Sweep<'a> {
     next_prefetch: *const Line,
     prefetch_end: *const Line,
     lines_per_prefetch: usize,
+    /// How far [`Self::prefetch_lines`] moves on for each line.
+    #[cfg(target_arch = "x86_64")]
+    bytes_per_line: usize,
 }
 
 impl<'a> Sweep<'a> {
@@ -139,6 +142,8 @@ impl<'a> Sweep<'a> {
             next_prefetch,
             prefetch_end: next_prefetch.wrapping_add(block.stored.len()),
             lines_per_prefetch: block.stored.len().div_ceil(BLOCK_GROUPS * tiles),
+            #[cfg(target_arch = "x86_64")]
+            bytes_per_line: size_of::<Line>().div_ceil(tiles),
         }
     }
 
@@ -148,6 +153,17 @@ impl<'a> Sweep<'a> {
         while self.next_prefetch < end {
             simd.prefetch_near(self.next_prefetch);
             self.next_prefetch = self.next_prefetch.wrapping_add(1);
+        }
+    }
+
+    /// Serves in place of that, if each tile calls it for as many `lines` as are stored. With several tiles it
+    /// prefetches lines more than once. AVX2 still gains by having no loop, and AVX-512 loses.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub(super) fn prefetch_lines<S: Instructions>(&mut self, simd: S, lines: usize) {
+        for _ in 0..lines {
+            simd.prefetch_near(self.next_prefetch);
+            self.next_prefetch = self.next_prefetch.wrapping_byte_add(self.bytes_per_line);
         }
     }
 

@@ -12,6 +12,8 @@ use crate::{AttentionShape, Input};
 /// A sequence is cut into runs of about this many queries for each KV head. Long runs read and verify
 /// a prompt's cache less often, and short ones are easier to share evenly among the threads.
 const RUN_QUERIES: RangeInclusive<usize> = 24..=48;
+/// A run may have this many tokens however many heads share a KV head, so that a usual draft tree is not cut.
+const TREE_TOKENS: usize = 6;
 /// A job takes no further KV head once it has this many scores in a span, so that they stay in the
 /// L2 cache.
 const JOB_SCORES: usize = 32 << 10;
@@ -44,7 +46,7 @@ pub(super) fn divide(
     let for_each_thread = batch.len() * shape.kv_heads / threads;
     let run_queries = (for_each_thread * sharing / JOBS_PER_THREAD)
         .clamp(*RUN_QUERIES.start(), *RUN_QUERIES.end());
-    let longest_run = (run_queries / sharing).min(for_each_thread).max(1);
+    let longest_run = (run_queries / sharing).max(TREE_TOKENS).min(for_each_thread).max(1);
     let (mut runs, mut jobs) = (Vec::<Run>::new(), Vec::new());
     for sequence in batch.chunk_by(Input::shares_table) {
         let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
