@@ -2,11 +2,14 @@
 // this test uses Puppeteer.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import puppeteer from "puppeteer-core";
 
 import { letters } from "./patron.js";
+import { handwrittenPdf } from "./pdfs.js";
 import { Cluster, TIMEOUT_MS, draftmesh, findBrowser, smallModel, until } from "./rig.js";
 
 const TOKENS_BEFORE_RELOAD = 4;
@@ -56,7 +59,7 @@ function holdReplyUntilReload(tokens) {
   };
 }
 
-test("in Firefox, a real model's reply outlasts a reload, and End chat erases it", async (t) => {
+test("in Firefox, a real model's reply about a PDF outlasts a reload, and End chat erases it", async (t) => {
   const model = [`--model=${smallModel()}`, "--threads=2"];
   const cluster = await Cluster.start("--anchors=1", ...model);
   let browser = null;
@@ -81,6 +84,10 @@ test("in Firefox, a real model's reply outlasts a reload, and End chat erases it
 
   await page.goto(cluster.url);
   await page.waitForSelector("#question", { visible: true });
+  const file = join(cluster.data, "card.pdf");
+  writeFileSync(file, handwrittenPdf({ japanese: "図書館" }));
+  await (await page.$("#chooser")).uploadFile(file);
+  await until("it is attached", async () => (await textOf("#status")).includes("is attached"));
   await page.type("#question", "What is a public library?\n");
   await until("the reply has begun", async () => (await turn())?.seen === TOKENS_BEFORE_RELOAD);
   await page.reload();
@@ -88,6 +95,7 @@ test("in Firefox, a real model's reply outlasts a reload, and End chat erases it
 
   const asked = await page.evaluate(() => window.asked);
   assert.equal(asked.headers["Last-Event-ID"], TOKENS_BEFORE_RELOAD);
+  assert.match(asked.body, /図書館/);
   const right = JSON.parse(draftmesh(["generate", ...model], `${asked.body}\n`)).text;
   assert.equal((await turn()).reply, right);
   assert.equal(letters(await textOf(".reply")), letters(right));
