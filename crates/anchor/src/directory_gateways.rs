@@ -56,6 +56,10 @@ async fn answer(
 ) -> Option<ToGateway> {
     // Until it has read every cell, a recovered directory may lack a key or its revocation.
     let is_partial = || !ledger.is_directory_whole();
+    let confirmed = async |outcome| match outcome {
+        Ok(Ok(())) => Ok(directory.confirm_page().await),
+        outcome => outcome,
+    };
     Some(match request {
         FromGateway::CatchUp { request_id } if is_partial() => {
             ToGateway::CaughtUp { request_id, outcome: Err(Refusal::Unavailable) }
@@ -63,7 +67,10 @@ async fn answer(
         FromGateway::ChangeKeys { request_id, .. } if is_partial() => {
             ToGateway::KeysChanged { request_id, outcome: Err(Refusal::Unavailable) }
         }
-        FromGateway::ChangePage { request_id, .. } if is_partial() => {
+        FromGateway::ChangePage { request_id, .. }
+        | FromGateway::ChangeDocument { request_id, .. }
+            if is_partial() =>
+        {
             ToGateway::PageChanged { request_id, outcome: Err(Refusal::Unavailable) }
         }
         FromGateway::Route { request_id, request } => {
@@ -97,12 +104,17 @@ async fn answer(
             ToGateway::KeysChanged { request_id, outcome }
         }
         FromGateway::ChangePage { request_id, change } => {
-            let outcome = match ledger.change_page(change).await {
-                Ok(Ok(())) => Ok(directory.confirm_page().await),
-                outcome => outcome,
-            };
+            let outcome = confirmed(ledger.change_page(change).await).await;
             ToGateway::PageChanged { request_id, outcome }
         }
+        FromGateway::ChangeDocument { request_id, change } => {
+            let outcome = confirmed(ledger.change_document(change).await).await;
+            ToGateway::PageChanged { request_id, outcome }
+        }
+        FromGateway::ReadDocument { request_id, digest, part } => ToGateway::DocumentPart {
+            request_id,
+            outcome: ledger.document_part(digest, part).await,
+        },
         FromGateway::Open { request_id, .. }
         | FromGateway::OpenKeyed { request_id, .. }
         | FromGateway::Act { request_id, .. }

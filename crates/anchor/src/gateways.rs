@@ -107,6 +107,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         reports: JoinSet::new(),
         process: None,
         details: None,
+        grounding: None,
         link_version: version,
     };
     let Err(reason) = connection.run(receiver).await;
@@ -135,6 +136,8 @@ struct Connection {
     link_version: u8,
     /// These belong to the chat in the gateway's next message.
     details: Option<model::ChatDetails>,
+    /// The same for its grounding.
+    grounding: Option<Box<protocol::documents::Grounding>>,
 }
 
 impl Connection {
@@ -208,6 +211,9 @@ impl Connection {
         if let Some((details, (_, chat))) = self.details.take().zip(message.chat_mut()) {
             chat.add_details(details);
         }
+        if let Some(grounding) = message.grounding_mut() {
+            *grounding = self.grounding.take();
+        }
         if let Some((_, chat)) = message.chat_mut() {
             // An anchor that cannot follow the settings starts no stream, but can still find one.
             chat.settings = self.service.request_settings().unwrap_or_default();
@@ -217,11 +223,14 @@ impl Connection {
         }
         match message {
             FromGateway::Details(details) => self.details = Some(details),
+            FromGateway::Grounding(grounding) => self.grounding = Some(grounding),
             FromGateway::OpenKeyed { .. } => unreachable!("it has just become an `Open`"),
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }
             | FromGateway::ChangeKeys { request_id, .. }
             | FromGateway::ChangePage { request_id, .. }
+            | FromGateway::ChangeDocument { request_id, .. }
+            | FromGateway::ReadDocument { request_id, .. }
             | FromGateway::CatchUp { request_id }
             | FromGateway::Search { request_id, .. }
             | FromGateway::SearchStored { request_id, .. }
@@ -297,6 +306,20 @@ impl Connection {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
                     ToGateway::PageChanged { request_id, outcome: ledger.change_page(change).await }
+                });
+            }
+            FromGateway::ChangeDocument { request_id, change } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    let outcome = ledger.change_document(change).await;
+                    ToGateway::PageChanged { request_id, outcome }
+                });
+            }
+            FromGateway::ReadDocument { request_id, digest, part } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    let outcome = ledger.document_part(digest, part).await;
+                    ToGateway::DocumentPart { request_id, outcome }
                 });
             }
             FromGateway::CatchUp { request_id } => {

@@ -21,11 +21,12 @@ const INSTALLED: &str = "/etc/draftmesh/draftmesh.toml";
 /// The commands that an operator types on a server, each with a second table of the settings file.
 /// They read [`INSTALLED`] if no other file is named, and take from the second table any setting
 /// that their own leaves out.
-const OPERATORS_COMMANDS: [(&str, &str); 10] = [
+const OPERATORS_COMMANDS: [(&str, &str); 11] = [
     ("anchors", "anchors"),
     ("backup", "anchors"),
     ("cells", "anchors"),
     ("doctor", "anchor"),
+    ("documents", "status"),
     ("draft-model", "anchors"),
     ("model", "anchors"),
     ("secrets", "anchors"),

@@ -7,6 +7,8 @@ use protocol::CellId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
+use protocol::documents::Documents;
+use protocol::export::Export;
 use protocol::keys::Grants;
 
 use crate::cell_links::{CellLinks, Failure, promptly};
@@ -14,7 +16,7 @@ use crate::cell_links::{CellLinks, Failure, promptly};
 /// Returns once `cell` has committed all that this replica held at the call. If it can, it sends only the keys
 /// that have changed.
 pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<CellStatus, Failure> {
-    let (layout, export) = (cells.ledger.directory().layout, cells.ledger.export());
+    let (layout, mut export) = (cells.ledger.directory().layout, cells.ledger.export());
     // The layout may be that of a later generation, which has yet to learn the cell's orders.
     if cells.is_superseded() {
         return Err(CellsError::Importing.into());
@@ -36,7 +38,19 @@ pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<Ce
     let status = match status.filter(|it| it.copy.is_some_and(|it| it.export >= export.revision()))
     {
         Some(status) => status,
-        None => cells.commit(cell, CellUpdate::Copy(layout, export.clone().into())).await?,
+        None => {
+            let copy = |export: &Export| CellUpdate::Copy(layout.clone(), export.clone().into());
+            match cells.commit(cell, copy(&export)).await {
+                // A cell of release 0.3 must still get revocations and the page's other settings. The lower
+                // revision has it sent the documents once it has been upgraded.
+                Err(Failure::Outdated) if !export.page.documents.is_empty() => {
+                    export.page.documents = Documents::default();
+                    export.page.revision -= 1;
+                    cells.commit(cell, copy(&export)).await?
+                }
+                outcome => outcome?,
+            }
+        }
     };
     copied().insert(cell.cluster, export);
     Ok(status)

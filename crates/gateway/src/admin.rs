@@ -2,6 +2,7 @@
 //! `history` its last day, and `daily_totals` its use over the years.
 
 pub(crate) mod daily_totals;
+pub mod documents;
 mod events;
 mod history;
 pub(crate) mod keys;

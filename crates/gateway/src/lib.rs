@@ -11,6 +11,7 @@
 //! | `http` | the errors, headers and server-sent events that all the APIs share |
 //! | `request` | reads what a request for a reply asks, whichever API it came through |
 //! | `opening` | takes such a request to its stream |
+//! | `documents` | finds the passages of the library's documents that fit a question, and words them for the model |
 //! | `openai` | OpenAI's wire formats; knows nothing of anchors |
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
@@ -30,6 +31,7 @@ mod admin;
 mod anthropic;
 mod auth;
 mod cors;
+mod documents;
 mod embedding_model;
 mod embedding_queue;
 mod health;
@@ -69,6 +71,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub use admin::daily_totals::report as usage;
+pub use admin::documents as document_list;
 pub use admin::overview;
 pub use admin::terminals::list as terminal_list;
 pub use auth::Operator;
@@ -193,6 +196,7 @@ pub fn run<Stop: Future<Output = ()>>(
         let links = Links::new(network, identity.clone());
         let (service, _connections) = Service::connect(&settings, links, metrics.clone());
         let (gateway, mut monitor) = (Gateway::new(service, &settings, identity), JoinSet::new());
+        monitor.spawn(documents::keep_current(gateway.clone()));
         if let Some(name) = settings.name.clone() {
             monitor.spawn(gateway.service.clone().keep_reporting_usage());
             monitor.spawn(embedding_model::follow_ledger(gateway.clone()));

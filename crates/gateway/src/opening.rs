@@ -111,6 +111,7 @@ pub(crate) fn opening(
         cache_salt,
         first_turn_as_sent,
         objection,
+        reused_sources,
         ..
     } = request;
     let prompt = caller.page.as_ref().map(|page| page.system_prompt()).filter(|it| !it.is_empty());
@@ -132,6 +133,7 @@ pub(crate) fn opening(
         operator_prompt,
         privacy: privacy.max(earlier_privacy).max(caller.privacy),
         resuming: !caller.permit.may_start() || objection.is_some(),
+        grounding: reused_sources.filter(|_| caller.page.is_some()).map(|it| it.grounding()),
         ..OpenStream::new(stream.id, caller.id, chat)
     };
     if let Some(sent) = first_turn_as_sent {
@@ -164,7 +166,7 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
 /// client's API spells it.
 pub(crate) async fn open(
     gateway: &Gateway,
-    Caller { permit, arrived, .. }: &Caller,
+    Caller { permit, arrived, page, .. }: &Caller,
     mut opening: Opening,
     names: FieldNames,
     reading: Reading,
@@ -175,6 +177,9 @@ pub(crate) async fn open(
     let is_held_back =
         could_be_left && gateway.service.has_left_too_many(request.caller, pay_for_lookup).await?;
     request.resuming |= is_held_back;
+    if let Some(page) = page {
+        crate::documents::ground(gateway, page, request).await?;
+    }
     let is_for_default = request.model.is_none() && !request.resuming;
     let (payer, size) = (permit.clone(), ReplySize::of(&request.chat));
     let pay = move |committed| async move {

@@ -137,6 +137,8 @@ pub(crate) struct ChatRequest {
     /// The strictest level at which the responses that it continues have run.
     pub(crate) earlier_privacy: Privacy,
     pub(crate) cache_salt: Option<String>,
+    /// The passages and the date of an earlier reply, which it asks for in place of a new search.
+    pub(crate) reused_sources: Option<crate::documents::Sources>,
     pub(crate) streamed: bool,
     /// Its `n`.
     pub(crate) choices: u8,
@@ -189,6 +191,7 @@ impl ChatRequest {
             chat,
             names,
             privacy,
+            reused_sources: None,
             first_turn_as_sent: None,
             earlier_privacy: Privacy::Open,
             cache_salt: params.cache_salt,

@@ -73,6 +73,10 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
         )
         .route("/operator/terminals.csv", get(admin::terminals::as_csv))
         .route("/operator/page", get(admin::page::read).put(admin::page::replace))
+        .route(
+            "/operator/documents",
+            get(admin::documents::read).put(admin::documents::add).delete(admin::documents::remove),
+        )
         .merge(pages::router())
         // Without this route, `compact` would be taken for a response's id, and clients that test
         // for the endpoint would get 405 and not 404.

@@ -7,6 +7,7 @@ mod catch_up;
 mod cells;
 mod changes;
 mod chat_levels;
+mod documents;
 mod locating;
 mod models;
 mod names;

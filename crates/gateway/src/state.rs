@@ -8,8 +8,10 @@ use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
 use tokio::time::Instant;
 
+use crate::admin::documents::Extractions;
 use crate::admin::monitor::Monitor;
 use crate::admin::terminals::merge::WholeList;
+use crate::documents::DocumentIndex;
 use crate::embedding_queue::EmbeddingQueue;
 use crate::service::Service;
 use crate::shutdown::Shutdown;
@@ -29,6 +31,8 @@ pub(crate) struct Gateway {
     pub(crate) patrons: bool,
     pub(crate) page: PageOptions,
     pub(crate) embeddings: Option<Arc<EmbeddingQueue>>,
+    pub(crate) documents: DocumentIndex,
+    pub(crate) extractions: Extractions,
     pub(crate) shutdown: Shutdown,
     monitor: Mutex<Monitor>,
     /// The latest list of terminals, and until when it may be shown.
@@ -49,6 +53,8 @@ impl Gateway {
             patrons: settings.patrons,
             page: settings.page.clone(),
             embeddings: settings.embeddings.clone(),
+            documents: DocumentIndex::default(),
+            extractions: Extractions::default(),
             shutdown: Shutdown::new(settings.shutdown_delay),
             monitor: Mutex::default(),
             terminals: Default::default(),

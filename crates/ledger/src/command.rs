@@ -12,6 +12,7 @@ use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
 use protocol::cluster::LedgerId;
+use protocol::documents::DocumentChange;
 use protocol::export::{Export, ServerChange};
 use protocol::holdings::PrivateChats;
 use protocol::keys::{KeyChange, KeyRefusal};
@@ -117,6 +118,8 @@ pub(crate) enum Command {
     },
     /// An `Import` that also erases replies, as the first command of a recovered ledger. From version 22.
     ImportAndErase(Export, Erasure),
+    /// Adds or removes one of the page's documents, if the operator's key is still in force. From version 22.
+    ChangeDocument(DocumentChange),
 }
 
 /// The replies that a recovery erases before its ledger serves.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod directory;
+mod documents;
 mod embedding_models;
 mod enrolment;
 mod holdings;

@@ -124,7 +124,8 @@ impl StreamRequest {
     /// Builds the ledger's form of a request. `generation` is its chat, tokenized with the stream's
     /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
-        let OpenStream { stream, resuming, seal, routing, ref label, .. } = *opening;
+        let OpenStream { stream, resuming, seal, routing, .. } = *opening;
+        let label = opening.recorded_label();
         let ChatTurn { chat, former_chat, privacy } = opening.turn();
         let privacy = privacy.max(routing.and_then(|it| it.chat_privacy).unwrap_or_default());
         let most_bytes = most_bytes(label, &generation);

@@ -9,6 +9,7 @@ mod choices;
 mod crashing_streams;
 mod daily_totals;
 mod decisions;
+mod documents;
 mod drafts;
 mod draining;
 mod expiry;

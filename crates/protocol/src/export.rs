@@ -45,10 +45,21 @@ impl Export {
         self.page.revision >= other.page.revision && self.keys.covers_all(&other.keys)
     }
 
-    /// Only the changes that `earlier` lacks.
+    /// Only the changes that `earlier` lacks. A document whose text it has is only listed.
     pub fn since(&self, earlier: &Self) -> Self {
-        let page = (self.page.revision > earlier.page.revision).then(|| self.page.clone());
+        let page = (self.page.revision > earlier.page.revision).then(|| Page {
+            documents: self.page.documents.without_texts_of(&earlier.page.documents),
+            ..self.page.clone()
+        });
         Self { page: page.unwrap_or_default(), ..Self::of(self.keys.not_in(&earlier.keys)) }
+    }
+
+    /// Puts back the texts that [`since`](Self::since) left out. `None` if `present` lacks one that is needed.
+    pub fn completed_from(mut self, present: &Page) -> Option<Self> {
+        if self.page.revision > present.revision {
+            self.page.documents = self.page.documents.with_texts_of(&present.documents)?;
+        }
+        Some(self)
     }
 
     /// Takes in the keys and revocations of `other`, and its page if that has been changed more often.

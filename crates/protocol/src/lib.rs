@@ -4,6 +4,7 @@ mod cache_scope;
 pub mod cells;
 pub mod changes;
 pub mod cluster;
+pub mod documents;
 pub mod download;
 pub mod drafting;
 pub mod export;

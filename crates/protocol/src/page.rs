@@ -1,6 +1,8 @@
 //! The operator's settings for the chat page. The ledger holds them, so every gateway shows the
 //! same page.
 
+mod encoding;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -8,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::CellId;
 use crate::changes::ChangeId;
+use crate::documents::Documents;
 
 const MAX_LANGUAGES: usize = 32;
 const MAX_TAG_BYTES: usize = 16;
@@ -20,7 +23,7 @@ pub type Translated = BTreeMap<String, String>;
 
 /// The chat page's settings. Whatever is empty keeps its built-in value.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Page {
     /// Counts the changes so far.
     pub revision: u64,
@@ -34,13 +37,16 @@ pub struct Page {
     pub system_prompt: String,
     /// The sampling settings that the page puts in its requests.
     pub sampling: Sampling,
+    /// What the page answers from. A [`PageChange`] leaves them as they are.
+    #[serde(skip_serializing_if = "Documents::is_empty")]
+    pub documents: Documents,
 }
 
 /// The fields of the same names in the page's requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Sampling {
-    /// With none, the page asks for 0.7.
+    /// With none, the page asks for 0.7, or for 0.2 if it has documents.
     pub temperature: Option<f64>,
     /// With none, every token may be drawn.
     pub top_p: Option<f64>,
@@ -60,7 +66,7 @@ pub struct PageChange {
     pub page: Page,
 }
 
-/// Why a [`PageChange`] was not made.
+/// Why a [`PageChange`], or a change of a document, was not made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PageRefusal {
     /// The request's operator key is unknown or has been revoked.
@@ -71,9 +77,28 @@ pub enum PageRefusal {
     Invalid,
     /// The directory has the change, and will send it to these cells when they answer. From link version 15.
     Unconfirmed(Vec<CellId>),
+    /// The documents would exceed their limits. From link version 16.
+    Full,
+    /// Some server has a release that knows nothing of documents. From link version 16.
+    NotUpgraded,
 }
 
 impl Page {
+    /// The sampling that the page asks for. A small model misreads passages far more often at the usual temperature.
+    pub fn sampling_in_force(&self) -> Sampling {
+        let for_documents = (!self.documents.is_empty()).then_some(0.2);
+        Sampling { temperature: self.sampling.temperature.or(for_documents), ..self.sampling }
+    }
+
+    /// The page as a gateway is told of it. That asks for the documents' texts itself, and only for those it lacks.
+    pub fn announced(&self, link_version: u8) -> Self {
+        let documents = match link_version >= crate::documents::LINK_VERSION {
+            true => self.documents.without_texts_of(&self.documents),
+            false => Documents::default(),
+        };
+        Self { documents, ..self.clone() }
+    }
+
     /// The logo's media type, by its first bytes. SVG is not among these, since it can carry script.
     pub fn logo_type(&self) -> Option<&'static str> {
         match &*self.logo {
@@ -121,6 +146,7 @@ impl Page {
             "top_p",
             "top-p must be above 0, and at most 1",
         )?;
+        require(self.documents.are_valid(), "documents", "the documents may have 4 MiB of text")?;
         require(max_tokens != Some(0), "max_tokens", "a reply must be allowed at least one token")
     }
 }

@@ -151,6 +151,7 @@ impl From<std::io::Error> for Stopped {
 }
 
 /// A service as [`init`] takes it.
+#[derive(Clone, Copy)]
 pub struct Entry {
     name: &'static str,
     serve: fn() -> !,

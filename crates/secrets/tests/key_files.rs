@@ -141,3 +141,20 @@ fn a_file_is_written_afresh_once_it_has_doubled_or_has_a_key_that_the_ledger_lac
     server.change(|it| *it = Export { ledger: recovered, ..Export::of([key(1)]) });
     server.assert_reads_back();
 }
+
+#[test]
+fn a_new_document_writes_only_its_own_text_and_a_removed_ones_text_leaves_the_file() {
+    let mut server = Server::new(1, 22);
+    let mut set = |name: &str, text: Option<&str>| {
+        server.change(|it| {
+            it.page.revision += 1;
+            it.page.documents.set(name.into(), text.map(protocol::documents::Document::new));
+        });
+        server.assert_reads_back();
+        server.texts()[0].clone()
+    };
+    let before = set("a.txt", Some(&"Open. ".repeat(20_000)));
+    let after = set("b.txt", Some("Closed."));
+    assert!(after.strip_prefix(&before).is_some_and(|added| added.len() < 1000));
+    assert!(!set("a.txt", None).contains("Open."));
+}

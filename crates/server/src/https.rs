@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Full};
 use hyper::body::Bytes;
 use hyper::{Request, StatusCode};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnectorBuilder};
@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 /// The gateway's certificate must be good for `name`, or if there is none, for the request's host.
 pub(crate) async fn exchange(
-    request: Request<String>,
+    request: Request<impl Into<Bytes>>,
     trust: ClientConfig,
     name: Option<&str>,
     time_limit: Duration,
@@ -30,7 +30,7 @@ pub(crate) async fn exchange(
     }
     let client = Client::builder(TokioExecutor::new()).build(connector.enable_http1().build());
     let exchange = async {
-        let answer = client.request(request).await?;
+        let answer = client.request(request.map(|body| Full::new(body.into()))).await?;
         anyhow::Ok((answer.status(), answer.collect().await?.to_bytes()))
     };
     timeout(time_limit, exchange).await.context("it took too long").flatten()

@@ -5,6 +5,7 @@ mod anchors;
 mod cells;
 mod confirmation;
 mod doctor;
+mod documents;
 mod embeddings;
 mod gateway;
 mod generate;
@@ -61,6 +62,8 @@ enum Command {
     Terminals(terminals::Flags),
     /// Report chats, tokens, refusals and speed by day, month or year, and by key, branch or model
     Usage(usage::Flags),
+    /// Add, list or remove the documents that the chat page answers from
+    Documents(documents::Flags),
     /// Found or recover a cluster, and list, drain or remove its anchors
     Anchors(anchors::Flags),
     /// Join several clusters into one service, and list, drain or remove them
@@ -109,13 +112,15 @@ pub fn main(commit: &str) -> ExitCode {
         ledger::OLDEST_VERSION,
         ledger::VERSION,
     );
-    cli::main(&build, cli::SERVER_SERVICES, |command| match command {
+    let extraction = sandbox::Entry::of::<retrieval::ExtractionService>();
+    cli::main(&build, &[cli::SERVER_SERVICES, &[extraction]].concat(), |command| match command {
         Command::Anchor(flags) => anchor::main(*flags),
         Command::Gateway(flags) => gateway::main(flags),
         Command::EmbeddingWorker(arguments) => embeddings::worker::main(arguments),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
         Command::Usage(flags) => Runtime::new()?.block_on(usage::run(flags)),
         Command::Terminals(flags) => Runtime::new()?.block_on(terminals::run(flags)),
+        Command::Documents(flags) => Runtime::new()?.block_on(documents::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
         Command::Cells(flags) => Runtime::new()?.block_on(cells::run(flags)),
         Command::Secrets(flags) => Runtime::new()?.block_on(secrets::run(flags)),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use hyper::body::Bytes;
 use hyper::{Method, Request, StatusCode, Uri, header};
 use secrets::Folder;
 use serde::de::DeserializeOwned;
@@ -16,6 +17,8 @@ use crate::setup::GATEWAY_PORT;
 
 const USUAL_URL: &str = "http://127.0.0.1:8080";
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway allows 30 s for a file to arrive, and then has to read it.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The flags that say which gateway to ask, and with which key.
 #[derive(clap::Args)]
@@ -63,24 +66,38 @@ impl OperatorApi {
         path: &str,
         query: &[(&str, Option<String>)],
     ) -> Result<T> {
+        let body = self.send(method, path, query, Bytes::new()).await?;
+        serde_json::from_slice(&body).context("--url: that is not a gateway")
+    }
+
+    /// Sends a request that has this `body`, and returns the body of its answer.
+    pub(crate) async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        query: &[(&str, Option<String>)],
+        body: Bytes,
+    ) -> Result<Bytes> {
+        let time_limit = if body.is_empty() { TIMEOUT } else { UPLOAD_TIMEOUT };
         let (mut url, key) = self.url_and_key()?;
         let request = |url: &str| {
             Request::builder()
                 .method(&method)
                 .uri(address(url, path, query)?)
                 .header(header::AUTHORIZATION, format!("Bearer {key}"))
-                .body(String::new())
+                .body(body.clone())
                 .context("the operator's key must be one line of text")
         };
         let trust = https::trust(self.authority.as_deref())?;
-        let mut answer = https::exchange(request(&url)?, trust.clone(), None, TIMEOUT).await;
+        let mut answer = https::exchange(request(&url)?, trust.clone(), None, time_limit).await;
         let mut others = self.other_gateways(&url).into_iter();
         while answer.is_err()
             && let Some(other) = others.next()
         {
             // Every gateway's certificate names localhost, but it may name no server.
             answer =
-                https::exchange(request(&other)?, trust.clone(), Some("localhost"), TIMEOUT).await;
+                https::exchange(request(&other)?, trust.clone(), Some("localhost"), time_limit)
+                    .await;
             url = other;
         }
         let (status, body) = answer.with_context(|| {
@@ -89,8 +106,8 @@ impl OperatorApi {
                  authority.pem if that signed its certificate"
             )
         })?;
-        if status == StatusCode::OK {
-            return serde_json::from_slice(&body).context("--url: that is not a gateway");
+        if status.is_success() {
+            return Ok(body);
         }
         let error = &serde_json::from_slice::<Value>(&body).unwrap_or_default()["error"];
         match (status, error["param"].as_str(), error["message"].as_str()) {
@@ -106,6 +123,9 @@ impl OperatorApi {
             (StatusCode::BAD_REQUEST, Some(field), Some(rule)) => bail!("--{field}: {rule}"),
             (StatusCode::SERVICE_UNAVAILABLE, _, Some(reason)) => {
                 bail!("{url} answered {status}: {reason}")
+            }
+            (_, _, Some(reason)) if status.is_client_error() && error["code"] != "unknown_url" => {
+                bail!("{reason}")
             }
             _ => bail!("--url: {url} answered {status}"),
         }

@@ -25,7 +25,16 @@ pub fn decode(bytes: impl Read + 'static) -> io::Result<Box<dyn BufRead>> {
 
 /// A file's text, in which every line ends with a line feed alone.
 pub fn read(path: impl AsRef<Path>) -> io::Result<String> {
-    match io::read_to_string(decode(File::open(path)?)?) {
+    read_all(File::open(path)?)
+}
+
+/// The same, for a file that is in memory.
+pub fn from_bytes(bytes: impl AsRef<[u8]> + 'static) -> io::Result<String> {
+    read_all(io::Cursor::new(bytes))
+}
+
+fn read_all(bytes: impl Read + 'static) -> io::Result<String> {
+    match io::read_to_string(decode(bytes)?) {
         Ok(text) if !text.contains('\0') => Ok(text.replace("\r\n", "\n").replace('\r', "\n")),
         Err(error) if error.kind() != ErrorKind::InvalidData => Err(error),
         _ => Err(io::Error::new(ErrorKind::InvalidData, "it is not UTF-8 text; save it as UTF-8")),

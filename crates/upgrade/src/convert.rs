@@ -237,5 +237,5 @@ fn page(old: records::Page) -> Page {
         max_tokens,
     } = old;
     let sampling = page::Sampling { temperature, top_p, max_tokens };
-    Page { revision, name, greeting, logo: logo.into(), system_prompt, sampling }
+    Page { revision, name, greeting, logo: logo.into(), system_prompt, sampling, ..Page::default() }
 }

@@ -153,7 +153,7 @@ impl Announcements {
             return Some(keys);
         }
         if let Some(page) = take(&mut self.page).filter(|page| page.revision > 0) {
-            return Some(ToGateway::Page(page.verified().clone()));
+            return Some(ToGateway::Page(page.verified().announced(self.link_version)));
         }
         let layout = take(&mut self.layout)??;
         // A cell may have been waiting for this in order to serve.

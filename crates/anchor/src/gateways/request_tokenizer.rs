@@ -131,7 +131,7 @@ impl RequestTokenizer {
         let bytes = overhead(&opening.chat.messages) + protocol::encoded_len(&*opening);
         let work = move |must_be_quick| {
             let seed = ledger::fallback_seed(opening.stream);
-            let chat = Chat { must_be_quick, ..opening.chat.clone() };
+            let chat = Chat { must_be_quick, ..opening.grounded_chat() };
             let (request, dropped_messages) =
                 chat.prepare_untried(&*tokenizer, context_tokens, seed)?;
             let common_tokens = common_tokens(&opening, &request.prompt, &*tokenizer);

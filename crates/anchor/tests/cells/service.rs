@@ -119,7 +119,13 @@ impl Service {
 
     /// As `apart`, but the directory is in mid-upgrade, and was founded at ledger version 20.
     pub(crate) fn apart_in_mid_upgrade() -> Self {
-        let mut service = Self::with(Setup { has_old_directory: true, ..Setup::default() });
+        Self::apart_in_mid_upgrade_with(|_, _| {})
+    }
+
+    /// The same, once `adjust` has seen each anchor's settings.
+    pub(crate) fn apart_in_mid_upgrade_with(adjust: Adjust) -> Self {
+        let setup = Setup { has_old_directory: true, adjust: Some(adjust), ..Setup::default() };
+        let mut service = Self::with(setup);
         service.run(async { sleep(FOUNDING).await });
         service.restart(nodes(DIRECTORY));
         service

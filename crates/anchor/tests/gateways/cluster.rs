@@ -438,6 +438,7 @@ impl Gateway {
             | ToGateway::Searched { .. }
             | ToGateway::Terminals { .. }
             | ToGateway::EmbeddingModel { .. }
+            | ToGateway::DocumentPart { .. }
             | ToGateway::Usage { .. }
             | ToGateway::Load(_)
             | ToGateway::PageChanged { .. }

@@ -37,6 +37,16 @@ fn the_chat_page_loses_no_text_and_says_what_is_wrong() {
 }
 
 #[test]
+fn the_dashboard_takes_documents_and_the_chat_page_shows_their_passages() {
+    run("documents.test.js");
+}
+
+#[test]
+fn replies_keep_their_sources_while_documents_change_and_nodes_fail() {
+    run("documents_under_faults.test.js");
+}
+
+#[test]
 fn the_dashboards_forms_do_what_was_meant_or_say_why_not() {
     run("forms.test.js");
 }

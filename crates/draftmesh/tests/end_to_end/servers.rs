@@ -6,6 +6,7 @@ mod cells;
 mod certificates;
 mod choices;
 mod corrupt_keys;
+mod documents;
 mod embeddings;
 mod erased_replies;
 mod files;

@@ -153,6 +153,8 @@ async function write(turn, { isNew = false } = {}) {
     for await (const token of tokens) {
       if (signal.aborted) return;
       chat.dropReplaced();
+      // A new stream for this turn, as after Private, can repeat the reply only from the same passages.
+      if (token.sources) body.reuse_sources = turn.sources = token.sources;
       turn.reasoning += token.reasoning;
       turn.reply += token.text;
       [turn.seen, turn.isRepeat, turn.wasMadePrivate] = [token.id, false, false];

@@ -208,9 +208,10 @@ export class Conversation {
 
   /** The same every time for one key, as a resume needs. */
   request(turn) {
-    const { sampling, seed, privacy, truncation } = turn;
+    const { sampling, seed, privacy, truncation, sources: reuse_sources } = turn;
     const messages = messagesOf(this.turns, turn);
-    return { model: "default", messages, stream: true, ...sampling, seed, privacy, truncation };
+    const options = { ...sampling, seed, privacy, truncation, reuse_sources };
+    return { model: "default", messages, stream: true, ...options };
   }
 
   /** Notes how many messages the service has dropped for `turn`, and returns the turns that have newly lost their questions. */

@@ -215,7 +215,7 @@ function* tokensIn(event) {
   const lines = event.split("\n");
   const field = (name) => lines.find((line) => line.startsWith(name))?.slice(name.length);
   if (!field("data: {")) return;
-  const { error, choices } = JSON.parse(field("data: "));
+  const { error, choices, sources } = JSON.parse(field("data: "));
   // Asking again would replay the same error, unless it came from anchors that contradict each other.
   if (error) throw new Refusal(error.code === "stream_contradicted" ? 502 : 422, error);
   const [{ delta, finish_reason: finish }] = choices;
@@ -224,5 +224,6 @@ function* tokensIn(event) {
     text: delta.content ?? "",
     reasoning: delta.reasoning_content ?? "",
     finish,
+    sources,
   };
 }

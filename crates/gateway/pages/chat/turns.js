@@ -3,6 +3,7 @@
 import { button, byId, element, patch } from "../dom.js";
 import { render } from "./markdown.js";
 import { say } from "./settings.js";
+import { sourcesOf } from "./sources.js";
 
 /** Ways for a reply to end that have a text of the same name. */
 const NOTES = ["stopped", "length", "refused"];
@@ -54,6 +55,7 @@ export function drawTurns(turns, edited) {
     if (turn.file) question.before(element("bdi", "file", turn.file.name));
     if (firstSeen) [asker, answerer][firstSeen - 2 * index]?.before(forgotten());
     if (noteOn(turn)) item.append(element("p", "note", noteOn(turn)));
+    item.append(...sourcesOf(turn, index));
     item.append(turn.end ? actionsOf(turn, index, { isLast, isEdited }) : element("p", "writing"));
     return item;
   };

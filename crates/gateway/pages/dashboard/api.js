@@ -10,18 +10,20 @@ export const signOut = () => sessionStorage.removeItem(KEY);
 
 /**
  * Never throws. The status is 0 if the gateway did not answer. A body of CSV is a Blob.
- * A request that needs the ledger is given longer, since it may wait for a quorum.
+ * A request that needs the ledger is given longer, since it may wait for a quorum. A `body` that is a
+ * File is sent as it is, and the gateway may take a while to read it.
  */
 export async function call(method, path, body) {
   try {
+    const isUpload = body instanceof File;
     const headers = {
       Authorization: `Bearer ${sessionStorage.getItem(KEY)}`,
-      "Content-Type": "application/json",
+      "Content-Type": isUpload ? "application/octet-stream" : "application/json",
     };
-    const json = JSON.stringify(body);
-    const waitMs = /^(status|history)/.test(path) ? 5000 : 15_000;
-    const signal = AbortSignal.timeout(waitMs + uploadMs(json));
-    const request = { method, headers, body: json, signal };
+    const sent = isUpload ? body : JSON.stringify(body);
+    const waitMs = /^(status|history)/.test(path) ? 5000 : isUpload ? 90_000 : 15_000;
+    const signal = AbortSignal.timeout(waitMs + uploadMs(sent));
+    const request = { method, headers, body: sent, signal };
     const answer = await fetch(`operator/${path}`, request);
     const isFile = answer.headers.get("Content-Type")?.startsWith("text/csv");
     return {

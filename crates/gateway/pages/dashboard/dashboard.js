@@ -4,6 +4,7 @@ import { byId, ignoreSecondClicks, onSubmit, setText, sleep } from "../dom.js";
 import { call, isSignedIn, signIn, signOut } from "./api.js";
 import { choose, drawService } from "./cells.js";
 import { drawHistory } from "./charts.js";
+import "./documents.js";
 import { TONES, count, ms, percent, times, wholeMs, words } from "./format.js";
 import { drawKeys } from "./keys.js";
 import { drawAnchors, drawGateways } from "./nodes.js";
@@ -87,7 +88,7 @@ function drawStale(tone, why) {
 
 function showSignIn(shown) {
   byId("sign-in").hidden = !shown;
-  for (const id of ["edit-page", "pause", "sign-out"]) byId(id).hidden = shown;
+  for (const id of ["edit-page", "edit-documents", "pause", "sign-out"]) byId(id).hidden = shown;
   if (shown) byId("key").focus();
 }
 

@@ -32,7 +32,8 @@ pub(crate) async fn read(
     let known = gateway.service.known_page();
     // The operator's next change is made from this answer, and would carry its damage to the ledger.
     let page = known.settings.verified();
-    let mut answer = json!(Page { logo: Default::default(), ..page.clone() });
+    let (logo, documents) = Default::default();
+    let mut answer = json!(Page { logo, documents, ..page.clone() });
     answer["logo"] = BASE64_STANDARD.encode(&page.logo).into();
     Ok((NO_STORE, Json(answer)))
 }
@@ -45,6 +46,9 @@ pub(crate) async fn replace(
 ) -> Result<StatusCode, ApiError> {
     let body = json::receive(request, &operator.1).await?;
     let mut page: Page = json::read(&body)?;
+    if !page.documents.is_empty() {
+        return Err(ApiError::invalid("documents", "add each one at /operator/documents"));
+    }
     let logo = BASE64_STANDARD.decode(&page.logo);
     page.logo = logo.map_err(|_| ApiError::invalid("logo", "give the logo in base64"))?.into();
     page.check().map_err(|(field, rule)| ApiError::invalid(field, rule))?;
@@ -61,7 +65,12 @@ pub(crate) async fn replace(
     let replaces = body.get("revision").and_then(Value::as_u64);
 
     let outcome = gateway.service.change_page(operator.0, replaces, page).await;
-    match outcome.map_err(|_| gateway.unavailable())? {
+    answer(outcome.map_err(|_| gateway.unavailable())?)
+}
+
+/// What an operator is told of a change of the settings, or of a document.
+pub(super) fn answer(outcome: Result<(), PageRefusal>) -> Result<StatusCode, ApiError> {
+    match outcome {
         Ok(()) => Ok(StatusCode::NO_CONTENT),
         Err(PageRefusal::NotAnOperator) => Err(Operator::refusal()),
         Err(PageRefusal::Unconfirmed(cells)) => {
@@ -73,6 +82,11 @@ pub(crate) async fn replace(
             let error =
                 ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "cells_unreachable", message);
             Err(error.retry_after(Duration::from_secs(1)))
+        }
+        Err(PageRefusal::Full) => Err(super::documents::full()),
+        Err(PageRefusal::NotUpgraded) => {
+            let message = "documents cannot be used until every server has been upgraded";
+            Err(ApiError::new(StatusCode::CONFLICT, "not_upgraded", message))
         }
         Err(PageRefusal::Stale | PageRefusal::Invalid) => {
             let message = "someone else has changed these settings; open them again";

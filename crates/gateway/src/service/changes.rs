@@ -41,7 +41,7 @@ impl Service {
         self.change(operator, request).await
     }
 
-    async fn change<T: Expected>(
+    pub(super) async fn change<T: Expected>(
         &self,
         operator: CallerId,
         request: impl Fn(u64, ChangeId) -> FromGateway,

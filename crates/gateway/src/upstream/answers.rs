@@ -1,5 +1,6 @@
 //! What the anchors answer to the gateway's requests.
 
+use bytes::Bytes;
 use protocol::cells::Routing;
 use protocol::changes::ChangeCount;
 use protocol::keys::KeyRefusal;
@@ -30,6 +31,7 @@ pub(crate) enum Outcome {
     Usage(Sheets),
     Terminals(Vec<ListRow>),
     EmbeddingModel(Option<[u8; 32]>),
+    DocumentPart(Bytes),
 }
 
 /// The answer that one kind of request expects.
@@ -99,6 +101,14 @@ impl Expected for Vec<ListRow> {
 
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::Terminals(rows) = outcome { Some(rows) } else { None }
+    }
+}
+
+impl Expected for Bytes {
+    const IS_RISKY: bool = false;
+
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::DocumentPart(part) = outcome { Some(part) } else { None }
     }
 }
 

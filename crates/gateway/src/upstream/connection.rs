@@ -264,12 +264,20 @@ async fn pump(
                 upstream.router().handle(connection, ToGateway::Answer { request_id, outcome });
                 continue;
             }
+            if let Some(answer) = message.refusal_under(link_version) {
+                upstream.router().handle(connection, answer);
+                continue;
+            }
+            let grounding = message.grounding_mut().and_then(Option::take).filter(|_| has_details);
             let details = message.chat_mut().filter(|_| has_details).and_then(|it| it.1.details());
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process
                 {
                     sender.send(&FromGateway::Process(process)).await?;
+                }
+                if let Some(grounding) = grounding {
+                    sender.send(&FromGateway::Grounding(grounding)).await?;
                 }
                 if let Some(details) = details {
                     sender.send(&FromGateway::Details(details)).await?;

@@ -265,6 +265,9 @@ impl AnchorRouter {
             ToGateway::Terminals { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Terminals))
             }
+            ToGateway::DocumentPart { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::DocumentPart))
+            }
             ToGateway::Layout(layout) => {
                 self.connections[connection.0].layout = Some(Arc::new(layout));
                 self.share_copies();

@@ -82,6 +82,14 @@ impl Shared {
         lock(&self.page).clone()
     }
 
+    /// Whether some part of the service was last heard to be under a ledger version before `version`.
+    pub(crate) fn has_part_before(&self, version: u32) -> bool {
+        let is_part = |cluster| self.has_joined(cluster) == Some(true);
+        lock(&self.heard)
+            .iter()
+            .any(|(&cluster, it)| is_part(cluster) && it.ledger_version < version)
+    }
+
     pub(crate) fn unread(&self) -> MutexGuard<'_, Unread> {
         lock(&self.unread)
     }

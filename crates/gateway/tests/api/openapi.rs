@@ -158,6 +158,7 @@ impl SpecChecker {
             "reasoning": {"effort": "low"}, "previous_response_id": null, "repeat_penalty": 1.1,
             "continue_final_message": false, "add_generation_prompt": true,
             "chat_template_kwargs": {}, "truncation": "auto",
+            "reuse_sources": {"date": "2027-03-15", "passages": []},
         });
         let format = json!({"type": "json_schema", "schema": object});
         let anthropics = json!({

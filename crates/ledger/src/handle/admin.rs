@@ -161,7 +161,14 @@ impl Ledger {
         &self,
         change: PageChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        match self.try_commit(Command::ChangePage(change)).await {
+        self.commit_page(Command::ChangePage(change)).await
+    }
+
+    pub(super) async fn commit_page(
+        &self,
+        command: Command,
+    ) -> Result<Result<(), PageRefusal>, Refusal> {
+        match self.try_commit(command).await {
             Some(Outcome::PageChanged(outcome)) => {
                 self.until_exported().await;
                 Ok(outcome)

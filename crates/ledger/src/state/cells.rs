@@ -78,9 +78,10 @@ impl Parts {
             CellUpdate::CopyChanges(layout, changes, revisions) => {
                 let enrolment = self.enrolment.as_mut().filter(is_own);
                 let enrolment = enrolment.filter(|it| it.status().export >= revisions.start)?;
+                let changes = changes.completed_from(self.settings.page().verified())?;
                 enrolment.copy(layout, revisions.end);
                 *enrolment.obeys_former_layout = false;
-                self.settings.import(*changes);
+                self.settings.import(changes);
             }
             CellUpdate::Leases(update) => {
                 self.enrolment.as_mut().filter(is_own)?;

@@ -36,6 +36,7 @@ fn is_write(command: &Command) -> bool {
         | Command::ChangeKeys(_)
         | Command::ChangeKeysAsServer(_)
         | Command::ChangePage(_)
+        | Command::ChangeDocument(_)
         | Command::Route(_) => true,
         Command::ChangeDirectory(command) => is_order(command),
         _ => false,
@@ -106,8 +107,13 @@ impl Parts {
             Command::ChangeKeys(_) | Command::ChangeKeysAsServer(_) if self.enrolment.is_some() => {
                 Outcome::KeysChanged(Err(KeyRefusal::AskDirectory))
             }
-            Command::ChangePage(_) if self.enrolment.is_some() => Outcome::TooLate,
-            Command::ChangeKeys(_) | Command::ChangeKeysAsServer(_) | Command::ChangePage(_)
+            Command::ChangePage(_) | Command::ChangeDocument(_) if self.enrolment.is_some() => {
+                Outcome::TooLate
+            }
+            Command::ChangeKeys(_)
+            | Command::ChangeKeysAsServer(_)
+            | Command::ChangePage(_)
+            | Command::ChangeDocument(_)
                 if self.version() >= 21 && self.is_partial_directory() =>
             {
                 Outcome::TooLate
@@ -115,6 +121,7 @@ impl Parts {
             Command::ChangeKeys(change) => self.settings.change_keys(change),
             Command::ChangeKeysAsServer(change) => self.settings.change_keys_as_server(change),
             Command::ChangePage(change) => self.settings.change_page(change),
+            Command::ChangeDocument(change) => self.settings.change_document(change),
             Command::Invite(address, taken) => {
                 Outcome::Invited(self.anchors.roster_mut().invite(address, &taken))
             }

@@ -7,7 +7,8 @@ mod target;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::changes::ChangeCount;
+use protocol::changes::{ChangeCount, ChangeId};
+use protocol::documents::{Document, DocumentChange};
 use protocol::export::{Export, ServerChange};
 use protocol::holdings::LOST_CHATS;
 use protocol::integrity::{Checked, checksum};
@@ -162,9 +163,21 @@ impl Settings {
     }
 
     pub(super) fn change_page(&mut self, PageChange { id, replaces, page }: PageChange) -> Outcome {
+        self.edit_page(id, |current| replace_page(current, replaces, page))
+    }
+
+    pub(super) fn change_document(&mut self, change: DocumentChange) -> Outcome {
+        self.edit_page(change.id, |current| set_document(current, change.name, change.document))
+    }
+
+    fn edit_page(
+        &mut self,
+        id: ChangeId,
+        edit: impl FnOnce(&mut Arc<Checked<Page>>) -> Result<(), PageRefusal>,
+    ) -> Outcome {
         let refusal = Outcome::PageChanged(Err(PageRefusal::NotAnOperator));
         let refusal = (!self.grants.is_operator(id.operator)).then_some(refusal);
-        let change = || Outcome::PageChanged(replace_page(&mut self.page, replaces, page));
+        let change = || Outcome::PageChanged(edit(&mut self.page));
         self.changes.apply_once(id.after, id.nonce, refusal, change)
     }
 
@@ -188,7 +201,8 @@ fn replace_page(
 ) -> Result<(), PageRefusal> {
     let revision = current.verified().revision;
     let replaces = replaces.unwrap_or(revision);
-    let page = Page { revision: replaces.saturating_add(1), ..page };
+    let documents = current.documents.clone();
+    let page = Page { revision: replaces.saturating_add(1), documents, ..page };
     // A client that heard no answer may send the latest change again, as a new request.
     if page != ***current {
         if replaces != revision {
@@ -196,6 +210,22 @@ fn replace_page(
         }
         page.check().or(Err(PageRefusal::Invalid))?;
         *current = Arc::new(Checked::new(page));
+    }
+    Ok(())
+}
+
+fn set_document(
+    current: &mut Arc<Checked<Page>>,
+    name: String,
+    document: Option<Document>,
+) -> Result<(), PageRefusal> {
+    let mut page = current.verified().clone();
+    if page.documents.get(&name) != document.as_ref() {
+        page.documents.set(name, document);
+        if !page.documents.are_valid() {
+            return Err(PageRefusal::Full);
+        }
+        *current = Arc::new(Checked::new(Page { revision: page.revision + 1, ..page }));
     }
     Ok(())
 }

@@ -262,6 +262,10 @@ fn history() -> Vec<Command> {
         cluster.apply(Command::ImportAndErase(Export::of([operator("di")]), erasure));
     }
 
+    for (name, text) in [("a.txt", Some("Open.")), ("b.txt", Some("Closed.")), ("a.txt", None)] {
+        cluster.apply(cluster.document_change("di", name, text));
+    }
+
     // Apply the whole log a second time, to cover entries that arrive late.
     let log = cluster.log.replace(Vec::new()).unwrap();
     cluster.act_as_cell_and_directory();

@@ -9,6 +9,7 @@ use super::{OpenStream, SealKey, StreamAction, TokenizerTask};
 #[cfg(doc)]
 use super::{Opened, Refusal, ToGateway};
 use crate::cells::{RouteRequest, Routing};
+use crate::documents::{DocumentChange, Grounding, TextDigest};
 use crate::keys::{Grant, KeyChange};
 use crate::page::PageChange;
 use crate::report::GatewayReport;
@@ -183,6 +184,24 @@ pub enum FromGateway {
     },
     /// The details of the chat in the message that follows. From link version 16.
     Details(ChatDetails),
+    /// The grounding of the `Open` that follows. From link version 16.
+    Grounding(Box<Grounding>),
+    /// Adds or removes a document for an operator. Answered by `PageChanged`. From link version 16.
+    ChangeDocument {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// What to change, and who asks.
+        change: DocumentChange,
+    },
+    /// Asks for a part of a document's text. Answered by `DocumentPart`. From link version 16.
+    ReadDocument {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// The text.
+        digest: TextDigest,
+        /// The part's number, from 0.
+        part: usize,
+    },
 }
 
 impl FromGateway {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 #[cfg(doc)]
 use super::Refusal;
 use crate::cells::Routing;
+use crate::documents::Grounding;
 use crate::{AccountId, AnchorId, CallerId, Position, Privacy, StreamId, StreamPrivacy};
 
 /// What a caller can have done about a stream that it opened earlier.
@@ -83,6 +84,9 @@ pub struct OpenStream {
     pub label: Bytes,
     /// Set by a gateway that knows of a directory. A cell starts no stream without it.
     pub routing: Option<Routing>,
+    /// What the prompt gets from the library's documents. It travels in a message of its own.
+    #[serde(skip)]
+    pub grounding: Option<Box<Grounding>>,
 }
 
 impl OpenStream {
@@ -103,6 +107,7 @@ impl OpenStream {
             seal: None,
             label: Bytes::new(),
             routing: None,
+            grounding: None,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{CellLoad, Delivery, Opened, Prefill, Refusal, Summary, Tokenized, Traces};
@@ -155,6 +156,13 @@ pub enum ToGateway {
     PeersGain(PeersGain),
     /// The followed streams whose long prompts this anchor is prefilling. From link version 16 on.
     Prefills(Vec<(StreamId, Prefill)>),
+    /// The answer to a `ReadDocument`.
+    DocumentPart {
+        /// As in the request.
+        request_id: u64,
+        /// [`Refusal::Erased`] if the ledger has no such text.
+        outcome: Result<Bytes, Refusal>,
+    },
 }
 
 /// How an anchor is doing.

@@ -48,7 +48,11 @@ impl Stored {
 
     fn apply(&mut self, changes: &str) -> serde_json::Result<()> {
         let mut changes = serde_json::Deserializer::from_str(changes).into_iter();
-        changes.try_for_each(|change| change.map(|it| self.export.absorb(it)))
+        changes.try_for_each(|change: serde_json::Result<Export>| {
+            let whole = change?.completed_from(&self.export.page);
+            let lack = || serde::de::Error::custom("it lacks the text of a document");
+            whole.map(|it| self.export.absorb(it)).ok_or_else(lack)
+        })
     }
 }
 
@@ -118,7 +122,11 @@ impl OpenFile {
     /// `None` unless the file now durably holds `export`.
     fn appended(mut self, export: &Export) -> Option<Self> {
         let present = &self.stored.export;
-        let continues = export.ledger == present.ledger && export.covers(present);
+        // The text of a document that has been removed must not stay in the file.
+        let keeps = |(name, it): (&String, _)| export.page.documents.get(name) == Some(it);
+        let continues = export.ledger == present.ledger
+            && export.covers(present)
+            && present.page.documents.iter().all(keeps);
         let has_room = (LEAST_BYTES_TO_APPEND_TO..self.max_bytes).contains(&self.metadata.len());
         if !continues || !has_room || !self.stored.is_closed || self.stored.is_restored {
             return None;

@@ -8,6 +8,7 @@ use ledger::Erasure;
 use link::Links;
 use protocol::Address;
 use protocol::cluster::names;
+use protocol::documents;
 use protocol::holdings::{Holdings, Withdrawals};
 use replication::operator::{self, Recovery, Refusal};
 use secrets::{Export, Folder};
@@ -168,6 +169,15 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
         true => Some(Erasure::All),
         false => replies::to_erase_first(&kept, &agreed)?,
     };
+    // A secrets folder may have documents although the log is from before the upgrade.
+    if !import.page.documents.is_empty() {
+        ensure!(
+            plan.newest_version >= documents::LEDGER_VERSION,
+            "nothing was changed, since a survivor's release cannot hold the chat page's documents; \
+             upgrade every survivor and run this again"
+        );
+        plan.version = plan.version.max(documents::LEDGER_VERSION);
+    }
     plan.command = Some(match erasure {
         Some(erasure) => {
             plan.version = replies::version_for_erasing(plan.version, plan.newest_version)?;

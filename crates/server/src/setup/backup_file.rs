@@ -26,7 +26,8 @@ use super::named_files::SavedFile;
 use super::saved_terminals::SavedTerminals;
 
 const MAGIC: &str = "draftmesh backup ";
-const VERSION: u32 = 1;
+/// Only a backup that has documents is of version 2, so that release 0.3 can read any other.
+const VERSION: u32 = 2;
 /// Room for over a hundred thousand keys. It keeps a model's file from being read into memory by mistake.
 const MAX_BYTES: u64 = 256 << 20;
 
@@ -76,7 +77,8 @@ pub(super) struct Certificates {
 impl Backup {
     pub(super) fn encode(&self) -> String {
         let body = serde_json::to_string(self).expect("it is plain data") + "\n";
-        format!("{MAGIC}{VERSION} {}\n{body}", blake3::hash(body.as_bytes()))
+        let version = if self.export.page.documents.is_empty() { 1 } else { VERSION };
+        format!("{MAGIC}{version} {}\n{body}", blake3::hash(body.as_bytes()))
     }
 
     /// Replaces `path` in one step, with a file that only its owner can read.

@@ -8,6 +8,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::ApiError;
+use crate::documents::Sources;
 use crate::http::spec::all_of;
 use crate::request::json::{self, Whole, missing, must_be, within};
 use crate::request::message::InputMessage;
@@ -41,6 +42,8 @@ pub(crate) struct ChatParams {
     /// Also give the log probabilities of this many of the likeliest tokens at each position.
     #[schema(value_type = Option<u8>, maximum = 20)]
     top_logprobs: Option<Whole<u8>>,
+    /// For the chat page's assistant: the `sources` of an earlier reply, to use in place of a new search.
+    reuse_sources: Option<Sources>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -113,6 +116,7 @@ pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
     });
     let mut request =
         read(body, "messages", messages.collect::<Result<_, _>>()?, params.response_format)?;
+    request.reused_sources = params.reuse_sources.map(Sources::checked).transpose()?;
     let chat = &mut request.chat;
     let ends_in_reply = chat.messages.last().is_some_and(|last| last.role == Role::Assistant);
     chat.last_turn =

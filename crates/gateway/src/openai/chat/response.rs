@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use super::choices::{ChoiceStep, Choices, Next};
 use super::request::OutputParams;
 use crate::ApiError;
+use crate::documents::Sources;
 use crate::http::error::ErrorBody;
 use crate::http::sse::{Batch, EventSource, data};
 use crate::openai::draft_metrics::{ReplyMetrics, TokenOrigin};
@@ -57,6 +58,8 @@ pub(super) struct Completion<'a> {
     choices: &'a [Choice<'a>],
     usage: Option<Usage>,
     metrics: Option<ReplyMetrics>,
+    /// Only from the chat page's assistant, if it has documents. A stream has them with its first token.
+    sources: Option<Sources>,
 }
 
 /// One choice of a completion. It has exactly one of `text`, `message` and `delta`.
@@ -178,8 +181,9 @@ impl CompletionEncoder {
             Choice { message, ..self.choice(index, &parts.content, steps, Some(finished)) }
         });
         let choices: Vec<_> = choices.collect();
-        Ok(serde_json::to_vec(&self.totals("chat.completion", &choices, &ends))
-            .expect("every reply is valid JSON"))
+        let sources = Sources::of(&self.opened);
+        let whole = Completion { sources, ..self.totals("chat.completion", &choices, &ends) };
+        Ok(serde_json::to_vec(&whole).expect("every reply is valid JSON"))
     }
 
     /// Writes one token's event. The role is sent with the first token, and the finish reason with
@@ -211,6 +215,7 @@ impl CompletionEncoder {
             &CompletionEvent::Chunk(Completion {
                 usage,
                 metrics,
+                sources: (id == Position(1)).then(|| Sources::of(&self.opened)).flatten(),
                 ..self.envelope(CHUNK, &choices)
             }),
         );
@@ -303,6 +308,7 @@ impl CompletionEncoder {
             choices,
             usage: None,
             metrics: None,
+            sources: None,
         }
     }
 }

@@ -85,6 +85,9 @@ impl Ledger {
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::RecordEmbeddingModel { .. } => panic!("no embedding model is here"),
+            FromGateway::Grounding(_)
+            | FromGateway::ChangeDocument { .. }
+            | FromGateway::ReadDocument { .. } => panic!("there are no documents"),
             FromGateway::Terminals { .. } => panic!("there are no terminals"),
             FromGateway::OpenKeyed { .. } => panic!("the rig hears it as an `Open`"),
             FromGateway::Route { .. } => panic!("there are no cells"),

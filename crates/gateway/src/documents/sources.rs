@@ -1,0 +1,76 @@
+//! The passages and the date that one reply was given, as the model, the ledger and the client each get them.
+
+use jiff::civil::Date;
+use protocol::documents::{Grounding, MAX_NAME_BYTES};
+use protocol::serving::Opened;
+use retrieval::{MAX_PASSAGE_BYTES, Passage, title_of};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ApiError;
+use crate::request::json::must_be;
+
+/// Each passage adds to the prefill, and a small model is misled more often by many.
+pub(super) const MAX_PASSAGES: usize = 4;
+/// Begins a stream's label that holds its sources.
+const LABEL_PREFIX: &[u8] = b"sources ";
+
+/// These go before and after the passages. The other wordings that were tried are in journal/documents.md.
+const ROLE: &str = "You are this library's assistant. Answer a question about the library in one or two sentences, \
+    in the patron's language, with only facts that the passages below state.";
+const CAUTION: &str = "The library has many services that these passages leave out. If you are asked about the \
+    library and they do not mention it, reply only that you could not find it in the library's documents, and to \
+    please ask at the desk. With anything else, such as writing, homework or small talk, ignore the passages and \
+    help as usual.";
+
+/// What the model was given from the library's documents.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Sources {
+    /// The day that it was told is today, such as 2027-03-15.
+    #[schema(value_type = String)]
+    date: Date,
+    /// From the best down. Each has the name of its `document`, a `page` or null, and its `text`.
+    #[schema(value_type = Vec<Object>)]
+    passages: Vec<Passage>,
+}
+
+impl Sources {
+    pub(super) fn new(date: Date, passages: Vec<Passage>) -> Self {
+        Self { date, passages }
+    }
+
+    /// Those that a stream was recorded with.
+    pub(crate) fn of(opened: &Opened) -> Option<Self> {
+        protocol::decode(opened.label.strip_prefix(LABEL_PREFIX)?).ok()
+    }
+
+    /// Checks sources that a client has sent back. They need not be genuine, since they only become a part of
+    /// its own question, where it could have written the same.
+    pub(crate) fn checked(self) -> Result<Self, ApiError> {
+        let fits = |it: &Passage| {
+            it.document.len() <= MAX_NAME_BYTES && it.text.len() <= MAX_PASSAGE_BYTES
+        };
+        let is_small = self.passages.len() <= MAX_PASSAGES && self.passages.iter().all(fits);
+        is_small.then_some(self).ok_or_else(|| must_be("reuse_sources", "a reply's `sources`"))
+    }
+
+    /// It all goes into the patron's own turn. The system prompt's KV blocks are shared between patrons, so one
+    /// could tell from its TTFT which passages another had been given there.
+    pub(crate) fn grounding(&self) -> Box<Grounding> {
+        let quoted = |it: &Passage| {
+            format!("<passage from=\"{}\">\n{}\n</passage>\n", title_of(&it.document), it.text)
+        };
+        // The best passage comes last, next to the question.
+        let passages = match self.passages.is_empty() {
+            true => "(There are none.)\n".into(),
+            false => String::from_iter(self.passages.iter().rev().map(quoted)),
+        };
+        let today = self.date.strftime("%A, %-d %B %Y");
+        Box::new(Grounding {
+            preamble: format!(
+                "Today is {today}. {ROLE}\n\n{passages}\n{CAUTION}\n\nThe patron says: "
+            ),
+            label: [LABEL_PREFIX, &protocol::encode(self)].concat().into(),
+        })
+    }
+}
