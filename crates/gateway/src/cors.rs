@@ -8,6 +8,7 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 use crate::http::error::KEY_PREFIX;
 use crate::http::headers::{CELL, DROPPED_MESSAGES, PRIVACY};
 use crate::http::reply_tag::REPLY_TAG;
+use crate::request_id::{ANTHROPICS_REQUEST_ID, REQUEST_ID};
 
 /// In `--allow-origins`, this stands for pages that are served from this machine, on any port.
 const LOCALHOST: &str = "localhost";
@@ -26,13 +27,14 @@ pub(crate) fn layer(origins: Vec<String>) -> CorsLayer {
         REPLY_TAG,
     ]
     .map(HeaderName::from_static);
+    let ids = [REQUEST_ID, ANTHROPICS_REQUEST_ID].map(HeaderName::from_static);
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(move |origin, _| {
             origins.iter().any(|listed| matches(listed, origin))
         }))
         .allow_methods([Method::GET, Method::POST, Method::DELETE])
         .allow_headers(AllowHeaders::mirror_request())
-        .expose_headers([&ours[..], &[header::RETRY_AFTER]].concat())
+        .expose_headers([&ours[..], &ids, &[header::RETRY_AFTER]].concat())
         .max_age(PREFLIGHT_LIFE)
 }
 

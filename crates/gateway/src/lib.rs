@@ -18,6 +18,7 @@
 //! | `embedding_queue` | shares the embedding model's workers between keys |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
+//! | `request_id` | gives each request an id, and logs it |
 //! | `cors` | which other origins' pages may call |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `service` | sends each request to its cell, or to the one cluster; knows nothing of HTTP |
@@ -43,6 +44,7 @@ mod openapi;
 mod opening;
 mod pages;
 mod request;
+mod request_id;
 mod routes;
 mod server;
 mod service;
@@ -198,7 +200,7 @@ pub fn run<Stop: Future<Output = ()>>(
             monitor.spawn(embedding_model::follow_ledger(gateway.clone()));
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
-        let router = routes::router(gateway.clone(), metrics, &settings.allowed_origins);
+        let router = routes::router(gateway.clone(), metrics, &settings);
         server::serve(listener, tls, router, &settings, gateway.clone(), stop).await;
         if settings.name.is_some() {
             timeout(LAST_REPORT_TIMEOUT, gateway.service.report_usage()).await.ok();

@@ -16,8 +16,9 @@ use crate::metrics::Metrics;
 use crate::openai::{chat, embeddings, responses, tokenize};
 use crate::openapi::openapi;
 use crate::request::attachments::TEXT_ONLY;
+use crate::service::Randomness;
 use crate::state::Gateway;
-use crate::{ApiError, admin, anthropic, cors, keep_alive, models, pages};
+use crate::{ApiError, Settings, admin, anthropic, cors, keep_alive, models, pages, request_id};
 
 /// The paths of the API. Tests check that the OpenAPI document describes each path and its answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
@@ -39,7 +40,7 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
     ]
 }
 
-pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[String]) -> Router {
+pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, settings: &Settings) -> Router {
     let route = |router: Router<_>, (path, methods)| router.route(path, methods);
     let with_common_layers = |router: Router<_>| {
         router
@@ -49,14 +50,15 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
             .layer(from_fn(body::drain_unread))
             .layer(map_response_with_state(metrics.clone(), count))
             .layer(from_fn_with_state(gateway.clone(), admin::usage::count))
+            .layer(from_fn(request_id::log))
     };
     // Keep-alives go outside those layers, which must see the real answer and its status.
     let mut api = with_common_layers(documented().into_iter().fold(Router::new(), route))
         .layer(from_fn(keep_alive::while_waiting))
         .layer(from_fn_with_state(gateway.clone(), keep_alive::cut_off::report))
         .layer(from_fn(keep_alive::cut_guard::add));
-    if !origins.is_empty() {
-        api = api.layer(cors::layer(origins.to_vec()));
+    if !settings.allowed_origins.is_empty() {
+        api = api.layer(cors::layer(settings.allowed_origins.clone()));
     }
     let others = Router::new()
         .route("/operator/status", get(admin::status))
@@ -78,7 +80,10 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
         // for the endpoint would get 405 and not 404.
         .route("/v1/responses/compact", post(unknown_path))
         .fallback(unknown_path);
-    with_common_layers(others).merge(api).with_state(gateway)
+    // Requests' ids are drawn apart from streams' ids, so that a health check changes no simulated stream.
+    let randomness = Arc::new(Randomness::new(settings.seed.map(|seed| !seed)));
+    let all = with_common_layers(others).merge(api);
+    all.layer(from_fn_with_state(randomness, request_id::assign)).with_state(gateway)
 }
 
 async fn wrong_method() -> ApiError {

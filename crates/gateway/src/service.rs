@@ -36,7 +36,7 @@ use self::candidates::Budget;
 use self::catch_up::{CatchUps, Need};
 use self::cells::Linker;
 use self::chat_levels::MissedTurns;
-use self::randomness::Randomness;
+pub(crate) use self::randomness::Randomness;
 use self::usage::Unreported;
 use crate::Settings;
 use crate::metrics::Metrics;

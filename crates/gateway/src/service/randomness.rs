@@ -5,19 +5,19 @@ use std::time::Instant;
 
 /// The operating system is asked for every draw. A generator in this process would be copied with a
 /// virtual machine, and the two gateways would then give different clients the same ids.
-pub(super) struct Randomness {
+pub(crate) struct Randomness {
     started: Instant,
     /// Gives the same bytes in every run instead, so that a simulation can be replayed.
     seeded: Option<Mutex<blake3::OutputReader>>,
 }
 
 impl Randomness {
-    pub(super) fn new(seed: Option<u64>) -> Self {
+    pub(crate) fn new(seed: Option<u64>) -> Self {
         let bytes = |seed: u64| blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
         Self { started: Instant::now(), seeded: seed.map(bytes).map(Mutex::new) }
     }
 
-    pub(super) fn draw<const BYTES: usize>(&self) -> [u8; BYTES] {
+    pub(crate) fn draw<const BYTES: usize>(&self) -> [u8; BYTES] {
         let mut bytes = [0; BYTES];
         match &self.seeded {
             None => {

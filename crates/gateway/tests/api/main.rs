@@ -31,6 +31,7 @@ mod pages;
 mod pauses;
 mod real_memory;
 mod replies;
+mod request_ids;
 mod requests;
 mod responses;
 mod resume_quotas;
