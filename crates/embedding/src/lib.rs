@@ -1,8 +1,10 @@
-//! Turns texts into vectors with a sentence-transformers model, which candle runs.
+//! Turns texts into vectors with a sentence-transformers model, which candle runs, and scores pairs of texts
+//! with a cross-encoder.
 //!
 //! `recipe.rs` reads how the model wants its text prepared and its tokens pooled, and
 //! `transformer.rs` runs the network between those two steps. `unsupported.rs` refuses what neither does.
 
+mod cross_encoder;
 mod files;
 mod mpnet;
 mod recipe;
@@ -15,6 +17,7 @@ use anyhow::{Error, Result, ensure};
 use model::Embedding;
 use tokenizers::{Tokenizer, TruncationParams};
 
+pub use crate::cross_encoder::CrossEncoder;
 pub use crate::files::{digest, reported_digest};
 use crate::recipe::Recipe;
 use crate::transformer::Transformer;
@@ -26,7 +29,7 @@ pub struct Encoder {
     recipe: Recipe,
 }
 
-/// Whether a file of a model's repository is one that [`Encoder::load`] may read.
+/// Whether a file of a model's repository is one that [`Encoder::load`] or [`CrossEncoder::load`] may read.
 pub fn is_needed(path: &str) -> bool {
     // This last file can only get the model refused.
     can_affect_vectors(path) || path.ends_with("Normalize/config.json")
@@ -43,21 +46,27 @@ pub fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     candle_core::utils::with_threadpool(work)
 }
 
+/// The model's tokenizer, which neither pads nor truncates, and how its texts must be truncated.
+fn tokenizer(
+    folder: &Path,
+    recipe: &Recipe,
+    transformer: &Transformer,
+) -> Result<(Tokenizer, TruncationParams)> {
+    let mut tokenizer: Tokenizer = files::required(folder, "tokenizer.json")?;
+    tokenizer.with_padding(None).with_truncation(None).map_err(Error::from_boxed)?;
+    let max_length = recipe.max_tokens.min(transformer.max_tokens);
+    ensure!(max_length > 2, "its length limit leaves no room for a text");
+    Ok((tokenizer, TruncationParams { max_length, ..TruncationParams::default() }))
+}
+
 impl Encoder {
     /// Reads a folder as sentence-transformers or `transformers` saves it.
     pub fn load(folder: &Path) -> Result<Self> {
-        ensure!(folder.is_dir(), "there is no such folder");
         unsupported::check(folder)?;
         let recipe = Recipe::read(folder)?;
         let transformer = Transformer::load(folder)?;
-        let mut tokenizer: Tokenizer = files::required(folder, "tokenizer.json")?;
-        let max_length = recipe.max_tokens.min(transformer.max_tokens);
-        ensure!(max_length > 2, "its length limit leaves no room for a text");
-        let truncation = TruncationParams { max_length, ..TruncationParams::default() };
-        tokenizer
-            .with_padding(None)
-            .with_truncation(Some(truncation))
-            .map_err(Error::from_boxed)?;
+        let (mut tokenizer, truncation) = tokenizer(folder, &recipe, &transformer)?;
+        tokenizer.with_truncation(Some(truncation)).map_err(Error::from_boxed)?;
         Ok(Self { tokenizer, transformer, recipe })
     }
 
@@ -66,7 +75,7 @@ impl Encoder {
     pub fn embed(&self, text: &str) -> Result<Embedding> {
         let encoding = self.tokenizer.encode_fast(self.recipe.prepare(text), true);
         let encoding = encoding.map_err(Error::from_boxed)?;
-        let vector = self.recipe.pool(&self.transformer.forward(encoding.get_ids())?)?;
+        let vector = self.recipe.pool(&self.transformer.forward(&encoding)?)?;
         ensure!(vector.iter().all(|it| it.is_finite()), "the model computed NaN or infinity");
         let truncated = !encoding.get_overflowing().is_empty();
         Ok(Embedding { vector, tokens: encoding.len(), truncated })

@@ -133,6 +133,10 @@ impl Recipe {
         Ok(())
     }
 
+    pub(crate) fn has_prompt(&self) -> bool {
+        !self.prompt.is_empty()
+    }
+
     /// What the tokenizer is given for `text`.
     pub(crate) fn prepare(&self, text: &str) -> String {
         let prompted = [&self.prompt, text].concat();

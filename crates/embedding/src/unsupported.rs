@@ -15,18 +15,62 @@ use crate::recipe::{MODEL_SETTINGS, MODULE_SETTINGS, MODULES, TOKENIZER_SETTINGS
 const OLDER_NAMES: [&str; 6] =
     ["roberta", "distilbert", "camembert", "albert", "xlm-roberta", "xlnet"];
 
+/// Checks an embedding model.
 pub(crate) fn check(folder: &Path) -> Result<()> {
     check_files(folder)?;
-    check_module(&optional(folder, MODULE_SETTINGS)?)?;
-    let model = optional(folder, MODEL_SETTINGS)?;
+    let (model, config): (Value, _) =
+        (optional(folder, MODEL_SETTINGS)?, required(folder, "config.json")?);
+    check_purpose(&config, folder.join(MODULES).exists() && model["model_type"] != "CrossEncoder")?;
     only_usual(MODEL_SETTINGS, &model, json!({"model_type": "SentenceTransformer"}))?;
+    let task = Task {
+        name: "feature-extraction",
+        output: "token_embeddings",
+        source: "last_hidden_state",
+    };
+    check_transformer(folder, &config, &task)
+}
+
+pub(crate) fn check_cross_encoder(folder: &Path) -> Result<()> {
+    check_files(folder)?;
     let config = required(folder, "config.json")?;
-    check_purpose(&config, folder.join(MODULES).exists())?;
-    check_network(&config)?;
+    ensure!(
+        classes(&config).any(|class| class.ends_with("ForSequenceClassification")),
+        "it is not a cross-encoder; give an embedding model to --embedding-model, and here name a \
+         reranker, such as cross-encoder/ms-marco-MiniLM-L6-v2"
+    );
+    only_usual(
+        MODEL_SETTINGS,
+        &optional(folder, MODEL_SETTINGS)?,
+        json!({"model_type": "CrossEncoder"}),
+    )?;
+    let modules: Vec<Value> = optional(folder, MODULES)?;
+    ensure!(
+        modules.len() <= 1,
+        "a reranker with further modules in its {MODULES} is not supported"
+    );
+    let task = Task { name: "sequence-classification", output: "scores", source: "logits" };
+    check_transformer(folder, &config, &task)
+}
+
+/// What sentence-transformers' first module is used for, in the words of its settings.
+struct Task {
+    name: &'static str,
+    output: &'static str,
+    source: &'static str,
+}
+
+fn check_transformer(folder: &Path, config: &Value, task: &Task) -> Result<()> {
+    check_module(&optional(folder, MODULE_SETTINGS)?, task)?;
+    check_network(config)?;
     check_tokenizer(&optional(folder, TOKENIZER_SETTINGS)?, &required(folder, "tokenizer.json")?)
 }
 
+fn classes(config: &Value) -> impl Iterator<Item = &str> {
+    config["architectures"].as_array().into_iter().flatten().filter_map(Value::as_str)
+}
+
 fn check_files(folder: &Path) -> Result<()> {
+    ensure!(folder.is_dir(), "there is no such folder");
     let has = |file: &str| folder.join(file).exists();
     ensure!(
         !has("adapter_config.json"),
@@ -45,17 +89,16 @@ fn check_files(folder: &Path) -> Result<()> {
 }
 
 /// Each of these keys is an argument of the module's constructor, so an unknown one is refused.
-fn check_module(settings: &Map<String, Value>) -> Result<()> {
+fn check_module(settings: &Map<String, Value>, task: &Task) -> Result<()> {
     for (key, value) in settings {
         let is_supported = match key.as_str() {
             "max_seq_length" | "do_lower_case" => true,
             // These concern only batches, or the library's other ways to encode a text.
             "unpad_inputs" | "query_length" | "document_length" | "query_expansion" => true,
-            "transformer_task" => value == "feature-extraction",
-            "module_output_name" => value == "token_embeddings",
+            "transformer_task" => value == task.name,
+            "module_output_name" => value == task.output,
             "modality_config" => {
-                *value
-                    == json!({"text": {"method": "forward", "method_output_name": "last_hidden_state"}})
+                *value == json!({"text": {"method": "forward", "method_output_name": task.source}})
             }
             _ => *value == json!({}),
         };
@@ -71,13 +114,12 @@ fn check_module(settings: &Map<String, Value>) -> Result<()> {
 /// `has_modules`, its publisher has said how to make vectors from it.
 fn check_purpose(config: &Value, has_modules: bool) -> Result<()> {
     let heads = ["Classification", "ForQuestionAnswering", "ForMultipleChoice"];
-    let classes = config["architectures"].as_array().into_iter().flatten();
-    for class in classes.filter_map(Value::as_str) {
+    for class in classes(config) {
         ensure!(
             has_modules || !heads.iter().any(|head| class.ends_with(head)),
             "it is a {class}, which scores texts as a reranker or a classifier does, and was not \
-             trained to give vectors; name an embedding model, such as \
-             sentence-transformers/all-MiniLM-L6-v2"
+             trained to give vectors; give a reranker to --rerank-model, and here name an embedding \
+             model, such as sentence-transformers/all-MiniLM-L6-v2"
         );
     }
     Ok(())
@@ -188,7 +230,9 @@ mod tests {
     fn a_reranker_is_refused_unless_its_publisher_says_how_to_make_vectors_from_it() {
         let config = |class| json!({"architectures": [class]});
         let reranker = config("BertForSequenceClassification");
-        assert!(check_purpose(&reranker, false).unwrap_err().to_string().contains("reranker"));
+        assert!(
+            check_purpose(&reranker, false).unwrap_err().to_string().contains("--rerank-model")
+        );
         check_purpose(&reranker, true).unwrap();
         check_purpose(&config("BertModel"), false).unwrap();
     }

@@ -25,7 +25,7 @@ const REPORTS_WITHIN: Duration = Duration::from_secs(15);
 /// The ledger is asked again and again, since it may be upgraded, or replaced by one that has no record.
 const ASK_LEDGER_EVERY: Duration = Duration::from_secs(2);
 
-/// What a gateway knows of its embedding model. Chats are served whatever state that is in.
+/// What a gateway knows of its embedding model or its reranker. Chats are served whatever state that is in.
 pub struct EmbeddingModel {
     pub(crate) name: String,
     /// Its owner on the hub. A folder has none.
@@ -194,6 +194,23 @@ impl EmbeddingModel {
         });
     }
 
+    /// Fails with the reason unless the model has loaded. That is all that a reranker needs, since its scores
+    /// are compared only within one answer.
+    pub(crate) async fn loaded(&self) -> Result<(), ApiError> {
+        let is_decided = |state: &State| !matches!(state.stage, Stage::Loading);
+        timeout(START_TIMEOUT, self.state.subscribe().wait_for(is_decided)).await.ok();
+        let stage = self.state.borrow().stage;
+        stage.summary().map(drop).ok_or_else(|| ApiError::unreachable(self.why_not_loaded(stage)))
+    }
+
+    fn why_not_loaded(&self, stage: Stage) -> String {
+        let reason = match stage {
+            Stage::Loading => "is still being downloaded or loaded",
+            _ => "cannot be loaded; the gateway's log says why",
+        };
+        format!("the model `{}` {reason}", self.name)
+    }
+
     /// Fails with the reason unless the model may be used.
     pub(crate) async fn ready(&self) -> Result<EncoderSummary, ApiError> {
         let is_decided = |state: &State| {
@@ -205,12 +222,7 @@ impl EmbeddingModel {
         timeout(START_TIMEOUT, self.state.subscribe().wait_for(is_decided)).await.ok();
         let state = self.state.borrow();
         Err(ApiError::unreachable(match (state.stage, state.record, state.differing.first()) {
-            (Stage::Loading, ..) => {
-                "the embedding model is still being downloaded or loaded".into()
-            }
-            (Stage::Failed, ..) => {
-                "the embedding model cannot be loaded; the gateway's log says why".into()
-            }
+            (Stage::Loading | Stage::Failed, ..) => self.why_not_loaded(state.stage),
             (Stage::Loaded(own) | Stage::Compared(own), Record::Digest(digest), _)
                 if own.digest == digest =>
             {

@@ -15,10 +15,9 @@
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
 //! | `embedding_model` | whether that model has loaded, and has the files that the ledger records |
-//! | `embedding_queue` | shares the embedding model's workers between keys |
+//! | `embedding_queue` | shares the workers of that model, or of the reranker, between keys |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
-//! | `request_id` | gives each request an id, and logs it |
 //! | `cors` | which other origins' pages may call |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
 //! | `service` | sends each request to its cell, or to the one cluster; knows nothing of HTTP |
@@ -44,7 +43,6 @@ mod openapi;
 mod opening;
 mod pages;
 mod request;
-mod request_id;
 mod routes;
 mod server;
 mod service;
@@ -75,7 +73,7 @@ pub use admin::overview;
 pub use admin::terminals::list as terminal_list;
 pub use auth::Operator;
 pub use embedding_model::{EmbeddingModel, EncoderSummary};
-pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
+pub use embedding_queue::{EmbeddingJob, EmbeddingQueue, RerankQueue};
 pub use http::error::{ApiError, ErrorBody};
 pub use limits::proxies::TrustedProxy;
 pub use openai::oracle::{describe_reply, parse_chat};
@@ -119,6 +117,8 @@ pub struct Settings {
     pub page: PageOptions,
     /// The model that serves `/v1/embeddings`, if there is one.
     pub embeddings: Option<Arc<EmbeddingQueue>>,
+    /// The model that serves `/v1/rerank`, if there is one.
+    pub reranker: Option<Arc<RerankQueue>>,
     /// Makes the ids and keys that the gateway draws the same in every run, for a simulation. It must
     /// differ between gateways. With `None` they come from the operating system.
     pub seed: Option<u64>,
@@ -161,6 +161,7 @@ impl Settings {
             patrons: false,
             page: PageOptions::default(),
             embeddings: None,
+            reranker: None,
             seed: Some(seed),
             certificate: None,
             behind_proxy: false,

@@ -55,9 +55,8 @@ pub(crate) async fn list(
     gateway.catch_up_for(caller.id).await?;
     let for_anthropic = is_anthropics_client(&headers);
     let mut names = Vec::from_iter(gateway.service.latest_models().await?);
-    // It comes last, since many clients chat with the first model. Anthropic's API has no embeddings.
-    let embeddings = gateway.embeddings.iter().filter(|_| !for_anthropic);
-    names.extend(embeddings.map(|queue| queue.model.name.clone()));
+    // These come last, since many clients chat with the first model. Anthropic's API has no use for them.
+    names.extend(gateway.own_models().filter(|_| !for_anthropic).map(|it| it.name.clone()));
     // The chat page asks for this list to check its credential.
     let eraser = eraser_of(caller.id).map(|eraser| [("x-draftmesh-eraser", eraser)]);
     let list = ModelList {
@@ -81,15 +80,16 @@ pub(crate) async fn retrieve_model(
 ) -> Result<Json<Model>, ApiError> {
     gateway.catch_up_for(caller.id).await?;
     let name = name.map(|Path(name)| name).unwrap_or_default();
-    let id = match gateway.embeddings.as_ref().filter(|queue| queue.model.is_called(&name)) {
-        Some(queue) => queue.model.name.clone(),
+    let own = gateway.own_models().find(|it| it.is_called(&name));
+    let id = match own {
+        Some(model) => model.name.clone(),
         None => gateway.model(Some(&name)).await?,
     };
     Ok(Json(describe(&gateway, id, is_anthropics_client(&headers))))
 }
 
 fn describe(gateway: &Gateway, id: String, for_anthropic: bool) -> Model {
-    let is_for_chats = gateway.embeddings.as_ref().is_none_or(|queue| queue.model.name != id);
+    let is_for_chats = gateway.own_models().all(|it| it.name != id);
     Model {
         object: "model",
         created: 0,

@@ -5,5 +5,6 @@ mod draft_metrics;
 pub(crate) mod embeddings;
 pub(crate) mod logprobs;
 pub(crate) mod oracle;
+pub(crate) mod rerank;
 pub(crate) mod responses;
 pub(crate) mod tokenize;

@@ -11,7 +11,7 @@ use utoipa::{Modify, OpenApi};
 use crate::anthropic::error::{AnthropicError, is_anthropics_path};
 use crate::http::error::ErrorBody;
 use crate::http::headers::API_KEY;
-use crate::openai::{chat, embeddings, responses, tokenize};
+use crate::openai::{chat, embeddings, rerank, responses, tokenize};
 use crate::{anthropic, health, models};
 
 /// This document.
@@ -31,7 +31,7 @@ pub(crate) async fn openapi() -> impl IntoResponse {
         chat::erase, chat::complete_text, chat::erase_text, responses::create, responses::retrieve,
         responses::cancel, responses::delete, responses::erase, tokenize::tokenize,
         tokenize::detokenize, anthropic::create_message, anthropic::erase_message,
-        anthropic::count_tokens, embeddings::embed,
+        anthropic::count_tokens, embeddings::embed, rerank::rerank,
     ),
     components(schemas(ErrorBody, AnthropicError)),
     security(("key" = []), ("x-api-key" = [])),

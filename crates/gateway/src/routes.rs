@@ -10,15 +10,15 @@ use axum::response::Response;
 use axum::routing::{MethodRouter, delete, get, post};
 
 use crate::health::health;
-use crate::http::reply_tag;
+use crate::http::{reply_tag, request_id};
 use crate::limits::body;
 use crate::metrics::Metrics;
-use crate::openai::{chat, embeddings, responses, tokenize};
+use crate::openai::{chat, embeddings, rerank, responses, tokenize};
 use crate::openapi::openapi;
 use crate::request::attachments::TEXT_ONLY;
 use crate::service::Randomness;
 use crate::state::Gateway;
-use crate::{ApiError, Settings, admin, anthropic, cors, keep_alive, models, pages, request_id};
+use crate::{ApiError, Settings, admin, anthropic, cors, keep_alive, models, pages};
 
 /// The paths of the API. Tests check that the OpenAPI document describes each path and its answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
@@ -35,6 +35,7 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
         ("/v1/messages", post(anthropic::create_message).delete(anthropic::erase_message)),
         ("/v1/messages/count_tokens", post(anthropic::count_tokens)),
         ("/v1/embeddings", post(embeddings::embed)),
+        ("/v1/rerank", post(rerank::rerank)),
         ("/tokenize", post(tokenize::tokenize)),
         ("/detokenize", post(tokenize::detokenize)),
     ]
@@ -52,11 +53,14 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, settings: &Se
             .layer(from_fn_with_state(gateway.clone(), admin::usage::count))
             .layer(from_fn(request_id::log))
     };
+    // Cohere's clients and vLLM's also use these paths.
+    let aliases = ["/v2/rerank", "/rerank"].map(|path| (path, post(rerank::rerank)));
     // Keep-alives go outside those layers, which must see the real answer and its status.
-    let mut api = with_common_layers(documented().into_iter().fold(Router::new(), route))
-        .layer(from_fn(keep_alive::while_waiting))
-        .layer(from_fn_with_state(gateway.clone(), keep_alive::cut_off::report))
-        .layer(from_fn(keep_alive::cut_guard::add));
+    let mut api =
+        with_common_layers(documented().into_iter().chain(aliases).fold(Router::new(), route))
+            .layer(from_fn(keep_alive::while_waiting))
+            .layer(from_fn_with_state(gateway.clone(), keep_alive::cut_off::report))
+            .layer(from_fn(keep_alive::cut_guard::add));
     if !settings.allowed_origins.is_empty() {
         api = api.layer(cors::layer(settings.allowed_origins.clone()));
     }

@@ -10,10 +10,9 @@ use tokio::time::Instant;
 
 use crate::admin::monitor::Monitor;
 use crate::admin::terminals::merge::WholeList;
-use crate::embedding_queue::EmbeddingQueue;
 use crate::service::Service;
 use crate::shutdown::Shutdown;
-use crate::{ApiError, PageOptions, Settings};
+use crate::{ApiError, EmbeddingModel, EmbeddingQueue, PageOptions, RerankQueue, Settings};
 
 /// Stands for whichever model is served, or in a service, whichever the default cells have.
 pub(crate) const ANY_MODEL: &str = "default";
@@ -29,6 +28,7 @@ pub(crate) struct Gateway {
     pub(crate) patrons: bool,
     pub(crate) page: PageOptions,
     pub(crate) embeddings: Option<Arc<EmbeddingQueue>>,
+    pub(crate) reranker: Option<Arc<RerankQueue>>,
     pub(crate) shutdown: Shutdown,
     monitor: Mutex<Monitor>,
     /// The latest list of terminals, and until when it may be shown.
@@ -49,6 +49,7 @@ impl Gateway {
             patrons: settings.patrons,
             page: settings.page.clone(),
             embeddings: settings.embeddings.clone(),
+            reranker: settings.reranker.clone(),
             shutdown: Shutdown::new(settings.shutdown_delay),
             monitor: Mutex::default(),
             terminals: Default::default(),
@@ -97,6 +98,12 @@ impl Gateway {
     /// Fails if the caller's key has been revoked since its request was accepted.
     pub(crate) fn check_key(&self, caller: CallerId) -> Result<(), ApiError> {
         if self.keys.is_revoked(caller) { Err(Refusal::Revoked.into()) } else { Ok(()) }
+    }
+
+    /// The models that run beside this gateway, and do not chat.
+    pub(crate) fn own_models(&self) -> impl Iterator<Item = &EmbeddingModel> {
+        let embedding = self.embeddings.iter().map(|queue| &queue.model);
+        embedding.chain(self.reranker.iter().map(|queue| &queue.model))
     }
 
     /// The name of the model that is `wanted`, or of the default one. Fails unless it is served.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// One text's vector.
+/// One text's vector. A reranker gives a pair of texts a vector of one number, which is its score.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Embedding {
     /// Every number in it is finite.

@@ -141,6 +141,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         certificate: flags.certificate(identity.acceptor())?,
         page: flags.page.read()?,
         embeddings: flags.embeddings.start(),
+        reranker: flags.embeddings.start_reranker(),
         behind_proxy: flags.behind_proxy,
         trusted_proxies: flags.trusted_proxies,
         allowed_origins: flags.allow_origins,

@@ -45,6 +45,7 @@ use self::invitation::Invitation;
 use self::machine::Machine;
 pub(crate) use self::restore::{Restore, restore};
 use self::waiting::await_anchor;
+use crate::embeddings::{Purpose, pin};
 use crate::maintenance::{Session, retrying};
 use crate::models;
 
@@ -73,6 +74,10 @@ pub(crate) struct Init {
     /// server downloads, or a folder that every server has
     #[arg(long, value_name = "MODEL")]
     embedding_model: Option<PathBuf>,
+    // See the flag of the same name of `draftmesh gateway`.
+    /// Serve /v1/rerank with this cross-encoder, which is given in the same way
+    #[arg(long, value_name = "MODEL")]
+    rerank_model: Option<PathBuf>,
 }
 
 /// The flags of `draftmesh invite`.
@@ -128,10 +133,14 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     );
     flags.host.iter().try_for_each(|name| check_host(name))?;
     cluster.check()?;
-    let embedding_model = match &flags.embedding_model {
-        Some(model) => Some(crate::embeddings::pin(model).await?),
-        None => None,
-    };
+    let mut gateways_models = Vec::new();
+    for (purpose, model) in
+        [(Purpose::Embedding, &flags.embedding_model), (Purpose::Rerank, &flags.rerank_model)]
+    {
+        if let Some(model) = model {
+            gateways_models.push((purpose.setting(), pin(purpose, model).await?.into()));
+        }
+    }
     cluster.prepare()?;
     // A key that was never written down must be made again, which only a founding can import.
     if is_unfinished_pilot && !old_cluster::may_hold_ledger(&here.data())? {
@@ -142,10 +151,8 @@ pub(crate) async fn init(mut flags: Init) -> Result<()> {
     flags.make_secrets()?;
     let mut settings =
         installation::first_settings(&cluster.servers, &flags.host, !flags.no_patrons);
-    if let Some(model) = embedding_model
-        && let Some(gateway) = settings["gateway"].as_table_mut()
-    {
-        gateway.insert("embedding-model".into(), model.into());
+    if let Some(gateway) = settings["gateway"].as_table_mut() {
+        gateway.extend(gateways_models);
     }
     if let Some((target, anchor)) = cluster.model.as_deref().zip(settings["anchor"].as_table_mut())
     {

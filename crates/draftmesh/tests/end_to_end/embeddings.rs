@@ -1,4 +1,4 @@
-//! Real embedding models from the hub, behind real gateways.
+//! Real embedding models and rerankers from the hub, behind real gateways.
 
 use std::fmt::Display;
 use std::fs;
@@ -12,6 +12,7 @@ use tokio::process::Command;
 use tokio::time::sleep;
 
 const MINILM: &str = "sentence-transformers/all-MiniLM-L6-v2";
+const RERANKER: &str = "cross-encoder/ms-marco-MiniLM-L6-v2";
 const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.venv/bin/python");
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/embeddings.py");
 
@@ -58,6 +59,47 @@ async fn post(cluster: &Cluster, gateway: usize, path: &str, body: Value) -> Str
     curl.args(["--oauth2-bearer", &api_key, "--json", &body.to_string()]);
     let output = curl.arg(format!("{}{path}", urls[gateway])).output().await.unwrap();
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// rerank.json has the scores of sentence-transformers 6.4.0. Each of its texts is repeated so many times.
+#[tokio::test]
+async fn a_reranker_gives_the_scores_of_sentence_transformers() {
+    let folder = tempfile::tempdir().unwrap();
+    let gateway_flags = vec![format!("--rerank-model={RERANKER}")];
+    let settings = Settings { gateway_flags, ..settings("", folder.path()) };
+    let cluster = Cluster::start(&settings).await.unwrap();
+    let text = |it: &Value| it[0].as_str().unwrap().repeat(it[1].as_u64().unwrap() as usize);
+    for case in serde_json::from_str::<Vec<Value>>(include_str!("../rerank.json")).unwrap() {
+        let documents = Vec::from_iter(case["documents"].as_array().unwrap().iter().map(text));
+        let request =
+            json!({"model": RERANKER, "query": text(&case["query"]), "documents": documents});
+        let answer = loop {
+            let answer = post(&cluster, 0, "/v1/rerank", request.clone()).await;
+            if !answer.contains("still being downloaded") {
+                break answer.parse::<Value>().unwrap();
+            }
+        };
+        let results = answer["results"].as_array().unwrap_or_else(|| panic!("{answer}"));
+        assert_eq!(results.len(), documents.len());
+        for result in results {
+            let expected = case["scores"][result["index"].as_u64().unwrap() as usize].as_f64();
+            assert!(
+                (result["relevance_score"].as_f64().unwrap() - expected.unwrap()).abs() < 1e-3,
+                "{result}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_model_of_the_wrong_kind_is_refused_with_the_flag_that_takes_it() {
+    let fetch = |name: &str| {
+        hub::folder(name.as_ref(), embedding::is_needed, &hub::Settings::from_env()).unwrap()
+    };
+    let as_embedder = embedding::Encoder::load(&fetch(RERANKER)).err().unwrap();
+    assert!(as_embedder.to_string().contains("--rerank-model"), "{as_embedder}");
+    let as_reranker = embedding::CrossEncoder::load(&fetch(MINILM)).err().unwrap();
+    assert!(as_reranker.to_string().contains("--embedding-model"), "{as_reranker}");
 }
 
 /// Asks for a vector until the answer contains `expected`, and returns all the earlier answers.

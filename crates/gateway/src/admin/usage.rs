@@ -19,7 +19,9 @@ pub(crate) async fn count(
     route: Next,
 ) -> Response {
     let (head, body) = request.into_parts();
-    let counted = head.method == Method::POST && head.uri.path().starts_with("/v1/");
+    let path = head.uri.path();
+    let counted =
+        head.method == Method::POST && (path.starts_with("/v1/") || path.ends_with("/rerank"));
     let caller = counted.then(|| auth::key_or_patrons(&head, &gateway)).flatten();
     let is_from_page = head.headers.contains_key("x-draftmesh-assistant");
     let response = route.run(Request::from_parts(head, body)).await;

@@ -24,6 +24,8 @@ pub(crate) const CONVERSATION: Size =
 /// It has room for LangChain's batches, which are of 1,000 texts of up to 4,000 characters.
 pub(crate) const TEXTS: Size =
     Size { max_bytes: 4 << 20, field: "input", advice: "send fewer texts at a time" };
+/// The same for a request to rerank.
+pub(crate) const DOCUMENTS: Size = Size { field: "documents", ..TEXTS };
 /// How much of a refused body is read and thrown away. If a socket is closed with bytes unread it
 /// is reset, and the client never sees the error.
 const MAX_DISCARDED_BYTES: usize = 32 << 20;

@@ -24,7 +24,7 @@ use crate::limits::body;
 use crate::request::json::{self, TextOr, Whole, must_be};
 use crate::request::unsupported::{IN_EMBEDDINGS, refuse};
 use crate::state::Gateway;
-use crate::{ApiError, EmbeddingModel};
+use crate::{ApiError, EmbeddingModel, EmbeddingQueue};
 
 /// As at OpenAI.
 const MAX_TEXTS: usize = 2048;
@@ -72,7 +72,7 @@ struct EmbeddedText {
 }
 
 #[derive(Serialize, ToSchema)]
-struct EmbeddingUsage {
+pub(super) struct EmbeddingUsage {
     prompt_tokens: usize,
     total_tokens: usize,
 }
@@ -82,37 +82,51 @@ struct EmbeddingUsage {
     responses((status = OK, body = EmbeddingList)))]
 pub(crate) async fn embed(
     State(gateway): State<Arc<Gateway>>,
-    Caller { id: caller, permit, .. }: Caller,
+    caller: Caller,
     body: Body,
 ) -> Result<impl IntoResponse, ApiError> {
     let queue = gateway.embeddings.as_ref().ok_or_else(|| {
         no_such_model("this gateway has no embedding model; its operator can set --embedding-model")
     })?;
     let dimensions = queue.model.ready().await?.dimensions;
-    let body = json::parse(&body::read(body, body::TEXTS, &permit).await?)?;
+    let body = json::parse(&body::read(body, body::TEXTS, &caller.permit).await?)?;
     let (texts, encoding) = read(body, &queue.model, dimensions)?;
-    permit.reserve_memory(texts.len() * dimensions * ANSWER_BYTES_PER_NUMBER)?;
-    gateway.catch_up_for(caller).await?;
+    caller.permit.reserve_memory(texts.len() * dimensions * ANSWER_BYTES_PER_NUMBER)?;
+    let mut data = Vec::new();
+    let add = |Embedding { vector, truncated, .. }| {
+        let (index, embedding) = (data.len(), encoding.write(&vector));
+        data.push(EmbeddedText { object: "embedding", index, embedding, truncated });
+    };
+    let usage = embed_for(&gateway, &caller, queue, texts, add).await?;
+    let model = queue.model.name.clone();
+    Ok((NO_STORE, Json(EmbeddingList { object: "list", model, data, usage })))
+}
 
-    let (mut data, mut prompt_tokens) = (Vec::new(), 0);
-    let mut embeddings = queue.embed(permit.account(), texts);
+/// Gives `take` the model's answer for each text in order, and counts the tokens as the caller's usage.
+pub(super) async fn embed_for<Text>(
+    gateway: &Gateway,
+    &Caller { id: caller, ref permit, .. }: &Caller,
+    queue: &EmbeddingQueue<Text>,
+    texts: impl IntoIterator<Item = Text>,
+    mut take: impl FnMut(Embedding),
+) -> Result<EmbeddingUsage, ApiError> {
+    gateway.catch_up_for(caller).await?;
+    let (mut embeddings, mut prompt_tokens) = (queue.embed(permit.account(), texts), 0);
     while let Some(embedding) = embeddings.next().await {
-        let Embedding { vector, tokens, truncated } = embedding.ok_or_else(|| {
-            ApiError::unreachable("the embedding model failed; the gateway's log says why")
+        let embedding = embedding.ok_or_else(|| {
+            let name = &queue.model.name;
+            ApiError::unreachable(format!("the model `{name}` failed; the gateway's log says why"))
         })?;
         gateway.service.metrics().other_progress.inc();
         // Each text is counted at once, since the client may hang up before the last.
-        gateway.service.metrics().usage.add(Count::PromptTokens(caller), tokens);
-        let tally = Tally { embedding_tokens: tokens as u64, ..Tally::default() };
+        gateway.service.metrics().usage.add(Count::PromptTokens(caller), embedding.tokens);
+        let tally = Tally { embedding_tokens: embedding.tokens as u64, ..Tally::default() };
         gateway.service.count_usage(&queue.model.name, caller, tally);
         gateway.check_key(caller)?;
-        prompt_tokens += tokens;
-        let (index, embedding) = (data.len(), encoding.write(&vector));
-        data.push(EmbeddedText { object: "embedding", index, embedding, truncated });
+        prompt_tokens += embedding.tokens;
+        take(embedding);
     }
-    let usage = EmbeddingUsage { prompt_tokens, total_tokens: prompt_tokens };
-    let model = queue.model.name.clone();
-    Ok((NO_STORE, Json(EmbeddingList { object: "list", model, data, usage })))
+    Ok(EmbeddingUsage { prompt_tokens, total_tokens: prompt_tokens })
 }
 
 /// This takes `body` so as to free it before the long wait for the vectors.
@@ -138,18 +152,25 @@ fn read(
     if dimensions.is_some_and(|asked| asked.0 != length) {
         return Err(must_be("dimensions", format!("{length}, or left out")));
     }
-    let texts = input.into_list(String::from);
-    if !(1..=MAX_TEXTS).contains(&texts.len()) {
-        return Err(must_be("input", format!("1 to {MAX_TEXTS} texts")));
-    }
-    if let Some(index) = texts.iter().position(|text| text.len() > MAX_TEXT_BYTES) {
-        let field = if first.is_string() { format!("input[{index}]") } else { "input".into() };
-        return Err(must_be(&field, format!("at most {MAX_TEXT_BYTES} bytes long")));
-    }
+    let texts = checked("input", input)?;
     Ok((texts, encoding_format.unwrap_or(VectorEncoding::Float)))
 }
 
-fn no_such_model(message: impl ToString) -> ApiError {
+/// The texts of a request's `field`, if they are within the limits.
+pub(super) fn checked(field: &str, texts: TextOr<String>) -> Result<Vec<String>, ApiError> {
+    let is_list = matches!(texts, TextOr::List(_));
+    let texts = texts.into_list(String::from);
+    if !(1..=MAX_TEXTS).contains(&texts.len()) {
+        return Err(must_be(field, format!("1 to {MAX_TEXTS} texts")));
+    }
+    if let Some(index) = texts.iter().position(|text| text.len() > MAX_TEXT_BYTES) {
+        let field = if is_list { format!("{field}[{index}]") } else { field.into() };
+        return Err(must_be(&field, format!("at most {MAX_TEXT_BYTES} bytes long")));
+    }
+    Ok(texts)
+}
+
+pub(super) fn no_such_model(message: impl ToString) -> ApiError {
     ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message).about("model")
 }
 

@@ -154,6 +154,19 @@ pub(crate) const IN_EMBEDDINGS: Fields = &[
     ("endianness", &[r#""little""#, r#""native""#]),
 ];
 
+/// What would change a score in Cohere, Jina, vLLM, Text Embeddings Inference, Infinity or Voyage, or the
+/// number of results.
+pub(crate) const IN_RERANKING: Fields = &[
+    ("rank_fields", &[r#"["text"]"#]),
+    ("max_chunks_per_doc", ONE),
+    ("max_tokens_per_doc max_tokens_per_query max_doc_length top_k documents.image", NEVER),
+    ("instruction chat_template_kwargs extra_body extraBody", EMPTY),
+    ("truncate_prompt_tokens", &["-1"]),
+    ("truncate truncation use_activation activation", TRUE),
+    ("truncation_side truncation_direction", &[r#""right""#, r#""Right""#]),
+    ("raw_scores return_embeddings", FALSE),
+];
+
 /// What would change the tokens of a prompt that the caller has written whole.
 pub(crate) const WITH_A_TEXT: Fields =
     &[("add_special_tokens add_special add_bos_token parse_special", TRUE)];

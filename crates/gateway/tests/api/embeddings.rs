@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use draftmesh_gateway::{EmbeddingJob, EmbeddingQueue, EncoderSummary};
+use draftmesh_gateway::{EmbeddingJob, EmbeddingQueue, EncoderSummary, Settings};
 use model::Embedding;
 use protocol::report::{GatewayReport, Report};
 use serde_json::{Value, json};
@@ -46,9 +46,19 @@ async fn answer_all(mut jobs: Receiver<EmbeddingJob>) {
 
 /// A gateway whose model answers at once.
 pub(crate) async fn with_a_worker() -> Rig {
-    let (rig, jobs) = start().await;
+    with_a_worker_and(|_| {}).await
+}
+
+pub(crate) async fn with_a_worker_and(adjust: fn(&mut Settings)) -> Rig {
+    let (queue, jobs) = EmbeddingQueue::new("owner/mini", NonZeroUsize::MIN);
+    queue.model.set_loaded(Some(MINI));
+    hear_from_anchor(&queue, Vec::new());
     tokio::spawn(answer_all(jobs));
-    rig
+    Rig::with(|settings| {
+        settings.embeddings = Some(queue);
+        adjust(settings);
+    })
+    .await
 }
 
 /// Returns the job's text.

@@ -33,6 +33,7 @@ mod real_memory;
 mod replies;
 mod request_ids;
 mod requests;
+mod rerank;
 mod responses;
 mod resume_quotas;
 mod resuming;

@@ -26,7 +26,7 @@ struct SpecChecker {
 
 impl SpecChecker {
     async fn start() -> Self {
-        let rig = crate::embeddings::with_a_worker().await;
+        let rig = crate::embeddings::with_a_worker_and(crate::rerank::add_reranker).await;
         let document = rig.get("/openapi.json").await.json().await;
         let mut strict = document.clone();
         forbid_unlisted_fields(&mut strict);
@@ -112,6 +112,8 @@ impl SpecChecker {
         statuses.insert(self.call("post", "/v1/messages/count_tokens", &[], body).await);
         let body = json!({"model": "mini", "input": ["Hi"], "dimensions": 2});
         statuses.insert(self.call("post", "/v1/embeddings", &[], body).await);
+        let body = json!({"query": "Hi", "documents": ["Hi"], "top_n": 1});
+        statuses.insert(self.call("post", "/v1/rerank", &[], body).await);
         statuses.insert(self.call("post", "/tokenize", &[], json!({"prompt": "Hi"})).await);
         statuses.insert(self.call("post", "/detokenize", &[], json!({"tokens": [1]})).await);
         for (method, path) in [

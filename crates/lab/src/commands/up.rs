@@ -81,9 +81,18 @@ pub(crate) struct Flags {
     /// Serve /v1/embeddings with this sentence-transformers model: a Hugging Face name, or a folder.
     #[arg(long, value_name = "MODEL")]
     embedding_model: Option<String>,
+    /// Serve /v1/rerank with this cross-encoder: a Hugging Face name, or a folder.
+    #[arg(long, value_name = "MODEL")]
+    rerank_model: Option<String>,
 }
 
 impl Flags {
+    /// The models that the gateway runs, each with its purpose.
+    fn gateways_models(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let given = [("embedding", &self.embedding_model), ("rerank", &self.rerank_model)];
+        given.into_iter().filter_map(|(purpose, model)| Some((purpose, model.as_deref()?)))
+    }
+
     /// Fetches the models, and chooses what the flags leave open.
     fn resolve_models(&mut self) -> Result<()> {
         let copies = self.anchors.saturating_mul(self.topology.cell_count());
@@ -112,6 +121,8 @@ impl Flags {
     }
 
     fn settings(self) -> Result<Settings> {
+        let flag = |(purpose, model)| format!("--{purpose}-model={model}");
+        let gateway_flags = self.gateways_models().map(flag).collect();
         let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
         let Choice {
             corpus,
@@ -183,9 +194,7 @@ impl Flags {
             peer_models,
             peer_threads: self.peer_threads.unwrap_or(peer_threads),
             anchor_flags: given.flatten().collect(),
-            gateway_flags: Vec::from_iter(
-                self.embedding_model.map(|model| format!("--embedding-model={model}")),
-            ),
+            gateway_flags,
             ..Settings::new(cli::sibling("draftmesh")?, self.data)
         })
     }
@@ -239,10 +248,12 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
         cli::models::resolve("--cell-model", &mut file)?;
         *model = file.expect("resolving replaces it");
     }
-    // A gateway starts without its embedding model, so a mistyped name would show only in a log.
-    if let Some(model) = &flags.embedding_model {
+    // A gateway starts without its own models, so a mistyped name would show only in a log.
+    for (purpose, model) in flags.gateways_models() {
         let mut check = Command::new(cli::sibling("draftmesh")?);
-        let status = check.args(["embedding-worker", "--check", "--", model]).status()?;
+        let status = check
+            .args(["embedding-worker", "--check", "--purpose", purpose, "--", model])
+            .status()?;
         ensure!(status.success(), "the cluster was not started");
     }
     let settings = flags.settings()?;

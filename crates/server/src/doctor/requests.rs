@@ -85,7 +85,9 @@ impl Caller<'_> {
             Ok((StatusCode::OK, _)) => {
                 findings.ok("reply", format!("{way} answers, in {:.1?}", began.elapsed()));
                 if model == DEFAULT_MODEL {
-                    self.check_embeddings(host, name, &way, findings).await;
+                    for api in ["embeddings", "rerank"] {
+                        self.check_own_model(api, host, name, &way, findings).await;
+                    }
                 }
             }
             Ok((status, body)) => findings.fail(
@@ -111,25 +113,26 @@ impl Caller<'_> {
         }
     }
 
-    /// A gateway looks at its embedding model before it reads a request. So an empty one shows whether
+    /// A gateway looks at its embedding model or reranker before it reads a request. So an empty one shows whether
     /// the model is served, with no need to know its name.
-    async fn check_embeddings(
+    async fn check_own_model(
         &mut self,
+        api: &'static str,
         host: &str,
         name: &str,
         way: &str,
         findings: &mut Findings,
     ) {
-        let reason = match self.ask_with_credential(host, name, "embeddings", &json!({})).await {
+        let reason = match self.ask_with_credential(host, name, api, &json!({})).await {
             Ok((StatusCode::NOT_FOUND, _)) => return,
             Ok((StatusCode::BAD_REQUEST, _)) => {
-                return findings.ok("embeddings", format!("{way} has its model ready"));
+                return findings.ok(api, format!("{way} has its model ready"));
             }
             Ok((_, body)) => body["error"]["message"].as_str().unwrap_or("").to_owned(),
             Err(error) => error.root_cause().to_string(),
         };
         findings.fail(
-            "embeddings",
+            api,
             format!("{way} serves none: {reason}"),
             "read `journalctl -u draftmesh-gateway` on that server",
         );

@@ -1,4 +1,4 @@
-//! A process that embeds one text at a time, and the gateway's end of it.
+//! A process that embeds one text at a time, or scores one pair, and the gateway's end of it.
 //!
 //! Each message is a line of JSON. The process first describes the model that it has loaded, and then
 //! answers each text that it is sent. It exits when its input is closed.
@@ -11,13 +11,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, ensure};
 use cpu_time::ThreadTime;
-use embedding::Encoder;
+use embedding::{CrossEncoder, Encoder};
 use gateway::EncoderSummary;
 use model::Embedding;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::from_str;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
+
+use super::Purpose;
 
 /// A worker slows down by up to this factor while others want its core. See journal/embeddings.md.
 const BACKOFF: u32 = 10;
@@ -26,6 +29,8 @@ const BACKOFF: u32 = 10;
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     model: PathBuf,
+    #[arg(long, default_value = "embedding")]
+    purpose: Purpose,
     /// Only download the model and check that it works, as `draftmesh up` does before it starts
     #[arg(long)]
     check: bool,
@@ -33,6 +38,7 @@ pub(crate) struct Arguments {
 
 /// Starts its process whenever it needs one.
 pub(crate) struct Worker {
+    purpose: Purpose,
     pub(super) folder: PathBuf,
     pub(super) summary: EncoderSummary,
     process: Option<Process>,
@@ -43,13 +49,16 @@ struct Process {
     answers: Lines<BufReader<ChildStdout>>,
 }
 
+/// A model that has been loaded, which answers a line of JSON.
+type Answerer = Box<dyn Fn(&str) -> Result<Embedding> + Send + Sync>;
+
 /// What the process runs.
-pub(crate) fn main(Arguments { model, check }: Arguments) -> Result<()> {
+pub(crate) fn main(Arguments { model, purpose, check }: Arguments) -> Result<()> {
     if check {
-        let loaded = super::fetch(&model).and_then(|folder| load(&folder));
-        return loaded.map(drop).with_context(|| super::cannot_use(&model));
+        let loaded = super::fetch(&model).and_then(|folder| load(purpose, &folder));
+        return loaded.map(drop).with_context(|| purpose.cannot_use(&model));
     }
-    let (encoder, summary) = match load(&model) {
+    let (answer, summary) = match load(purpose, &model) {
         Ok(loaded) => loaded,
         Err(error) => return send::<()>(Err(error)),
     };
@@ -58,7 +67,7 @@ pub(crate) fn main(Arguments { model, check }: Arguments) -> Result<()> {
         sandbox::run_only_when_idle();
         for line in io::stdin().lines() {
             let (began, cpu) = (Instant::now(), ThreadTime::now());
-            let embedding = encoder.embed(&serde_json::from_str::<String>(&line?)?);
+            let embedding = answer(&line?);
             let pause = pause_after(cpu.elapsed(), began.elapsed());
             send(embedding)?;
             thread::sleep(pause);
@@ -67,12 +76,25 @@ pub(crate) fn main(Arguments { model, check }: Arguments) -> Result<()> {
     })
 }
 
-fn load(folder: &Path) -> Result<(Encoder, EncoderSummary)> {
-    let encoder = Encoder::load(folder)?;
-    let dimensions = encoder.embed("trial")?.vector.len();
+fn load(purpose: Purpose, folder: &Path) -> Result<(Answerer, EncoderSummary)> {
+    let (answer, trial): (Answerer, _) = match purpose {
+        Purpose::Embedding => {
+            let encoder = Encoder::load(folder)?;
+            (Box::new(move |line| encoder.embed(&from_str::<String>(line)?)), r#""trial""#)
+        }
+        Purpose::Rerank => {
+            let encoder = CrossEncoder::load(folder)?;
+            let score = move |line: &str| {
+                let (query, document): (String, String) = from_str(line)?;
+                encoder.score(&query, &document)
+            };
+            (Box::new(score), r#"["trial", "trial"]"#)
+        }
+    };
+    let dimensions = answer(trial)?.vector.len();
     let digest = embedding::digest(folder)?;
     let reported_digest = embedding::reported_digest(folder)?;
-    Ok((encoder, EncoderSummary { dimensions, digest, reported_digest }))
+    Ok((answer, EncoderSummary { dimensions, digest, reported_digest }))
 }
 
 fn send<T: Serialize>(answer: Result<T>) -> Result<()> {
@@ -90,22 +112,22 @@ fn pause_after(cpu: Duration, wall: Duration) -> Duration {
 }
 
 impl Worker {
-    pub(super) async fn start(folder: PathBuf) -> Result<Self> {
-        let (process, summary) = Process::start(&folder).await?;
-        Ok(Self { folder, summary, process: Some(process) })
+    pub(super) async fn start(purpose: Purpose, folder: PathBuf) -> Result<Self> {
+        let (process, summary) = Process::start(purpose, &folder).await?;
+        Ok(Self { purpose, folder, summary, process: Some(process) })
     }
 
     /// A worker for the same model, which takes no memory until its first text.
     pub(super) fn another(&self) -> Self {
-        Self { folder: self.folder.clone(), summary: self.summary, process: None }
+        Self { folder: self.folder.clone(), process: None, ..*self }
     }
 
     /// After any failure, the next call starts a new process.
-    pub(super) async fn embed(&mut self, text: &str) -> Result<Embedding> {
+    pub(super) async fn embed(&mut self, text: &impl Serialize) -> Result<Embedding> {
         let mut process = match self.process.take() {
             Some(process) => process,
             None => {
-                let (process, summary) = Process::start(&self.folder).await?;
+                let (process, summary) = Process::start(self.purpose, &self.folder).await?;
                 ensure!(
                     summary.digest == self.summary.digest,
                     "the model's files have changed since the gateway started"
@@ -122,9 +144,12 @@ impl Worker {
 }
 
 impl Process {
-    async fn start(folder: &Path) -> Result<(Self, EncoderSummary)> {
+    async fn start(purpose: Purpose, folder: &Path) -> Result<(Self, EncoderSummary)> {
         let mut command = Command::new(sandbox::this_program()?);
-        command.arg0("draftmesh").args(["embedding-worker", "--"]).arg(folder);
+        command
+            .arg0("draftmesh")
+            .args(["embedding-worker", "--purpose", purpose.name(), "--"])
+            .arg(folder);
         // The gateway's environment may hold keys. Without this variable, candle would use every core.
         command.env_clear().env("RAYON_NUM_THREADS", "1");
         // Otherwise glibc returns each large tensor to the kernel, and a long text takes 1.6 times as long.
@@ -143,7 +168,7 @@ impl Process {
 
     async fn answer<T: DeserializeOwned>(&mut self) -> Result<T> {
         let line = self.answers.next_line().await?.context("its process crashed or was killed")?;
-        serde_json::from_str::<Result<T, String>>(&line)?.map_err(Error::msg)
+        from_str::<Result<T, String>>(&line)?.map_err(Error::msg)
     }
 }
 
