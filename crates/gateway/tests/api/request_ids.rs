@@ -34,7 +34,7 @@ async fn a_clients_id_is_returned_as_it_was_sent_unless_it_is_too_long_or_not_pl
         (&too_long, false),
         ("", false),
         ("a status=200", false),
-        ("caf\u{e9}", false),
+        ("a\tb", false),
     ] {
         let id = returned(&rig, "GET /v1/models", &[("x-request-id", sent)], "x-request-id").await;
         assert_eq!((id == sent, id.starts_with("req_")), (is_kept, !is_kept), "{sent}");
