@@ -62,6 +62,10 @@ pub(crate) async fn open_all(
         // request.
         (request.choices, request.label) = (choices, vec![choices].into());
     }
+    if request.chat.echo {
+        // The same for `echo`, which decides what the positions in the reply mean.
+        request.label = vec![choices, 1].into();
+    }
     let context_tokens = gateway.service.context_tokens(request.model.as_deref());
     let paid = pay_for(&caller.permit, request, context_tokens, whole_copies)?;
     let replies = open(gateway, caller, opening, names, reading).await;

@@ -20,7 +20,9 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use self::json::{TextOr, Whole, must_be, within};
-use self::unsupported::{IN_A_NEW_REQUEST, IN_ANY_REQUEST, WITH_A_PENALTY, refuse, refuse_best_of};
+use self::unsupported::{
+    IN_A_NEW_REQUEST, IN_ANY_REQUEST, WITH_A_PENALTY, WITH_MESSAGES, refuse, refuse_best_of,
+};
 use crate::ApiError;
 
 const MAX_STOP_STRINGS: usize = 16;
@@ -152,6 +154,9 @@ impl ChatRequest {
         mut names: FieldNames,
     ) -> Result<Self, ApiError> {
         refuse(body, IN_ANY_REQUEST)?;
+        if names.messages != "prompt" {
+            refuse(body, WITH_MESSAGES)?;
+        }
         refuse_best_of(body)?;
         let params: CommonParams = json::read(body)?;
         let processors = params.processors()?;
@@ -300,6 +305,7 @@ fn greatest_length(body: &Value) -> Result<Option<(u32, &'static str)>, ApiError
     let lengths = given.map(|field| match Whole::<i128>::deserialize(&body[field]) {
         Ok(Whole(-1 | -2)) => Ok((u32::MAX, field)),
         Ok(Whole(tokens @ 1..)) => Ok((tokens.try_into().unwrap_or(u32::MAX), field)),
+        Ok(Whole(0)) if body["echo"] == true => Ok((0, field)),
         _ => Err(must_be(field, "a whole number, 1 or more")),
     });
     Ok(lengths.collect::<Result<Vec<_>, _>>()?.into_iter().min())

@@ -7,6 +7,7 @@ mod cancellations;
 mod checked_parser;
 mod connection;
 mod discovery;
+mod echo;
 #[cfg(test)]
 pub(crate) mod fixtures;
 mod follows;
@@ -254,6 +255,9 @@ impl Upstream {
         let transcript = self.router().follow(stream, &opened);
         let mut reply =
             Reply::new(self.clone(), stream, &opening.chat.stop, opened, transcript, seen, began);
+        if opening.chat.echo {
+            reply.begin_with_prompt(&opening.chat);
+        }
         let longest = opening.chat.max_tokens.unwrap_or(usual_limit).min(self.context_tokens());
         reply.on_hang_up = match (repeatable, background) {
             (_, true) => HangUp::Ignore,

@@ -233,8 +233,8 @@ impl StreamRequest {
 
 /// The most memory that one choice and its reply can come to need, without the model's name.
 pub(crate) fn most_bytes(label: &[u8], generation: &Request) -> u64 {
-    let longest = generation.max_tokens as usize;
-    let origins = usize::from(generation.origins) * longest * size_of::<Origin>();
+    let longest = generation.longest_record();
+    let origins = usize::from(generation.extras.origins) * longest * size_of::<Origin>();
     STREAM_BYTES
         + (label.len() + protocol::encoded_len(generation) + origins) as u64
         + reply_bytes(generation.prompt.len(), None)

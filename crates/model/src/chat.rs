@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::truncation::FittedPrompt;
 use crate::{
-    LastTurn, LogitProcessors, Message, Overflow, PromptDate, PromptOptions, PromptVersion,
+    Extras, LastTurn, LogitProcessors, Message, Overflow, PromptDate, PromptOptions, PromptVersion,
     ReplyFormat, RequestSettings, Sampler, Sampling, Token, Tokenizer, ToolChoice, Tools, noise,
 };
 
@@ -33,7 +33,7 @@ pub struct Chat {
     pub processors: LogitProcessors,
     /// See [`Request::logprobs`].
     pub logprobs: Option<u8>,
-    /// See [`Request::origins`].
+    /// See [`Extras::origins`].
     pub origins: bool,
     /// The answer must be JSON that fits this schema.
     pub json_schema: Option<String>,
@@ -50,6 +50,9 @@ pub struct Chat {
     /// Drop the oldest messages if the chat is too long, instead of refusing it. This is a detail too.
     #[serde(skip)]
     pub truncates: bool,
+    /// See [`Extras::echo`]. This is a detail too.
+    #[serde(skip)]
+    pub echo: bool,
     /// The date that the chat template may mention. It is set by whoever tokenizes the chat, and is
     /// never sent or stored. So a request that is repeated after midnight is still the same
     /// request, and gets the prompt that was recorded first.
@@ -97,6 +100,7 @@ impl Chat {
             last_turn: LastTurn::Closed,
             template_arguments: None,
             truncates: false,
+            echo: false,
             date: PromptDate::default(),
             must_be_quick: false,
             settings: RequestSettings::default(),
@@ -123,6 +127,7 @@ impl Chat {
         context_tokens: usize,
         fallback_seed: i64,
     ) -> Result<(Request, u32), Unservable> {
+        self.check_echo(self.settings.prompt_version)?;
         self.check_settings(tokenizer)?;
         let FittedPrompt { tokens: prompt, format, dropped_messages } =
             self.fitted_prompt(tokenizer, context_tokens)?;
@@ -139,14 +144,14 @@ impl Chat {
         let grammar =
             tokenizer.grammars().for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
         let processors = LogitProcessors { grammar, ..self.processors.clone() };
-        let (stop, logprobs, origins) = (self.stop.clone(), self.logprobs, self.origins);
+        let (stop, logprobs) = (self.stop.clone(), self.logprobs);
         let mut request = Request {
             prompt,
             seed,
             sampling,
             processors,
             logprobs,
-            origins,
+            extras: Extras { origins: self.origins, echo: self.echo },
             format,
             max_tokens,
             stop,
@@ -222,7 +227,7 @@ impl Chat {
             ("temperature", "temperature must be a number, 0 or more.")
         } else if !(0.0..=1.0).contains(&self.top_p) {
             ("top_p", "top_p must be from 0 to 1.")
-        } else if self.max_tokens == Some(0) {
+        } else if self.max_tokens == Some(0) && !self.echo {
             ("max_tokens", "max_tokens must be at least 1.")
         } else if self.processors.logit_bias.iter().any(|it| it.0.0 >= tokenizer.vocabulary_size())
         {
@@ -293,11 +298,11 @@ pub struct Request {
     pub processors: LogitProcessors,
     /// If set, each token comes with its log probability, and with this many of the likeliest.
     pub logprobs: Option<u8>,
-    /// Record which anchor verified each token, and who drafted it. This changes no token.
-    pub origins: bool,
+    /// What else is recorded with the reply.
+    pub extras: Extras,
     /// How to find reasoning and tool calls in the reply.
     pub format: ReplyFormat,
-    /// At least one, and no more than the context has room for.
+    /// No more than the context has room for. It is at least one, unless the prompt is echoed.
     pub max_tokens: u32,
     /// Holds the [`Self::stop_strings`], and then the [`Self::spelt_tokens`].
     pub stop: Vec<String>,

@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Chat, LastTurn, Message, PromptVersion, Role, ToolChoice, Unservable};
 
-/// A chat's [`LastTurn`], its arguments for the template, whether it may be truncated, and each of its
-/// messages' name and reasoning.
+/// A chat's [`LastTurn`], its arguments for the template, whether it may be truncated or is echoed, and
+/// each of its messages' name and reasoning.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChatDetails {
     last_turn: LastTurn,
     template_arguments: Option<String>,
     truncates: bool,
+    echo: bool,
     messages: Vec<(Option<String>, Option<String>)>,
 }
 
@@ -23,12 +24,15 @@ impl Chat {
         let has_some = |it: &Message| it.name.is_some() || it.reasoning.is_some();
         let parts = self.messages.iter().map(|it| (it.name.clone(), it.reasoning.clone()));
         let (last_turn, template_arguments) = (self.last_turn, self.template_arguments.clone());
-        let has_own =
-            last_turn != LastTurn::Closed || template_arguments.is_some() || self.truncates;
+        let has_own = last_turn != LastTurn::Closed
+            || template_arguments.is_some()
+            || self.truncates
+            || self.echo;
         (has_own || self.messages.iter().any(has_some)).then(|| ChatDetails {
             last_turn,
             template_arguments,
             truncates: self.truncates,
+            echo: self.echo,
             messages: parts.collect(),
         })
     }
@@ -36,7 +40,7 @@ impl Chat {
     /// Puts back what [`Self::details`] gave.
     pub fn add_details(&mut self, details: ChatDetails) {
         (self.last_turn, self.template_arguments) = (details.last_turn, details.template_arguments);
-        self.truncates = details.truncates;
+        (self.truncates, self.echo) = (details.truncates, details.echo);
         for (message, parts) in self.messages.iter_mut().zip(details.messages) {
             (message.name, message.reasoning) = parts;
         }
@@ -45,6 +49,7 @@ impl Chat {
     /// Fails if the chat would be misread by a release that knows nothing of its details.
     pub fn check_without_details(&self) -> Result<(), Unservable> {
         self.continues(PromptVersion::V1)?;
+        self.check_echo(PromptVersion::V1)?;
         self.arguments(PromptVersion::V1)?;
         self.check_speakers(|_| Ok(false))
     }

@@ -116,7 +116,7 @@ impl<'a> Logits<'a> {
     }
 
     /// Whether no score is NaN or infinite, as those of a damaged model can be.
-    pub(crate) fn are_finite(&self) -> bool {
+    pub fn are_finite(&self) -> bool {
         let groups = (0..self.mask.len()).map(|group| self.group(group));
         // A score that the mask leaves out does not count, but those are nearly always finite too.
         let is_row_finite = scans::are_finite(groups)

@@ -21,6 +21,8 @@ pub struct Reply {
     pub tool_calls: Vec<ToolCall>,
     /// One for each token, if the request asked for them.
     pub logprobs: Vec<Logprobs>,
+    /// One for each token of the prompt but the first, if the request also asked for the prompt to be echoed.
+    pub prompt_logprobs: Vec<Logprobs>,
     /// Why there are no more.
     pub finish: Finish,
 }
@@ -30,6 +32,7 @@ pub struct Reply {
 pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
     let (tokenizer, mut logprobs) = (model.tokenizer(), Vec::new());
     let table = block_table(model, 0, request.prompt.len() + request.max_tokens as usize);
+    let prompt_logprobs = score_prompt(model, request, &table);
     let mut decoding = Decoding::new(request, &tokenizer, table);
     while let Some(segment) = decoding.next_segment() {
         model.forward(&[segment]);
@@ -46,7 +49,19 @@ pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
     let mut parts = reader.push(&bytes);
     parts.extend(&reader.finish());
     let ReplyParts { reasoning, content: text, calls: tool_calls } = parts;
-    Reply { tokens, text, reasoning, tool_calls, logprobs, finish }
+    Reply { tokens, text, reasoning, tool_calls, logprobs, prompt_logprobs, finish }
+}
+
+fn score_prompt(model: &mut dyn Model, request: &Request, table: &[BlockId]) -> Vec<Logprobs> {
+    let Some(top) = request.logprobs.filter(|_| request.extras.echo) else { return Vec::new() };
+    let score = |(cached, pair): (usize, &[Token])| {
+        let (blocks, tokens) = (table.to_vec(), vec![pair[0]]);
+        model.forward(&[Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }]);
+        Logprobs::new(&model.logits(0, None), pair[1], top)
+    };
+    let scores = request.prompt.windows(2).enumerate().map(score).collect();
+    table.iter().for_each(|&block| model.free(block));
+    scores
 }
 
 /// One reply that is being drawn, with one pass for each token.
@@ -69,7 +84,8 @@ impl<'a> Decoding<'a> {
     ) -> Self {
         let (ending, sampler) =
             (Ending::new(request, tokenizer.clone()), request.sampler(&**tokenizer, &[]));
-        Self { request, ending, sampler, table, cached: 0, tokens: Vec::new(), finish: None }
+        let finish = (request.max_tokens == 0).then_some(Finish::Length);
+        Self { request, ending, sampler, table, cached: 0, tokens: Vec::new(), finish }
     }
 
     /// What to run for its next token, unless it has ended.

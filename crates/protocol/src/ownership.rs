@@ -27,7 +27,7 @@ pub struct OwnedStream {
     pub ticket_key: TicketKey,
     /// The prompt and sampling settings, which determine the reply.
     pub request: Arc<Request>,
-    /// The tokens that earlier owners committed.
+    /// The tokens that earlier owners committed, which begin with the prompt's if that is echoed.
     pub reply: Vec<Token>,
     /// How long its client has been waiting for the next token.
     pub pause: Duration,

@@ -27,6 +27,9 @@ pub(crate) mod passes {
     pub(crate) const NEAREST_TAIL: f32 = 1.03;
     /// Chosen. It is taken to be at most this many times the typical one.
     pub(crate) const FURTHEST_TAIL: f32 = 1.1;
+    /// Bound. A pass scores at most this many tokens of echoed prompts. Each needs a row of logits, which takes up to
+    /// 1 MiB.
+    pub(crate) const SCORED_TOKENS: usize = 128;
     /// Chosen. A stream's urgency grows e-fold for every this many tokens that it falls behind.
     pub(crate) const TOKENS_BEHIND: f32 = 10.0;
     /// Chosen. No stream's weight is greater, so that one which cannot catch up does not take every draft.

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod damage_tests;
+mod echoes;
 mod peer_events;
 mod standby_prefill;
 
@@ -266,7 +267,7 @@ impl Engine {
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
-        let PassOutput { plan, outcomes, sampling } = output;
+        let PassOutput { plan, outcomes, scores, sampling } = output;
         self.was_cancelled = outcomes.is_empty();
         if self.was_cancelled {
             return Progress::default();
@@ -277,6 +278,10 @@ impl Engine {
         let (mut own_tokens, mut suppliers) = (Vec::new(), Vec::new());
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
         for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
+            if part.echo.is_some() {
+                counts.add(segment, &[]);
+                continue;
+            }
             weight += part.weight * f32::from(segment.samples);
             weighted_tokens += part.weight * outcome.tokens.len() as f32;
             let sources: Vec<_> =
@@ -311,6 +316,9 @@ impl Engine {
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }
+        // Echoed tokens are prefill, so they are left out of the streams' timing above.
+        verified.extend(self.advance_echoes(&plan, scores, now));
+        suppliers.resize(verified.len(), Vec::new());
         self.scheduler.compare_streams(&self.streams, now);
         self.lookup.as_ref().inspect(|it| self.scheduler.look_up(&mut self.streams, it, now));
         let time_use = time.report(&counts);
@@ -330,11 +338,7 @@ impl Engine {
         sources: &[DraftSource],
         now: Instant,
     ) -> Option<Append> {
-        // The stream may have left during the pass, and may even have come back.
-        let stream = self
-            .streams
-            .get_mut(&part.stream)
-            .filter(|stream| stream.table() == Some(part.table))?;
+        let stream = part.stream_in(&mut self.streams)?;
         if tokens.is_empty() {
             // If the segment gave no token because its grammar's mask was late, its last token must
             // be run again in another pass.

@@ -6,6 +6,7 @@
 
 mod constants;
 mod drafting;
+mod echo;
 mod engine;
 #[cfg(test)]
 mod fixtures;

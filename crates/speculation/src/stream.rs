@@ -1,5 +1,7 @@
 //! One reply that this anchor is generating: its text so far, its phase and its timing.
 
+mod echo;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -115,6 +117,8 @@ pub(crate) struct Stream {
     /// How much of the text the model has cached. It is never the whole text, because the last
     /// token is the input of the next pass.
     pub(crate) cached: Checked<usize>,
+    /// How many tokens of the prompt have been sent to the ledger, if the request asks for that.
+    echoed: Checked<usize>,
     /// How much of the text it has skipped, because that was imported or computed for other streams.
     skipped: usize,
     pub(crate) timing: Timing,
@@ -128,10 +132,11 @@ impl Stream {
         let OwnedStream {
             stream, epoch, account, cache_scope, privacy, request, reply, pause, ..
         } = owned;
-        let sampler = StreamSampler::new(&request, &*tokenizer, &reply, account, cache_scope);
+        let (echoed, reply) = (reply.len().min(request.echoed().len()), request.drawn(&reply));
+        let sampler = StreamSampler::new(&request, &*tokenizer, reply, account, cache_scope);
         let most_tokens = (request.max_tokens as usize).checked_sub(reply.len() + 1);
         let mut ending = Ending::new(&request, tokenizer);
-        for &token in &reply {
+        for &token in reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
         }
         Self {
@@ -143,7 +148,7 @@ impl Stream {
             privacy,
             is_capped: false,
             ticket_key: owned.ticket_key,
-            text: request.prompt.iter().chain(&reply).copied().collect(),
+            text: request.prompt.iter().chain(reply).copied().collect(),
             request,
             ending: Checked::new(ending),
             checksum: checksum(&(stream, epoch)),
@@ -151,6 +156,7 @@ impl Stream {
             arrived: now.checked_sub(pause).unwrap_or(now),
             phase: Phase::WaitingForCache,
             cached: Checked::new(0),
+            echoed: Checked::new(echoed),
             skipped: 0,
             timing: Timing { most_tokens, ..Timing::default() },
             sampling: SamplingMeter::default(),
@@ -200,7 +206,8 @@ impl Stream {
     /// What the KV cache needs to know to admit it.
     pub(crate) fn admission(&self) -> Admission<'_> {
         let (scope, reservation) = (self.cache_scope, self.reservation());
-        Admission { stream: self.id, scope, text: self.text.all_verified(), reservation }
+        let text = self.text.verified(0..self.settled_text().len());
+        Admission { stream: self.id, scope, text, reservation }
     }
 
     /// How deep its drafts may go and stay within its reservation, and within the tokens that it may sample.
@@ -243,12 +250,17 @@ impl Stream {
         !self.is_decoding() && self.text.len() > self.request.prompt.len()
     }
 
+    /// Where its next token belongs in the ledger's record.
+    fn next_position(&self) -> Position {
+        Position::after(&self.text[self.request.prompt.len()..]) + *self.echoed.verified()
+    }
+
     /// The append that ends the stream, if its grammar has proved too costly.
     pub(crate) fn failure(&self) -> Option<Append> {
         self.sampler.has_failed().then(|| Append {
             stream: self.id,
             epoch: self.epoch,
-            from: Position::after(&self.text[self.request.prompt.len()..]),
+            from: self.next_position(),
             tokens: Vec::new(),
             logprobs: Vec::new(),
             drafted_by: Vec::new(),
@@ -265,7 +277,7 @@ impl Stream {
         drafted: usize,
         sources: &[DraftSource],
     ) -> Append {
-        let from = Position::after(&self.text[self.request.prompt.len()..]);
+        let from = self.next_position();
         verify(self.checksum == checksum(&(self.id, self.epoch)));
         let end = self.ending.edit(|ending| {
             tokens.iter().enumerate().find_map(|(at, &token)| Some((at, ending.push(token)?)))
@@ -281,7 +293,7 @@ impl Stream {
             end.map(|(last, finish)| (self.sampler.finish(tokens[last], finish), self.counts));
         let logprobs = self.sampler.take_logprobs(tokens.len());
         let mut drafted_by = Vec::new();
-        if self.request.origins {
+        if self.request.extras.origins {
             // A pass yields the draft tokens that were right, and then one token of its own.
             drafted_by.extend(sources[..tokens.len() - 1].iter().copied().map(Some));
             drafted_by.push(None);

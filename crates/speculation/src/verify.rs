@@ -5,13 +5,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use model::{Clock, DraftNode, Model, Segment, SegmentLogits, Token};
+use model::{Clock, DraftNode, Logprobs, Model, Segment, SegmentLogits, Token};
 use protocol::StreamId;
 use protocol::serving::DraftSource;
 
+use crate::echo::{self, Scoring};
 use crate::kv_cache::{CacheWork, TableId};
 use crate::peers::PeerId;
-use crate::stream::Stream;
+use crate::stream::{Stream, Streams};
 use crate::stream_sampler::StreamSampler;
 
 /// The work of one pass.
@@ -42,6 +43,15 @@ pub(crate) struct Part {
     pub(crate) peers: Vec<Option<PeerId>>,
     /// Whether the anchor would have had each of them with no peers.
     pub(crate) are_own: Vec<bool>,
+    /// Set for a chunk of a prompt that is being echoed.
+    pub(crate) echo: Option<Scoring>,
+}
+
+impl Part {
+    /// Its stream, unless that has left during the pass. It may even have come back.
+    pub(crate) fn stream_in<'a>(&self, streams: &'a mut Streams) -> Option<&'a mut Stream> {
+        streams.get_mut(&self.stream).filter(|stream| stream.table() == Some(self.table))
+    }
 }
 
 /// The source of a draft token that this peer made, or that none did.
@@ -55,6 +65,8 @@ pub struct PassOutput {
     pub(crate) plan: PassPlan,
     /// One for each segment, or none at all if the pass was cancelled.
     pub(crate) outcomes: Vec<Outcome>,
+    /// What [`Scoring::read`] gave for each segment that echoes, in order.
+    pub(crate) scores: Vec<Option<Vec<Logprobs>>>,
     /// How long the pass waited for all its segments to be sampled.
     pub(crate) sampling: Duration,
 }
@@ -162,6 +174,7 @@ impl PassPlan {
             weight,
             peers: Vec::new(),
             are_own: Vec::new(),
+            echo: stream.scoring(tokens),
         });
         let cached = *stream.cached.verified();
         self.batch.push(Segment {
@@ -169,7 +182,7 @@ impl PassPlan {
             cached,
             tokens: stream.text.verified(cached..cached + tokens).to_vec(),
             drafts: Vec::new(),
-            samples: tokens == stream.unread().len(),
+            samples: tokens == stream.unread().len() && !stream.is_echoing(),
         });
     }
 
@@ -219,21 +232,29 @@ impl PassPlan {
         for (segment, part) in self.batch.iter().zip(&self.parts) {
             part.sampler.prefetch(&segment.drafts);
         }
-        if !model.forward_unless(&self.batch, &self.cancelled) {
-            return PassOutput { outcomes: Vec::new(), sampling: Duration::ZERO, plan: self };
+        let batch = echo::for_model(&self.batch, &self.parts);
+        if !model.forward_unless(&batch, &self.cancelled) {
+            let (outcomes, scores, sampling) = Default::default();
+            return PassOutput { outcomes, scores, sampling, plan: self };
         }
+        let score = |(index, part): (_, &Part)| Some(part.echo.as_ref()?.read(model, index));
+        let scores = self.parts.iter().enumerate().filter_map(score).collect();
         let outcomes: Vec<_> = self.batch.iter().map(|_| OnceLock::new()).collect();
         let sampling_began = clock.now();
         // Each stream has its own sampler, so the order of these calls cannot change a token.
-        model.verify_each(&self.batch, &|index, logits| {
+        model.verify_each(&batch, &|index, logits| {
             let began = clock.now();
-            let (tokens, path) = verify(logits, &self.batch[index], &self.parts[index].sampler);
+            let (tokens, path) = match &self.parts[index] {
+                Part { echo: Some(scoring), .. } => (Vec::new(), scoring.chain()),
+                Part { sampler, .. } => verify(logits, &batch[index], sampler),
+            };
             let outcome = Outcome { tokens, path, time: clock.now() - began };
             outcomes[index].get_or_init(|| outcome).path.clone()
         });
         let sampling = clock.now() - sampling_began;
         let outcomes: Option<_> = outcomes.into_iter().map(OnceLock::into_inner).collect();
-        PassOutput { outcomes: outcomes.expect("every segment was verified"), sampling, plan: self }
+        let outcomes = outcomes.expect("every segment was verified");
+        PassOutput { outcomes, scores, sampling, plan: self }
     }
 }
 

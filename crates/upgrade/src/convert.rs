@@ -148,7 +148,7 @@ pub(crate) fn generation(old: records::Generation) -> Request {
             min_p: old.min_p,
         },
         logprobs: old.logprobs,
-        origins: old.origins,
+        extras: model::Extras { origins: old.origins, echo: false },
         format: format(old.format),
         max_tokens: old.max_tokens,
         stop: old.stop,

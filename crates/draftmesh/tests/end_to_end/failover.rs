@@ -1,5 +1,6 @@
 //! Real processes under load, one of them killed.
 
+mod echo;
 #[cfg(target_os = "linux")]
 mod shortages;
 

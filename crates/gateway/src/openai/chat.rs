@@ -78,7 +78,9 @@ async fn answer(
     cut_off::note_wait_for(&replies[0]);
 
     let stream_headers = headers::stream_headers(&replies[0].opened, replies[0].cell);
-    let encoder = CompletionEncoder::new(endpoint, replies[0].stream, &replies[0].opened, output);
+    let mut encoder =
+        CompletionEncoder::new(endpoint, replies[0].stream, &replies[0].opened, output);
+    encoder.echoed = replies.iter().map(|reply| reply.echoed.0).sum();
     if streamed {
         let prefill = progress::asked_for(headers, &replies[0]);
         let events = CompletionEvents(encoder, Choices::new(replies, reading.seen));

@@ -1,5 +1,6 @@
 //! Log probabilities on the wire.
 
+use protocol::Position;
 use protocol::serving::{Piece, PieceLogprobs};
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -46,9 +47,10 @@ pub(crate) enum ChoiceLogprobs {
     },
     Completion {
         tokens: Vec<String>,
-        token_logprobs: Vec<f32>,
-        #[schema(value_type = Vec<Object>)]
-        top_logprobs: Vec<TopByText>,
+        /// The first token of an echoed prompt has null, here and in `top_logprobs`.
+        token_logprobs: Vec<Option<f32>>,
+        #[schema(value_type = Vec<Option<Object>>)]
+        top_logprobs: Vec<Option<TopByText>>,
         /// Where each token begins in the choice's text, in characters.
         text_offset: Vec<usize>,
     },
@@ -86,11 +88,16 @@ impl ChoiceLogprobs {
     pub(crate) fn completion(steps: &[Step]) -> Option<Self> {
         let all: Vec<_> = steps.iter().map(|step| step.logprob.clone()).collect::<Option<_>>()?;
         let own = all.iter().map(|packed| Logprob::from(TokenLogprob(packed.clone())));
-        let (tokens, token_logprobs) = own.map(|it| (it.token, it.logprob)).unzip();
+        let (tokens, mut token_logprobs): (_, Vec<_>) =
+            own.map(|it| (it.token, Some(it.logprob))).unzip();
+        let mut top_logprobs = Vec::from_iter(all.into_iter().map(|it| Some(TopByText(it))));
+        if steps.first().is_some_and(|step| step.is_echo && step.position == Position(1)) {
+            (token_logprobs[0], top_logprobs[0]) = (None, None);
+        }
         Some(Self::Completion {
             tokens,
             token_logprobs,
-            top_logprobs: all.into_iter().map(TopByText).collect(),
+            top_logprobs,
             text_offset: steps.iter().map(|step| step.text_offset).collect(),
         })
     }

@@ -45,6 +45,10 @@ pub fn describe_reply(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {
         let call = |ToolCall { id, name, arguments }: &ToolCall| json!({"id": id, "type": "function", "function": {"name": name, "arguments": arguments}});
         line["tool_calls"] = reply.tool_calls.iter().map(call).collect();
     }
+    if !reply.prompt_logprobs.is_empty() {
+        let scores = reply.prompt_logprobs.iter().map(|it| Some(it.logprob));
+        line["prompt_logprobs"] = as_printed(&Vec::from_iter([None].into_iter().chain(scores)));
+    }
     if !reply.logprobs.is_empty() {
         let pieces = reply.tokens.iter().zip(&reply.logprobs);
         let content: Vec<_> = pieces
@@ -52,11 +56,12 @@ pub fn describe_reply(reply: &Reply, tokenizer: &dyn Tokenizer) -> Value {
                 TokenLogprob(PackedPiece::new(&Piece::new(token, Some(it), tokenizer)))
             })
             .collect();
-        // Convert by way of JSON text, so that each `f32` is printed exactly as the gateway prints
-        // it.
-        let content = serde_json::to_string(&content).and_then(|text| text.parse::<Value>());
-        line["logprobs"] =
-            json!({"content": content.expect("they are valid JSON"), "refusal": null});
+        line["logprobs"] = json!({"content": as_printed(&content), "refusal": null});
     }
     line
+}
+
+/// Converts by way of JSON text, so that each `f32` is printed exactly as the gateway prints it.
+fn as_printed(value: &impl serde::Serialize) -> Value {
+    serde_json::to_string(value).and_then(|text| text.parse()).expect("it is valid JSON")
 }

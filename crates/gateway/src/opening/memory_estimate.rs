@@ -1,6 +1,6 @@
 //! The memory that a request and its reply can take in a gateway, worked out before the stream opens.
 
-use model::{Chat, DEFAULT_MAX_TOKENS, Message, ReplyFormat, RequestSettings};
+use model::{Chat, DEFAULT_MAX_TOKENS, Message, PromptForm, ReplyFormat, RequestSettings};
 use protocol::Position;
 use protocol::serving::OpenStream;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,8 @@ pub(crate) struct ReplySize {
 
 impl ReplySize {
     pub(crate) fn of(chat: &Chat) -> Self {
-        let tokens = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS).min(MOST_CHARGED_TOKENS);
+        let drawn = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
+        let tokens = drawn.saturating_add(most_echoed(chat)).min(MOST_CHARGED_TOKENS);
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
     }
 
@@ -68,6 +69,15 @@ impl ReplySize {
         let next_events = tokens.min(MAX_STEPS) * (2 * DECODED_TOKEN_BYTES + json);
         let whole = tokens * (whole_copies.min(1) * DECODED_TOKEN_BYTES + whole_copies * json);
         transcript + next_events + whole
+    }
+}
+
+/// The most tokens of its prompt that a reply can begin with. A tokenizer may add a token at each end of a text.
+fn most_echoed(chat: &Chat) -> u32 {
+    match &chat.form {
+        _ if !chat.echo => 0,
+        PromptForm::Tokens(tokens) => tokens.len() as u32,
+        _ => chat.messages.iter().map(|it| it.content.len() as u32 + 2).sum(),
     }
 }
 

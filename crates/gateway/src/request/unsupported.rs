@@ -62,7 +62,7 @@ pub(crate) const IN_ANY_REQUEST: Fields = &[
         NEVER,
     ),
     // What the reply holds.
-    ("echo return_full_text return_tokens_as_token_ids post_sampling_probs", FALSE),
+    ("return_full_text return_tokens_as_token_ids post_sampling_probs", FALSE),
     ("skip_special_tokens", TRUE),
     ("prompt_logprobs", NEVER),
     ("n_probs", ZERO),
@@ -108,6 +108,9 @@ pub(crate) const WITHOUT_CHOICES: Fields = &[("return_token_ids return_token_ori
 /// The same for what only a chat template can do.
 pub(crate) const WITHOUT_A_TEMPLATE: Fields =
     &[("reasoning_effort", NEVER), ("tool_choice", &[r#""none""#, r#""auto""#])];
+
+/// What only a prompt that the caller has written whole can have.
+pub(super) const WITH_MESSAGES: Fields = &[("echo", FALSE)];
 
 /// How Chat Completions alone is told whether to continue the last message.
 pub(crate) const OUTSIDE_CHAT_COMPLETIONS: Fields =

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::{Finish, ReplyParts, Token};
+use model::{Chat, Finish, ReplyParts, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin, Summary};
@@ -13,6 +13,7 @@ use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::checked_parser::CheckedParser;
+use super::echo::SentText;
 use super::transcript::{PackedPiece, StreamError, Transcript};
 use super::unread::Left;
 use super::{LiveTurn, PrefillReader, Upstream};
@@ -49,6 +50,10 @@ pub(crate) struct Reply {
     upstream: Arc<Upstream>,
     transcript: watch::Receiver<Transcript>,
     parser: CheckedParser,
+    /// How many of the transcript's first tokens are the prompt's.
+    pub(crate) echoed: Position,
+    /// Set until those have been read.
+    echo: Option<Box<Echo>>,
     /// What has been read so far: characters of content, calls, and tokens of reasoning.
     characters: usize,
     calls: usize,
@@ -67,6 +72,12 @@ pub(crate) struct Reply {
     checksum: u64,
 }
 
+/// Reads an echoed prompt, in which no stop string counts.
+struct Echo {
+    parser: CheckedParser,
+    sent: Option<SentText>,
+}
+
 /// One token, and the text that can be sent now that it has come. Both depend only on the reply's
 /// tokens and stop strings, never on how the tokens arrived or where a client resumed.
 #[derive(Serialize)]
@@ -76,6 +87,8 @@ pub(crate) struct Step {
     pub(crate) token: Token,
     pub(crate) origin: Option<Origin>,
     pub(crate) parts: ReplyParts,
+    /// Whether it is a token of the prompt.
+    pub(crate) is_echo: bool,
     /// Whether the token began within the reasoning.
     pub(crate) is_reasoning: bool,
     /// The token again, if it has log probabilities. It has a checksum of its own.
@@ -89,6 +102,7 @@ pub(crate) struct Step {
 /// How a whole reply ended.
 #[derive(Clone, Copy)]
 pub(crate) struct Finished {
+    /// They leave out any echoed prompt.
     pub(crate) tokens: Position,
     pub(crate) finish: Finish,
     pub(crate) drafts: DraftCounts,
@@ -140,6 +154,8 @@ impl Reply {
         let mut reply = Self {
             stream,
             parser: CheckedParser::new(&opened, stop),
+            echoed: Position(0),
+            echo: None,
             characters: 0,
             calls: 0,
             reasoning_tokens: 0,
@@ -159,6 +175,14 @@ impl Reply {
         };
         reply.checksum = reply.compute_checksum();
         reply
+    }
+
+    /// Says, before anything is read, that the stream echoes the prompt of this `chat`.
+    pub(super) fn begin_with_prompt(&mut self, chat: &Chat) {
+        let (parser, sent) = (CheckedParser::new(&self.opened, &[]), SentText::of(chat));
+        (self.echoed, self.echo) =
+            (Position(self.opened.prompt_tokens), Some(Box::new(Echo { parser, sent })));
+        self.checksum = self.compute_checksum();
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
@@ -223,7 +247,14 @@ impl Reply {
     }
 
     fn compute_checksum(&self) -> u64 {
-        checksum(&(self.characters, self.calls, self.reasoning_tokens, self.read, self.seen))
+        checksum(&(
+            self.characters,
+            self.calls,
+            self.reasoning_tokens,
+            self.read,
+            self.seen,
+            self.echoed,
+        ))
     }
 
     fn decode_new(&mut self, most_tokens: usize) -> Progress {
@@ -233,12 +264,23 @@ impl Reply {
         for packed in transcript.pieces()[self.read.index()..].iter().take(most_tokens) {
             let piece = packed.unpack();
             self.read = self.read + 1;
-            let is_reasoning = self.parser.is_reasoning();
+            let (is_echo, ends_echo) = (self.read <= self.echoed, self.read == self.echoed);
+            let (parser, bytes) = match self.echo.as_deref_mut() {
+                Some(Echo { parser, sent: Some(sent) }) => {
+                    (parser, sent.advance(&piece.bytes, ends_echo))
+                }
+                Some(Echo { parser, sent: None }) => (parser, &*piece.bytes),
+                None => (&mut self.parser, &*piece.bytes),
+            };
+            let is_reasoning = parser.is_reasoning();
             self.reasoning_tokens += u32::from(is_reasoning);
-            let text_offset = self.characters + self.parser.held_before(&piece.bytes);
-            let mut parts = self.parser.push(&piece.bytes);
-            if self.read == transcript.length() && matches!(transcript.end(), Some(Ok(_))) {
-                parts.extend(&self.parser.finish());
+            let text_offset = self.characters + parser.held_before(bytes);
+            let mut parts = parser.push(bytes);
+            if ends_echo
+                || self.read == transcript.length() && matches!(transcript.end(), Some(Ok(_)))
+            {
+                parts.extend(&parser.finish());
+                self.echo = None;
             }
             let earlier_calls = self.calls;
             self.characters += parts.content.chars().count();
@@ -251,6 +293,7 @@ impl Reply {
                     token,
                     origin: piece.origin,
                     parts,
+                    is_echo,
                     is_reasoning,
                     logprob,
                     text_offset,
@@ -261,7 +304,7 @@ impl Reply {
         self.checksum = self.compute_checksum();
         let end = transcript.end().filter(|_| self.read == transcript.length());
         let (tokens, reasoning_tokens, has_calls) =
-            (self.read, self.reasoning_tokens, self.calls > 0);
+            (self.drawn(), self.reasoning_tokens, self.calls > 0);
         let summary = *transcript.summary.verified();
         let finished = |(finish, drafts)| Finished {
             tokens,
@@ -274,9 +317,16 @@ impl Reply {
         Progress { steps, end: end.map(|end| end.map(finished)) }
     }
 
+    /// How many of the tokens that have been read were drawn.
+    fn drawn(&self) -> Position {
+        Position(self.read.0.saturating_sub(self.echoed.0))
+    }
+
     fn measure(&mut self, progress: &Progress) {
         let metrics = &self.upstream.shared.metrics;
-        metrics.tokens.inc_by(progress.steps.len() as u64);
+        let drawn = progress.steps.iter().filter(|step| !step.is_echo).count();
+        metrics.tokens.inc_by(drawn as u64);
+        metrics.other_progress.inc_by((progress.steps.len() - drawn) as u64);
         match progress.end {
             Some(Ok(finished)) => {
                 metrics.finished.get_or_create(&[("finished_reason", finished.reason())]).inc();
@@ -288,7 +338,7 @@ impl Reply {
             let begins = progress.steps.first().is_some_and(|step| step.position == Position(1));
             let prompt_tokens = if begins { self.opened.prompt_tokens as usize } else { 0 };
             metrics.usage.add(Count::PromptTokens(caller), prompt_tokens);
-            metrics.usage.add(Count::ReplyTokens(caller), progress.steps.len());
+            metrics.usage.add(Count::ReplyTokens(caller), drawn);
             metrics.usage.add(
                 Count::Errors(caller),
                 matches!(
@@ -302,7 +352,7 @@ impl Reply {
                 .into(),
             );
         }
-        let Some(asked) = self.asked.filter(|_| !progress.steps.is_empty()) else { return };
+        let Some(asked) = self.asked.filter(|_| drawn > 0) else { return };
         let now = Instant::now();
         let (first, latest) = self.times.unwrap_or((now, now));
         match self.times.replace((first, now)) {
@@ -330,7 +380,7 @@ impl Drop for Reply {
         match self.on_hang_up {
             HangUp::Cancel { arrived } => self.upstream.router().cancel(self.stream, arrived),
             HangUp::Count { max_tokens } => {
-                let tokens_to_come = max_tokens.saturating_sub(self.read.0);
+                let tokens_to_come = max_tokens.saturating_sub(self.drawn().0);
                 let left =
                     Left { stream: self.stream, cluster: self.upstream.cluster(), tokens_to_come };
                 self.upstream.shared.unread().add(self.caller, left);

@@ -260,11 +260,14 @@ impl Ledger {
 }
 
 fn as_standby(stream: &Running) -> StandbyStream {
+    // Of an echoed prompt, only what has been committed has been run.
+    let request = &stream.request.generation;
+    let prompt = if stream.reply.is_empty() { &request.prompt } else { request.reusable_prompt() };
     StandbyStream {
         stream: stream.request.stream,
         owner: stream.placement.owner,
         cache_scope: stream.request.cache_scope,
-        text: [&stream.request.generation.prompt[..], &stream.reply[..]].concat(),
+        text: [prompt, &stream.reply].concat(),
         mirrored: stream.mirrored,
     }
 }

@@ -72,7 +72,11 @@ impl PrefixIndex {
     }
 
     pub(super) fn digests(&self, request: &StreamRequest) -> Vec<Digest> {
-        BlockDigest::hints(&request.generation.prompt, self.chunk_tokens, request.cache_scope)
+        BlockDigest::hints(
+            request.generation.reusable_prompt(),
+            self.chunk_tokens,
+            request.cache_scope,
+        )
     }
 
     pub(super) fn tokens_in(&self, prompt: &[Digest]) -> u64 {
@@ -145,7 +149,7 @@ impl PrefixIndex {
         }
         let (generation, scope) = (request.generation.clone(), request.cache_scope);
         let prompt: Arc<[_]> =
-            BlockDigest::hints(&generation.prompt, self.chunk_tokens, scope).into();
+            BlockDigest::hints(generation.reusable_prompt(), self.chunk_tokens, scope).into();
         self.sharers.add(request.stream, prompt.clone());
         prompt.iter().for_each(|&digest| cache.hold(digest));
         cache.streams.insert(request.stream, Text { generation, scope, prompt });
@@ -226,7 +230,7 @@ impl Cache {
     /// chat's next turn will begin with it.
     fn release(&mut self, text: &Text, reply: &[Token], chunk_tokens: usize, now: Duration) {
         let whole = BlockDigest::hints(
-            &[&text.generation.prompt, reply].concat(),
+            &[text.generation.reusable_prompt(), reply].concat(),
             chunk_tokens,
             text.scope,
         );

@@ -82,6 +82,24 @@ fn chats_and_tokens(cluster: &Cluster) -> (u64, usize, u64) {
 }
 
 #[test]
+fn an_echoed_prompt_is_charged_for_and_recorded_as_a_reply_but_counted_once_as_a_prompt() {
+    let (mut cluster, asking) = (Cluster::new(), opening(1));
+    cluster.set_date(20_270_108);
+    let plain = request(&asking);
+    let mut generation = Request::clone(&plain.generation);
+    generation.extras.echo = true;
+    let (prompt, echoed) =
+        (generation.prompt.len() as u32, StreamRequest::new(&asking, generation, 0));
+    assert!(echoed.most_bytes >= plain.most_bytes + 4 * u64::from(prompt));
+    cluster.submit(echoed).unwrap();
+    cluster.append(append(1, 0, 0..prompt + 2));
+    assert_eq!(cluster.running(1).text_tokens(), u64::from(prompt) + 2);
+    cluster.append(ending(Finish::Length, append(1, 0, prompt + 2..prompt + MAX_TOKENS)));
+    let Tally { prompt_tokens, reply_tokens, .. } = total(&cluster.sheets());
+    assert_eq!([prompt_tokens, reply_tokens], [prompt, MAX_TOKENS].map(u64::from));
+}
+
+#[test]
 fn a_reply_counts_once_through_a_failover_repeats_and_its_erasure() {
     let mut cluster = Cluster::with(|cluster| cluster.log = Some(Vec::new()));
     cluster.open_many(0, 0..3);

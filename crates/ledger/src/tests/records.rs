@@ -76,7 +76,11 @@ fn an_anchor_that_is_removed_while_alive_gives_back_its_terminals_and_is_no_stan
 fn a_stream_is_charged_the_most_that_it_could_store_and_then_what_it_does_store() {
     let charges = |origins: bool| {
         let plain = Request::clone(&request(&opening(1)).generation);
-        let request = StreamRequest::new(&opening(1), Request { origins, ..plain }, 0);
+        let request = StreamRequest::new(
+            &opening(1),
+            Request { extras: model::Extras { origins, echo: false }, ..plain },
+            0,
+        );
         let (mut cluster, most) = (Cluster::new(), request.most_bytes);
         cluster.submit(request).unwrap();
         assert_eq!(cluster.state.streams().running_charges().total(), most);

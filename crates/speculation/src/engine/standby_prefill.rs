@@ -103,7 +103,7 @@ fn as_prompt(StandbyStream { stream, cache_scope, text, .. }: StandbyStream) -> 
         sampling: Sampling { key: 0, temperature: 0.0, top_k: 0, top_p: 1.0, banned: None },
         processors: Default::default(),
         logprobs: None,
-        origins: false,
+        extras: Default::default(),
         format: Default::default(),
         max_tokens: 1,
         stop: Vec::new(),

@@ -15,6 +15,7 @@ use protocol::{AccountId, LoadReport, StreamId};
 
 use super::cost::CostModel;
 use crate::constants::passes::{OUTAGE_PASSES, PREFILL_BURST_TOKENS};
+use crate::echo;
 use crate::kv_cache::KvCache;
 use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams, Turn};
@@ -246,7 +247,11 @@ fn moved_tokens(waiting: &[(&Stream, usize)]) -> usize {
 ///
 /// When many long prompts come together, they all become overdue, and a short one would wait for every one
 /// of them. So prompts that can be finished within one account's share of the pass go ahead of the others.
-pub(super) fn share(waiting: Vec<(&Stream, usize)>, mut tokens: usize) -> Vec<(&Stream, usize)> {
+pub(super) fn share(
+    mut waiting: Vec<(&Stream, usize)>,
+    mut tokens: usize,
+) -> Vec<(&Stream, usize)> {
+    echo::limit_chunks(&mut waiting);
     let mut room = (tokens as f32 * SHARE) as usize;
     let mut fits =
         |stream: &Stream| room.checked_sub(stream.unread().len()).map(|left| room = left).is_some();

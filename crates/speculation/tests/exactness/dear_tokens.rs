@@ -15,7 +15,7 @@ pub(super) fn request(seed: i64, max_tokens: u32) -> Request {
     Request {
         processors: Default::default(),
         logprobs: None,
-        origins: false,
+        extras: Default::default(),
         format: Default::default(),
         prompt: tokenizer.encode_text("How do I renew a book, and when is the library open?"),
         seed,

@@ -2,6 +2,7 @@
 //! stream is handed over, its tokens are those of `generate`.
 
 mod dear_tokens;
+mod echo;
 mod noise;
 mod own_drafts;
 mod peers;
@@ -51,8 +52,8 @@ impl Trickster {
 
     /// A tree of true and false draft tokens, for a version that may be old or may not exist.
     fn draft(&self, rng: &mut TestRng, lies: f64) -> Draft {
-        let version =
-            self.text.len() - if rng.random_bool(lies) { rng.random_range(0..4) } else { 0 };
+        let behind = if rng.random_bool(lies) { rng.random_range(0..4) } else { 0 };
+        let version = self.text.len().saturating_sub(behind).max(1);
         let mut truth = self.truth(version);
         let mut steps = Vec::new();
         for depth in 0..truth.len() {
@@ -224,7 +225,9 @@ fn serve(
         }
     }
     for (request, got) in requests.iter().zip(logprobs).filter(|(it, _)| it.logprobs.is_some()) {
-        assert_eq!(got, model::generate(&mut Target::new(Weights::built_in()), request).logprobs);
+        let reply = model::generate(&mut Target::new(Weights::built_in()), request);
+        let first = Vec::from_iter(request.extras.echo.then(model::Logprobs::of_first_token));
+        assert_eq!(got, [first, reply.prompt_logprobs, reply.logprobs].concat());
     }
     (replies, total)
 }
@@ -298,7 +301,8 @@ fn chats() -> impl Strategy<Value = Chat> {
 
 fn oracle(requests: &[Request]) -> Vec<Vec<Token>> {
     let mut model = Target::new(Weights::built_in());
-    requests.iter().map(|request| model::generate(&mut model, request).tokens).collect()
+    let record = |it: &Request| [it.echoed(), &model::generate(&mut model, it).tokens].concat();
+    requests.iter().map(record).collect()
 }
 
 proptest! {

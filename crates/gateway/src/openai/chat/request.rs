@@ -51,6 +51,9 @@ pub(crate) struct CompletionParams {
     /// Give each token's log probability, and those of this many of the likeliest in its place.
     #[schema(value_type = Option<u8>, maximum = 20)]
     logprobs: Option<Whole<u8>>,
+    /// Begin each choice with the prompt, whose tokens then have log probabilities too. `max_tokens` may then be 0.
+    #[serde(default)]
+    echo: bool,
 }
 
 /// How many choices a completion has, how long they may be, and what they hold besides the text.
@@ -59,8 +62,8 @@ pub(crate) struct OutputParams {
     /// Choice `i` is the reply to the same request with `seed + i`.
     #[schema(value_type = Option<u8>, minimum = 1, maximum = 16, default = 1)]
     n: Option<Whole<u8>>,
-    /// The reply ends with `length` after this many tokens, or when the context is full.
-    #[schema(value_type = Option<u32>, minimum = 1)]
+    /// The reply ends with `length` after this many tokens, or when the context is full. It may be 0 only with `echo`.
+    #[schema(value_type = Option<u32>)]
     #[serde(rename = "max_tokens")]
     _max_tokens: Option<IgnoredAny>,
     /// Overrides `max_tokens`.
@@ -136,11 +139,11 @@ pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
     refuse(body, OUTSIDE_CHAT_COMPLETIONS)?;
     let params: CompletionParams = json::read(body)?;
     let (form, messages) = prompt(&params.prompt)
-        .ok_or_else(|| must_be("prompt", "one string, or one array of token ids"))?;
+        .ok_or_else(|| must_be("prompt", "one string, or one array of token ids; send each prompt of a batch in a request of its own"))?;
     let mut request = read(body, "prompt", messages, params.response_format)?;
     request.start_only_if(refuse(body, WITHOUT_A_TEMPLATE));
     let chat = &mut request.chat;
-    chat.form = form;
+    (chat.form, chat.echo) = (form, params.echo);
     chat.max_tokens = chat.max_tokens.or(Some(DEFAULT_COMPLETION_TOKENS));
     chat.logprobs = top_logprobs("logprobs", params.logprobs)?;
     Ok(request)

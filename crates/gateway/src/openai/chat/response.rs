@@ -32,6 +32,8 @@ pub(super) struct CompletionEncoder {
     bare: bool,
     opened: Opened,
     options: OutputParams,
+    /// How many events echo the prompt, which all choices do before any of them draws a token.
+    pub(super) echoed: u32,
 }
 
 /// A completion that is being streamed.
@@ -145,7 +147,7 @@ impl CompletionEncoder {
     ) -> Self {
         let bare = endpoint == Endpoint::Completions;
         let id = format!("{}-{stream}", if bare { "cmpl" } else { "chatcmpl" });
-        Self { id, bare, opened: opened.clone(), options }
+        Self { id, bare, opened: opened.clone(), options, echoed: 0 }
     }
 
     /// The body of a completion that is not streamed.
@@ -200,8 +202,13 @@ impl CompletionEncoder {
         let choice = self.choice(index, &step.parts.content, std::slice::from_ref(step), finished);
         let choices = [Choice { delta, ..choice }];
         let counts_usage = self.options.stream_options.continuous_usage_stats == Some(true);
-        let usage =
-            counts_usage.then(|| self.usage(id.0, 0, finished.and_then(Finished::cached_tokens)));
+        let usage = counts_usage.then(|| {
+            self.usage(
+                id.0.saturating_sub(self.echoed),
+                0,
+                finished.and_then(Finished::cached_tokens),
+            )
+        });
         // Send the draft statistics here only if no usage chunk will carry them. aiperf drops
         // statistics that come twice.
         let metrics = finished.filter(|_| !self.sends_final_usage()).map(|it| it.drafts.into());

@@ -37,6 +37,7 @@ pub(crate) struct Running {
     /// Its owner's session has ended, and it needs a new owner.
     pub orphaned: bool,
     pub epoch: Epoch,
+    /// It begins with the prompt, if that is echoed.
     pub reply: Vec<Token>,
     /// One entry for each token of the reply, or none if the request did not ask for them. They can
     /// be large, so snapshots share them.
@@ -135,9 +136,14 @@ impl Running {
         Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins }
     }
 
+    /// Its reply so far, without any echoed prompt.
+    pub(crate) fn drawn(&self) -> &[Token] {
+        self.request.generation.drawn(&self.reply)
+    }
+
     /// The length of its prompt and its reply so far.
     pub(crate) fn text_tokens(&self) -> u64 {
-        self.request.prompt_tokens() + self.reply.len() as u64
+        self.request.prompt_tokens() + self.drawn().len() as u64
     }
 
     /// How long its client has been waiting for a token.
@@ -228,7 +234,9 @@ impl Running {
         if !fresh.is_empty() {
             self.crashes.note_token(clocks.now());
             self.last_token = clocks.expiry();
-            self.first_tokens.get_or_insert((self.last_token, self.reply.len() as u64));
+            let drawn = self.drawn().len() as u64;
+            self.first_tokens =
+                self.first_tokens.or((drawn > 0).then_some((self.last_token, drawn)));
         }
         Ok(())
     }
@@ -278,7 +286,7 @@ impl Running {
             return Err(Alarm::DifferentToken);
         }
         let length = self.reply.len() + fresh.len();
-        let longest = self.request.generation.max_tokens as usize;
+        let longest = self.request.generation.longest_record();
         let ends_rightly = match append.finish {
             None => length < longest,
             Some((Finish::Length, _)) => length == longest,
@@ -295,7 +303,7 @@ impl Running {
     /// What its end adds to the daily totals. The choices of a completion share one prompt, so only the
     /// last of them to end counts that and the chat.
     pub(in crate::state) fn usage(&self, is_last_choice: bool) -> (&str, Subject, Tally) {
-        let (chats, reply_tokens) = (u64::from(is_last_choice), self.reply.len() as u64);
+        let (chats, reply_tokens) = (u64::from(is_last_choice), self.drawn().len() as u64);
         let (began, untimed) = self.first_tokens.unwrap_or((self.last_token, reply_tokens));
         let tally = Tally {
             chats,

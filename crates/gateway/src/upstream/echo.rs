@@ -1,0 +1,62 @@
+//! The text of a prompt that a reply echoes, a token at a time.
+
+use model::{Chat, PromptForm};
+use protocol::integrity::{Checked, CheckedVec};
+
+/// How far ahead a token's text is looked for. No control token's spelling is as long.
+const SEARCHED_BYTES: usize = 256;
+
+/// A prompt that was sent as text comes back exactly as it was sent. Its tokens' own bytes would not do, since a
+/// control token has none, and a tokenizer may add a space or normalise the text.
+pub(super) struct SentText {
+    text: CheckedVec<u8>,
+    /// How much of it earlier tokens have been given.
+    given: Checked<usize>,
+}
+
+impl SentText {
+    pub(super) fn of(chat: &Chat) -> Option<Self> {
+        (chat.form == PromptForm::Text).then(|| Self {
+            text: chat.messages.iter().flat_map(|it| it.content.bytes()).collect(),
+            given: Checked::new(0),
+        })
+    }
+
+    /// The text up to the end of the next token, which has these `bytes`. Whatever no token accounts for, such as a
+    /// control token's spelling, goes with the token after it.
+    pub(super) fn advance(&mut self, bytes: &[u8], is_last: bool) -> &[u8] {
+        let start = *self.given.verified();
+        let rest = &self.text[start..];
+        let wanted = if rest.starts_with(bytes) { bytes } else { bytes.trim_ascii_start() };
+        let found = (0..rest.len().min(SEARCHED_BYTES)).find(|&at| rest[at..].starts_with(wanted));
+        let length = if is_last { rest.len() } else { found.map_or(0, |at| at + wanted.len()) };
+        self.given = Checked::new(start + length);
+        self.text.verified(start..start + length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::{Message, Role};
+
+    use super::*;
+
+    #[test]
+    fn the_text_is_given_back_whole_whatever_the_tokenizer_added_dropped_or_changed() {
+        for (tokens, expected) in [
+            (&["", " Hi", " and", " Hi"][..], &["", "Hi", " and", " Hi"][..]),
+            (&["", "user", "\n", "Hi", ""], &["", "<|a|>user", "\n", "Hi", "<|b|>"]),
+            (&["caf", "\u{e9}", " au"], &["caf", "", "e\u{301} au"]),
+        ] {
+            let messages = vec![Message::new(Role::User, expected.concat())];
+            let mut text =
+                SentText::of(&Chat { form: PromptForm::Text, ..Chat::new(messages) }).unwrap();
+            for (at, (token, expected)) in tokens.iter().zip(expected).enumerate() {
+                assert_eq!(
+                    text.advance(token.as_bytes(), at + 1 == tokens.len()),
+                    expected.as_bytes()
+                );
+            }
+        }
+    }
+}
