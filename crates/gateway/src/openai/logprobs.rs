@@ -75,7 +75,10 @@ impl From<TopByText> for Map<String, Value> {
         // Reverse the order, so that if two tokens have the same text, the likelier is inserted
         // last and is the one that the map keeps.
         let top = Logprob::from(TokenLogprob(packed)).top_logprobs.into_iter().rev();
-        top.map(|top| (top.token, top.logprob.into())).collect()
+        // Widening an `f32` would add digits. Clients compare these numbers with those in `token_logprobs`, to
+        // find out whether a token was the likeliest.
+        let number = |logprob: f32| logprob.to_string().parse::<f64>().ok().into();
+        top.map(|top| (top.token, number(top.logprob))).collect()
     }
 }
 

@@ -18,7 +18,7 @@ async fn answer(mut body: Value, texts: &[&[u8]]) -> Value {
     rig.answer(&asked, Ok(Opened { prompt_tokens: 3, ..opened() }));
     rig.hear().await;
     let piece = |(id, bytes): (u32, &&[u8])| {
-        let logprobs = PieceLogprobs { logprob: -(id as f32), top: vec![(b"a".into(), -0.5)] };
+        let logprobs = PieceLogprobs { logprob: -(id as f32), top: vec![(b"a".into(), -0.3)] };
         Piece {
             token: Token(id),
             bytes: bytes.to_vec(),
@@ -39,7 +39,7 @@ async fn answer(mut body: Value, texts: &[&[u8]]) -> Value {
 async fn the_prompt_comes_first_as_it_was_sent_and_is_neither_stopped_nor_counted_twice() {
     let body = json!({"prompt": "<|s|>Hi.", "stop": "."});
     let completion = answer(body, &[b"", b"Hi", b".", b" Yes", b"."]).await;
-    let (choice, top) = (&completion["choices"][0], json!({"a": -0.5}));
+    let (choice, top) = (&completion["choices"][0], json!({"a": -0.3}));
     assert_eq!(choice["text"], "<|s|>Hi. Yes");
     let expected = json!({
         "tokens": ["", "Hi", ".", " Yes", "."], "token_logprobs": [null, -1.0, -2.0, -3.0, -4.0],
