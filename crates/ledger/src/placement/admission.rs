@@ -116,7 +116,8 @@ impl Plan<'_> {
         let (loads, others) = (&self.loads, u64::from(request.choices) - 1);
         let each = request.reservation(loads.block_tokens);
         let sharers = u64::from(request.choices).saturating_sub(loads.survivors() as u64);
-        let least = (1 + others) * each - sharers * discount(request.prompt_tokens())
+        let least = (1 + others) * each
+            - sharers * discount(request.generation.reusable_prompt().len() as u64)
             + loads.fragmentation_alone(each)
             + self.room_to_leave_beside(others * each);
         let is_idle = loads.reserved() == 0 && loads.queued.is_empty();
