@@ -94,6 +94,8 @@ since changed; [a table below](#old-words) translates them.
 - [messages.md](messages.md): Anthropic's Messages API, as one more presentation of a stream.
 - [embeddings.md](embeddings.md): where embeddings are computed, and how they are kept from slowing chats.
 - [long-chats.md](long-chats.md): where a chat that has outgrown the context is cut, the progress of a prefill, and how a patron's PDF is read.
+- [reranking.md](reranking.md): a cross-encoder as one more embedding model, and its agreement with sentence-transformers.
+- [echo.md](echo.md): a prompt's log probabilities, recorded as the start of its reply.
 - [ending-a-chat.md](ending-a-chat.md): how End chat reaches other tabs and the clipboard, and why a long system prompt can bring a 429.
 
 ## Surviving failures
