@@ -267,7 +267,9 @@ impl Engine {
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.
     pub fn advance(&mut self, output: PassOutput, elapsed: Duration, now: Instant) -> Progress {
-        let PassOutput { plan, outcomes, scores, sampling } = output;
+        let PassOutput { plan, outcomes, scores, scoring, sampling } = output;
+        // Otherwise other callers' prefill, or their drafts, would be thought to cost that much more.
+        let elapsed = elapsed.saturating_sub(scoring);
         self.was_cancelled = outcomes.is_empty();
         if self.was_cancelled {
             return Progress::default();

@@ -67,6 +67,8 @@ pub struct PassOutput {
     pub(crate) outcomes: Vec<Outcome>,
     /// What [`Scoring::read`] gave for each segment that echoes, in order.
     pub(crate) scores: Vec<Option<Vec<Logprobs>>>,
+    /// How long that took.
+    pub(crate) scoring: Duration,
     /// How long the pass waited for all its segments to be sampled.
     pub(crate) sampling: Duration,
 }
@@ -234,11 +236,13 @@ impl PassPlan {
         }
         let batch = echo::for_model(&self.batch, &self.parts);
         if !model.forward_unless(&batch, &self.cancelled) {
-            let (outcomes, scores, sampling) = Default::default();
-            return PassOutput { outcomes, scores, sampling, plan: self };
+            let (outcomes, scores, scoring, sampling) = Default::default();
+            return PassOutput { outcomes, scores, scoring, sampling, plan: self };
         }
+        let scoring_began = clock.now();
         let score = |(index, part): (_, &Part)| Some(part.echo.as_ref()?.read(model, index));
-        let scores = self.parts.iter().enumerate().filter_map(score).collect();
+        let scores = Vec::from_iter(self.parts.iter().enumerate().filter_map(score));
+        let scoring = if scores.is_empty() { Duration::ZERO } else { clock.now() - scoring_began };
         let outcomes: Vec<_> = self.batch.iter().map(|_| OnceLock::new()).collect();
         let sampling_began = clock.now();
         // Each stream has its own sampler, so the order of these calls cannot change a token.
@@ -254,7 +258,7 @@ impl PassPlan {
         let sampling = clock.now() - sampling_began;
         let outcomes: Option<_> = outcomes.into_iter().map(OnceLock::into_inner).collect();
         let outcomes = outcomes.expect("every segment was verified");
-        PassOutput { outcomes, scores, sampling, plan: self }
+        PassOutput { outcomes, scores, scoring, sampling, plan: self }
     }
 }
 

@@ -2,20 +2,44 @@
 
 use model::{Chat, PromptForm};
 use protocol::integrity::{Checked, CheckedVec};
+use protocol::serving::Opened;
+
+use super::checked_parser::CheckedParser;
 
 /// How far ahead a token's text is looked for. No control token's spelling is as long.
 const SEARCHED_BYTES: usize = 256;
 
+/// Reads an echoed prompt, in which no stop string counts.
+pub(super) struct Echo {
+    parser: CheckedParser,
+    sent: Option<SentText>,
+}
+
+impl Echo {
+    pub(super) fn new(opened: &Opened, chat: &Chat) -> Self {
+        Self { parser: CheckedParser::new(opened, &[]), sent: SentText::of(chat) }
+    }
+
+    /// The parser for the next token, which has these `bytes`, and what that parser must be given.
+    pub(super) fn next<'a>(
+        &'a mut self,
+        bytes: &'a [u8],
+        is_last: bool,
+    ) -> (&'a mut CheckedParser, &'a [u8]) {
+        (&mut self.parser, self.sent.as_mut().map_or(bytes, |sent| sent.advance(bytes, is_last)))
+    }
+}
+
 /// A prompt that was sent as text comes back exactly as it was sent. Its tokens' own bytes would not do, since a
 /// control token has none, and a tokenizer may add a space or normalise the text.
-pub(super) struct SentText {
+struct SentText {
     text: CheckedVec<u8>,
     /// How much of it earlier tokens have been given.
     given: Checked<usize>,
 }
 
 impl SentText {
-    pub(super) fn of(chat: &Chat) -> Option<Self> {
+    fn of(chat: &Chat) -> Option<Self> {
         (chat.form == PromptForm::Text).then(|| Self {
             text: chat.messages.iter().flat_map(|it| it.content.bytes()).collect(),
             given: Checked::new(0),
@@ -24,7 +48,7 @@ impl SentText {
 
     /// The text up to the end of the next token, which has these `bytes`. Whatever no token accounts for, such as a
     /// control token's spelling, goes with the token after it.
-    pub(super) fn advance(&mut self, bytes: &[u8], is_last: bool) -> &[u8] {
+    fn advance(&mut self, bytes: &[u8], is_last: bool) -> &[u8] {
         let start = *self.given.verified();
         let rest = &self.text[start..];
         let wanted = if rest.starts_with(bytes) { bytes } else { bytes.trim_ascii_start() };

@@ -13,7 +13,7 @@ use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::checked_parser::CheckedParser;
-use super::echo::SentText;
+use super::echo::Echo;
 use super::transcript::{PackedPiece, StreamError, Transcript};
 use super::unread::Left;
 use super::{LiveTurn, PrefillReader, Upstream};
@@ -70,12 +70,6 @@ pub(crate) struct Reply {
     times: Option<(Instant, Instant)>,
     /// Covers the counts, as the last reading left them.
     checksum: u64,
-}
-
-/// Reads an echoed prompt, in which no stop string counts.
-struct Echo {
-    parser: CheckedParser,
-    sent: Option<SentText>,
 }
 
 /// One token, and the text that can be sent now that it has come. Both depend only on the reply's
@@ -179,9 +173,8 @@ impl Reply {
 
     /// Says, before anything is read, that the stream echoes the prompt of this `chat`.
     pub(super) fn begin_with_prompt(&mut self, chat: &Chat) {
-        let (parser, sent) = (CheckedParser::new(&self.opened, &[]), SentText::of(chat));
-        (self.echoed, self.echo) =
-            (Position(self.opened.prompt_tokens), Some(Box::new(Echo { parser, sent })));
+        self.echoed = Position(self.opened.prompt_tokens);
+        self.echo = Some(Box::new(Echo::new(&self.opened, chat)));
         self.checksum = self.compute_checksum();
     }
 
@@ -266,10 +259,7 @@ impl Reply {
             self.read = self.read + 1;
             let (is_echo, ends_echo) = (self.read <= self.echoed, self.read == self.echoed);
             let (parser, bytes) = match self.echo.as_deref_mut() {
-                Some(Echo { parser, sent: Some(sent) }) => {
-                    (parser, sent.advance(&piece.bytes, ends_echo))
-                }
-                Some(Echo { parser, sent: None }) => (parser, &*piece.bytes),
+                Some(echo) => echo.next(&piece.bytes, ends_echo),
                 None => (&mut self.parser, &*piece.bytes),
             };
             let is_reasoning = parser.is_reasoning();

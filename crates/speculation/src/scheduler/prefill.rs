@@ -151,6 +151,7 @@ impl PrefillQueue {
             // An account may take any amount of time from its own streams.
             let own = decoding.iter().filter(|(_, other)| other.account == stream.account).count();
             let share = SHARE + (1.0 - SHARE) * own as f32 / decoding.len().max(1) as f32;
+            let share = share / stream.prefill_weight() as f32;
             let time = (token * stream.unread().len() as f32).duration();
             let is_new = !stream.is_recovering();
             // It is due when it would be done if the account's prompts had equal parts of its share.
@@ -258,8 +259,8 @@ pub(super) fn share(
     let (first, others): (Vec<_>, Vec<_>) =
         waiting.into_iter().partition(|&(stream, _)| stream.is_recovering() || fits(stream));
     let shares = first.into_iter().chain(others).map_while(|(stream, most)| {
-        let share = most.min(tokens);
-        tokens -= share;
+        let share = most.min(tokens.div_ceil(stream.prefill_weight()));
+        tokens = tokens.saturating_sub(share * stream.prefill_weight());
         (share > 0).then_some((stream, share))
     });
     shares.collect()
@@ -352,6 +353,22 @@ mod tests {
         assert!(chunk(&[(&moved, 400)], 100.0) > 300);
         assert_eq!(most_tokens(&[(&moved, 21), (&new, 20)], 250), 21);
         assert!(most_tokens(&[(&moved, 21)], 1) > most_tokens(&[(&new, 20)], 1));
+    }
+
+    #[test]
+    fn a_prompt_that_is_scored_gets_a_third_of_the_tokens_in_a_pass_and_in_a_second() {
+        let now = Instant::now();
+        let allowances = |echo: bool| {
+            let mut prompt = of(1, 0, HUGE);
+            let request = std::sync::Arc::make_mut(&mut prompt.request);
+            (request.extras.echo, request.logprobs) = (echo, Some(0));
+            let streams = begin(&[2], vec![prompt], now);
+            let allowed = |seconds| in_turn(&streams, now + Seconds(seconds).duration())[0].1;
+            (share(in_turn(&streams, now), 90)[0].1, allowed(3.0) - allowed(0.0))
+        };
+        let (plain, scored) = (allowances(false), allowances(true));
+        assert_eq!((plain.0, scored.0), (90, 30));
+        assert!(plain.1.abs_diff(3 * scored.1) < 9, "{plain:?} and {scored:?}");
     }
 
     #[test]

@@ -5,12 +5,18 @@ use protocol::integrity::{Checked, checksum, verify};
 use protocol::{Append, Position};
 
 use super::Stream;
+use crate::constants::passes::SCORING_WEIGHT;
 use crate::echo::Scoring;
 
 impl Stream {
     /// Whether some of its prompt has yet to be echoed.
     pub(crate) fn is_echoing(&self) -> bool {
         *self.echoed < self.request.echoed().len()
+    }
+
+    /// How many tokens of prefill each of its next tokens counts as.
+    pub(crate) fn prefill_weight(&self) -> usize {
+        if self.is_echoing() && self.request.logprobs.is_some() { SCORING_WEIGHT } else { 1 }
     }
 
     /// The text that the KV cache may know of. It would skip any more that it had, whose logits are still needed.
