@@ -16,7 +16,7 @@
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
 //! | `embedding_model` | whether that model has loaded, and has the files that the ledger records |
-//! | `embedding_queue` | shares the embedding model's workers between keys |
+//! | `embedding_queue` | shares the workers of that model, or of the reranker, between keys |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `cors` | which other origins' pages may call |
@@ -76,7 +76,7 @@ pub use admin::overview;
 pub use admin::terminals::list as terminal_list;
 pub use auth::Operator;
 pub use embedding_model::{EmbeddingModel, EncoderSummary};
-pub use embedding_queue::{EmbeddingJob, EmbeddingQueue};
+pub use embedding_queue::{EmbeddingJob, EmbeddingQueue, RerankQueue};
 pub use http::error::{ApiError, ErrorBody};
 pub use limits::proxies::TrustedProxy;
 pub use openai::oracle::{describe_reply, parse_chat};
@@ -120,6 +120,8 @@ pub struct Settings {
     pub page: PageOptions,
     /// The model that serves `/v1/embeddings`, if there is one.
     pub embeddings: Option<Arc<EmbeddingQueue>>,
+    /// The model that serves `/v1/rerank`, if there is one.
+    pub reranker: Option<Arc<RerankQueue>>,
     /// Makes the ids and keys that the gateway draws the same in every run, for a simulation. It must
     /// differ between gateways. With `None` they come from the operating system.
     pub seed: Option<u64>,
@@ -162,6 +164,7 @@ impl Settings {
             patrons: false,
             page: PageOptions::default(),
             embeddings: None,
+            reranker: None,
             seed: Some(seed),
             certificate: None,
             behind_proxy: false,
@@ -202,7 +205,7 @@ pub fn run<Stop: Future<Output = ()>>(
             monitor.spawn(embedding_model::follow_ledger(gateway.clone()));
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
-        let router = routes::router(gateway.clone(), metrics, &settings.allowed_origins);
+        let router = routes::router(gateway.clone(), metrics, &settings);
         server::serve(listener, tls, router, &settings, gateway.clone(), stop).await;
         if settings.name.is_some() {
             timeout(LAST_REPORT_TIMEOUT, gateway.service.report_usage()).await.ok();

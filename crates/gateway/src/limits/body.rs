@@ -30,6 +30,8 @@ pub(crate) const DOCUMENT: Size = Size {
     field: "file",
     advice: "split the file, or save it without its pictures",
 };
+/// The same for a request to rerank.
+pub(crate) const DOCUMENTS: Size = Size { field: "documents", ..TEXTS };
 /// How much of a refused body is read and thrown away. If a socket is closed with bytes unread it
 /// is reset, and the client never sees the error.
 const MAX_DISCARDED_BYTES: usize = 32 << 20;

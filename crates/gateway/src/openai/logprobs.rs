@@ -1,5 +1,6 @@
 //! Log probabilities on the wire.
 
+use protocol::Position;
 use protocol::serving::{Piece, PieceLogprobs};
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -46,9 +47,10 @@ pub(crate) enum ChoiceLogprobs {
     },
     Completion {
         tokens: Vec<String>,
-        token_logprobs: Vec<f32>,
-        #[schema(value_type = Vec<Object>)]
-        top_logprobs: Vec<TopByText>,
+        /// The first token of an echoed prompt has null, here and in `top_logprobs`.
+        token_logprobs: Vec<Option<f32>>,
+        #[schema(value_type = Vec<Option<Object>>)]
+        top_logprobs: Vec<Option<TopByText>>,
         /// Where each token begins in the choice's text, in characters.
         text_offset: Vec<usize>,
     },
@@ -73,7 +75,10 @@ impl From<TopByText> for Map<String, Value> {
         // Reverse the order, so that if two tokens have the same text, the likelier is inserted
         // last and is the one that the map keeps.
         let top = Logprob::from(TokenLogprob(packed)).top_logprobs.into_iter().rev();
-        top.map(|top| (top.token, top.logprob.into())).collect()
+        // Widening an `f32` would add digits. Clients compare these numbers with those in `token_logprobs`, to
+        // find out whether a token was the likeliest.
+        let number = |logprob: f32| logprob.to_string().parse::<f64>().ok().into();
+        top.map(|top| (top.token, number(top.logprob))).collect()
     }
 }
 
@@ -86,11 +91,16 @@ impl ChoiceLogprobs {
     pub(crate) fn completion(steps: &[Step]) -> Option<Self> {
         let all: Vec<_> = steps.iter().map(|step| step.logprob.clone()).collect::<Option<_>>()?;
         let own = all.iter().map(|packed| Logprob::from(TokenLogprob(packed.clone())));
-        let (tokens, token_logprobs) = own.map(|it| (it.token, it.logprob)).unzip();
+        let (tokens, mut token_logprobs): (_, Vec<_>) =
+            own.map(|it| (it.token, Some(it.logprob))).unzip();
+        let mut top_logprobs = Vec::from_iter(all.into_iter().map(|it| Some(TopByText(it))));
+        if steps.first().is_some_and(|step| step.is_echo && step.position == Position(1)) {
+            (token_logprobs[0], top_logprobs[0]) = (None, None);
+        }
         Some(Self::Completion {
             tokens,
             token_logprobs,
-            top_logprobs: all.into_iter().map(TopByText).collect(),
+            top_logprobs,
             text_offset: steps.iter().map(|step| step.text_offset).collect(),
         })
     }

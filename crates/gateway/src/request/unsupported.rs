@@ -62,7 +62,7 @@ pub(crate) const IN_ANY_REQUEST: Fields = &[
         NEVER,
     ),
     // What the reply holds.
-    ("echo return_full_text return_tokens_as_token_ids post_sampling_probs", FALSE),
+    ("return_full_text return_tokens_as_token_ids post_sampling_probs", FALSE),
     ("skip_special_tokens", TRUE),
     ("prompt_logprobs", NEVER),
     ("n_probs", ZERO),
@@ -109,6 +109,9 @@ pub(crate) const WITHOUT_CHOICES: Fields = &[("return_token_ids return_token_ori
 pub(crate) const WITHOUT_A_TEMPLATE: Fields =
     &[("reasoning_effort", NEVER), ("tool_choice", &[r#""none""#, r#""auto""#])];
 
+/// What only a prompt that the caller has written whole can have.
+pub(super) const WITH_MESSAGES: Fields = &[("echo", FALSE)];
+
 /// How Chat Completions alone is told whether to continue the last message.
 pub(crate) const OUTSIDE_CHAT_COMPLETIONS: Fields =
     &[("add_generation_prompt", TRUE), ("continue_final_message", FALSE)];
@@ -152,6 +155,19 @@ pub(crate) const IN_EMBEDDINGS: Fields = &[
     ("embed_dtype output_dtype embedding_type precision", &[r#""float32""#, r#""float""#]),
     ("embedding_types", &[r#"["float"]"#]),
     ("endianness", &[r#""little""#, r#""native""#]),
+];
+
+/// What would change a score in Cohere, Jina, vLLM, Text Embeddings Inference, Infinity or Voyage, or the
+/// number of results.
+pub(crate) const IN_RERANKING: Fields = &[
+    ("rank_fields", &[r#"["text"]"#]),
+    ("max_chunks_per_doc", ONE),
+    ("max_tokens_per_doc max_tokens_per_query max_doc_length top_k documents.image", NEVER),
+    ("instruction chat_template_kwargs extra_body extraBody", EMPTY),
+    ("truncate_prompt_tokens", &["-1"]),
+    ("truncate truncation use_activation activation", TRUE),
+    ("truncation_side truncation_direction", &[r#""right""#, r#""Right""#]),
+    ("raw_scores return_embeddings", FALSE),
 ];
 
 /// What would change the tokens of a prompt that the caller has written whole.

@@ -26,7 +26,7 @@ struct SpecChecker {
 
 impl SpecChecker {
     async fn start() -> Self {
-        let rig = crate::embeddings::with_a_worker().await;
+        let rig = crate::embeddings::with_a_worker_and(crate::rerank::add_reranker).await;
         let document = rig.get("/openapi.json").await.json().await;
         let mut strict = document.clone();
         forbid_unlisted_fields(&mut strict);
@@ -112,6 +112,8 @@ impl SpecChecker {
         statuses.insert(self.call("post", "/v1/messages/count_tokens", &[], body).await);
         let body = json!({"model": "mini", "input": ["Hi"], "dimensions": 2});
         statuses.insert(self.call("post", "/v1/embeddings", &[], body).await);
+        let body = json!({"query": "Hi", "documents": ["Hi"], "top_n": 1});
+        statuses.insert(self.call("post", "/v1/rerank", &[], body).await);
         statuses.insert(self.call("post", "/tokenize", &[], json!({"prompt": "Hi"})).await);
         statuses.insert(self.call("post", "/detokenize", &[], json!({"tokens": [1]})).await);
         for (method, path) in [
@@ -157,8 +159,8 @@ impl SpecChecker {
             "text": {"format": {"type": "json_object"}}, "reasoning_effort": "low",
             "reasoning": {"effort": "low"}, "previous_response_id": null, "repeat_penalty": 1.1,
             "continue_final_message": false, "add_generation_prompt": true,
-            "chat_template_kwargs": {}, "truncation": "auto",
             "reuse_sources": {"date": "2027-03-15", "passages": []},
+            "chat_template_kwargs": {}, "truncation": "auto", "echo": false,
         });
         let format = json!({"type": "json_schema", "schema": object});
         let anthropics = json!({
