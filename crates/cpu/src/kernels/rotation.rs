@@ -9,7 +9,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x16, i32x16, u64x8};
 
 use super::codebook::PEAK;
-use super::{Floats, GROUP, InstructionSet};
+use super::{Floats, GROUP, InstructionSet, prefetch};
 
 /// The groups that are rotated together and share a scale. A row's last block may have fewer.
 pub(crate) const BLOCK_GROUPS: usize = 8;
@@ -27,6 +27,9 @@ pub(crate) const ROUNDING_LENGTH: f32 = 2.01;
 pub(super) const RUN_GROUPS: usize = 2;
 // Sixteen inputs add up to at most four times their length.
 const _: () = assert!(RUN_GROUPS * 4 * INPUT_LENGTH as usize * PEAK as usize <= i16::MAX as usize);
+
+/// How far ahead of their rounding a token's values are fetched.
+const TOKENS_AHEAD: usize = 2;
 
 /// Four inputs that are zero, as they are stored.
 pub(super) const ZEROS: i32 = i32::from_ne_bytes([128; 4]);
@@ -67,9 +70,12 @@ const SIGNS: [Floats; BLOCK_GROUPS] = {
 /// Rotates and rounds one block for each token. `values` has every token's first group, then every
 /// token's second, and so on.
 pub(crate) fn round(set: InstructionSet, values: &[Floats], blocks: &mut [Rounded], tokens: usize) {
-    let groups = values.len().div_ceil(tokens);
+    let (groups, count) = (values.len().div_ceil(tokens), blocks.len());
     dispatch!(set, simd => vectorize!(simd, {
         for (token, block) in blocks.iter_mut().enumerate() {
+            // Other cores wrote the values, and each group of a token lies far from the next.
+            let upcoming = values.iter().skip(token + TOKENS_AHEAD).step_by(tokens);
+            upcoming.take(if token + TOKENS_AHEAD < count { groups } else { 0 }).for_each(prefetch);
             // With a constant length, the compiler keeps a whole block in registers.
             match groups {
                 BLOCK_GROUPS => round_token(simd, &values[token..], tokens, BLOCK_GROUPS, block),

@@ -254,9 +254,13 @@ fn weigh<S: Simd>(
 ) -> (SpanSoftmax, Rounding) {
     let ceiling = (highest(simd, scores) * query_scale).ceil().max(f32::MIN);
     let (mut total, mut largest) = (i32x16::splat(simd, 0), i32x16::splat(simd, 0));
-    let halves = cast_slice_mut::<_, [f32; 16]>(scores).iter_mut();
-    for (half, value_scales) in halves.zip(cast_slice::<_, [f32; 16]>(value_scales)) {
-        let weights = exp2(f32x16::load_array_ref(simd, half) * query_scale - ceiling);
+    // In one loop, the chain of operations would be too long for a processor to overlap it with the next.
+    let halves = cast_slice_mut::<_, [f32; 16]>(scores);
+    for half in &mut *halves {
+        exp2(f32x16::load_array_ref(simd, half) * query_scale - ceiling).store_array(half);
+    }
+    for (half, value_scales) in halves.iter_mut().zip(cast_slice::<_, [f32; 16]>(value_scales)) {
+        let weights = f32x16::load_array_ref(simd, half);
         total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
         let weights = weights * f32x16::load_array_ref(simd, value_scales);
         largest = largest.max(magnitude_bits(weights));
