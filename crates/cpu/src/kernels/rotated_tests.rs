@@ -243,3 +243,25 @@ fn no_sum_overflows_when_weights_and_inputs_are_parallel() {
         }
     }
 }
+
+/// The order of the stages decides the last bits of every logit.
+#[test]
+fn the_hadamard_transform_has_the_bits_of_plain_butterflies_from_the_nearest_pairs_on() {
+    for groups in 1..=BLOCK_GROUPS {
+        let mut block = vec![Floats::default(); groups];
+        let values = (0..).zip(cast_slice_mut::<_, f32>(&mut block));
+        values.for_each(|(index, value)| *value = bell(hash(3, index)));
+        let mut expected = cast_slice::<_, f32>(&block).to_vec();
+        for stage in 0..rotation::hadamard_points(groups).ilog2() {
+            for pairs in expected.chunks_mut(2 << stage) {
+                let (left, right) = pairs.split_at_mut(1 << stage);
+                left.iter_mut().zip(right).for_each(|(x, y)| (*x, *y) = (*x + *y, *x - *y));
+            }
+        }
+        for set in InstructionSet::available() {
+            let mut found = block.clone();
+            dispatch!(set, simd => vectorize!(simd, rotation::hadamard(simd, &mut found)));
+            assert_eq!(cast_slice::<_, u32>(&found), cast_slice::<_, u32>(&expected), "{set:?}");
+        }
+    }
+}

@@ -21,29 +21,31 @@ fn random_text(tokens: usize, groups: usize) -> Vec<[Head; 2]> {
 
 /// Stores all of `text`, and returns the attention of `query` to its first `seen` tokens.
 fn attend(precision: Precision, query: &Head, text: &[[Head; 2]], seen: usize) -> Vec<f32> {
-    attend_with_sinks(precision, query, text, seen, &[])
+    attend_all(precision, std::slice::from_ref(query), text, seen, &[])
 }
 
-fn attend_with_sinks(
+/// The same for several queries, which may each have a sink.
+fn attend_all(
     precision: Precision,
-    query: &Head,
+    queries: &[Head],
     text: &[[Head; 2]],
     seen: usize,
     sinks: &[f32],
 ) -> Vec<f32> {
     let attend_with = |set| {
-        let page = precision.page_lines(query.len() * GROUP).map(|it| vec![Line::zeroed(); it]);
-        let mut pages = vec![(page, [0]); text.len().div_ceil(GROUP)];
+        let page =
+            precision.page_lines(queries[0].len() * GROUP).map(|it| vec![Line::zeroed(); it]);
+        let mut pages = vec![(page, vec![0; queries.len()]); text.len().div_ceil(GROUP)];
         for (position, [mut key, mut value]) in text.iter().cloned().enumerate() {
-            let ([keys, values], [mask]) = &mut pages[position / GROUP];
+            let ([keys, values], masks) = &mut pages[position / GROUP];
             precision.store(set, [&mut key, &mut value], [keys, values], position % GROUP);
-            *mask |= u32::from(position < seen) << (position % GROUP);
+            masks.iter_mut().for_each(|it| *it |= u32::from(position < seen) << (position % GROUP));
         }
         let blocks = Vec::from_iter(pages.iter().enumerate().map(|(index, (page, masks))| {
             let span = index * GROUP / precision.span_tokens();
             MaskedBlock { lines: [&page[0], &page[1]], masks, span }
         }));
-        let (mut head, checksums) = (query.clone(), &mut vec![[0; 2]; blocks.len()]);
+        let (mut head, checksums) = (queries.concat(), &mut vec![[0; 2]; blocks.len()]);
         precision.attend(
             set,
             &mut head,
@@ -94,6 +96,19 @@ fn attention_is_nearly_exact_for_any_width_of_head_and_length_of_text() {
 }
 
 #[test]
+fn a_query_gets_the_same_bits_in_a_tile_of_any_size() {
+    let text = random_text(300, 2);
+    let queries = Vec::from_iter((1000..1021).map(|seed| random_head(seed, 2, 0.25)));
+    for precision in PRECISIONS {
+        let alone = Vec::from_iter(queries.iter().flat_map(|it| attend(precision, it, &text, 290)));
+        for count in 2..=queries.len() {
+            let found = attend_all(precision, &queries[..count], &text, 290, &[]);
+            assert!(found == alone[..count * 2 * GROUP], "{precision:?}, {count}");
+        }
+    }
+}
+
+#[test]
 fn a_long_texts_small_weights_are_not_lost_beside_one_large_weight() {
     let even = |number| vec![Floats([number; GROUP])];
     // The first token weighs 160,000 times as much as another, and the others are 5% of the total.
@@ -108,11 +123,11 @@ fn a_sink_weighs_as_much_as_a_key_of_that_score_whose_value_is_zero() {
     let text = vec![[even(1.0 / GROUP as f32), even(1.0)]; 300];
     for precision in PRECISIONS {
         for sink in [-1e4, 0.0, 6.5, 9.0, 1e4] {
-            let found = attend_with_sinks(precision, &even(1.0), &text, 300, &[sink])[0];
+            let found = attend_all(precision, &[even(1.0)], &text, 300, &[sink])[0];
             let expected = 300.0 / (300.0 + (sink - 1.0).exp());
             assert!((found - expected).abs() < 0.005, "{precision:?}, {sink}: {found}");
         }
-        assert!(attend_with_sinks(precision, &even(1.0), &text, 300, &[f32::NAN])[0].is_nan());
+        assert!(attend_all(precision, &[even(1.0)], &text, 300, &[f32::NAN])[0].is_nan());
     }
 }
 
