@@ -12,7 +12,7 @@ mod experts;
 use gguf::Error;
 
 pub use self::attention::{Attention, KvSource};
-pub use self::delta_net::DeltaNet;
+pub use self::delta_net::DeltaShape;
 pub use self::dense::Dense;
 pub use self::epilogue::Epilogue;
 pub use self::experts::{Experts, SharedExpert};
@@ -36,7 +36,7 @@ pub enum Mixer {
     /// By attending to their keys and values.
     Attention(Attention),
     /// By a state, which each of them has updated.
-    DeltaNet(DeltaNet),
+    DeltaNet(DeltaShape),
 }
 
 /// What is computed from each token alone.

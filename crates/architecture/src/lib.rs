@@ -19,8 +19,8 @@ pub use conversion::{Conversion, Origin, Weight};
 pub use families::names;
 use keys::Keys;
 pub use layers::{
-    Activation, Attention, DeltaNet, Dense, Epilogue, Experts, FeedForward, KvSource, Layer, Mixer,
-    SharedExpert,
+    Activation, Attention, DeltaShape, Dense, Epilogue, Experts, FeedForward, KvSource, Layer,
+    Mixer, SharedExpert,
 };
 pub use rope::{Pairing, QueryGrowth, Rope};
 pub use tensors::{Change, EMBEDDING, OUTPUT, OUTPUT_NORM, is_quantized, name_in_layer};

@@ -34,7 +34,7 @@ pub use matrix::five_bits::{five_bit_row_bytes, round_to_five_bits};
 pub use matrix::four_bits::round_to_four_bits;
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
 pub use ops::attention::{AttentionPlan, AttentionShape, AttentionStep, Heads, Projected};
-pub use ops::delta_net::{DeltaNet, DeltaShape};
+pub use ops::delta_net::DeltaNet;
 pub use ops::experts::{Expert, ExpertOutputs, Mixture};
 pub use ops::grid::Grid;
 pub use ops::inputs::Inputs;

@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::keys::Keys;
 use crate::tensors::{OUTPUT_NORM, Source, add_one};
 use crate::{
-    Activation, Architecture, Attention, DeltaNet, Dense, Experts, FeedForward, Layer, Mixer,
+    Activation, Architecture, Attention, DeltaShape, Dense, Experts, FeedForward, Layer, Mixer,
     Pairing, SharedExpert, refuse,
 };
 
@@ -75,7 +75,7 @@ impl Family for Qwen35 {
         model.unused_layers = keys.count("nextn_predict_layers").unwrap_or(0);
         model.layers.truncate(model.layers.len().saturating_sub(model.unused_layers));
         let attention = Mixer::Attention(Attention { is_gated: true, ..Attention::read(keys)? });
-        let net = Mixer::DeltaNet(DeltaNet::read(keys)?);
+        let net = Mixer::DeltaNet(DeltaShape::read(keys)?);
         let are_recurrent = recurrent_layers(keys, model.layers.len())?;
         refuse([(!are_recurrent.contains(&false), "a model with no layer of attention")])?;
         for (layer, is_recurrent) in model.layers.iter_mut().zip(are_recurrent) {
@@ -118,7 +118,7 @@ impl Family for Qwen35 {
         let first = (1..).zip(listed).find(|it| it.1 == "full_attention").map(|it| it.0);
         keys.set_size(INTERVAL, first.map_or_else(|| config.size_or(INTERVAL, 4), Ok)?);
         Attention::convert(config, keys)?;
-        DeltaNet::convert(config, keys)?;
+        DeltaShape::convert(config, keys)?;
         if !self.has_experts {
             return Dense::convert(config, keys);
         }

@@ -1,6 +1,7 @@
-//! A Gated DeltaNet, which is a kind of linear attention with a recurrent state.
+//! A Gated DeltaShape, which is a kind of linear attention with a recurrent state.
 
 use gguf::Error;
+use serde::Serialize;
 
 use crate::config::{Config, LARGEST_SIZE};
 use crate::keys::Keys;
@@ -11,9 +12,9 @@ const GROUPED: &str = "ssm.grouped_values";
 /// Published models have four.
 const MOST_TAPS: usize = 16;
 
-/// One layer's Gated DeltaNet.
-#[derive(Clone, Copy)]
-pub struct DeltaNet {
+/// The sizes of one layer's Gated DeltaNet.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct DeltaShape {
     /// How many queries and keys a token has.
     pub key_heads: usize,
     /// How many values it has. Each key serves an equal share of them.
@@ -29,7 +30,7 @@ pub struct DeltaNet {
     pub is_grouped: bool,
 }
 
-impl DeltaNet {
+impl DeltaShape {
     /// GGUF names these sizes after those of Mamba.
     pub(crate) fn read(keys: &Keys) -> Result<Self, Error> {
         let (value_heads, values) =
@@ -70,7 +71,7 @@ impl DeltaNet {
     }
 
     /// The dimensions of a token's queries, keys and values.
-    fn channels(&self) -> usize {
+    pub fn channels(&self) -> usize {
         2 * self.key_heads * self.key_width + self.value_heads * self.value_width
     }
 

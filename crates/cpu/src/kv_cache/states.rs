@@ -16,7 +16,7 @@ use protocol::integrity::{Checked, verify};
 
 use super::float_pages::FloatPages;
 use super::{BLOCK_TOKENS, Block, Slot};
-use crate::ops::delta_net::{Page, Step};
+use crate::ops::delta_net::{Layout, Page, Step};
 use crate::{Backend, DeltaNet, Floats, Grid, Input, InstructionSet, Threads, job_memory};
 
 /// A span is long enough that its state takes at most this many times the memory of its keys and values.

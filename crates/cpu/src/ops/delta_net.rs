@@ -3,16 +3,18 @@
 //! The tokens are applied one at a time, in the order of the text, and always by [`DeltaNet::walk`]. So a
 //! state has the same bits whether its tokens came in a prompt, as drafts, or in a replay.
 
+mod layout;
 mod pass;
 mod steps;
 
 use std::ops::Range;
 
+use architecture::DeltaShape;
 use bumpalo::Bump;
 use bytemuck::{cast_slice, cast_slice_mut};
 use protocol::integrity;
-use serde::Serialize;
 
+pub(crate) use self::layout::Layout;
 pub(crate) use self::steps::Step;
 use super::Norm;
 use crate::job_memory;
@@ -23,23 +25,6 @@ use crate::kernels::{Floats, GROUP, InstructionSet, RunningChecksum, checksum, e
 const LENGTH_EPSILON: f32 = 1e-6;
 /// A state that decays faster than this is forgotten anyway, and products would turn subnormal and slow.
 const LEAST_LOG_DECAY: f32 = -30.0;
-
-/// The sizes of a Gated DeltaNet. Its widths are multiples of 32.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct DeltaShape {
-    /// How many queries and keys a token has.
-    pub key_heads: usize,
-    /// How many values it has, each with a state of its own.
-    pub value_heads: usize,
-    /// The width of a query and of a key.
-    pub key_width: usize,
-    /// The width of a value.
-    pub value_width: usize,
-    /// How many tokens the convolution sees, the newest included.
-    pub taps: usize,
-    /// Whether neighbouring values share a key. Otherwise the values take the keys in turn.
-    pub is_grouped: bool,
-}
 
 /// The weights of a Gated DeltaNet, apart from its matrices.
 ///
@@ -57,7 +42,7 @@ pub struct DeltaNet {
     norm: Norm,
 }
 
-/// One head's [page](DeltaShape::page_groups), as a walk finds it.
+/// One head's [page](Layout::page_groups), as a walk finds it.
 pub(crate) enum Page<'a> {
     /// It stays as it is.
     Kept(&'a [Floats]),
@@ -76,48 +61,6 @@ impl Page<'_> {
     fn set(&mut self, groups: Range<usize>, values: &[Floats]) {
         if let Self::Advanced(page) = self {
             page[groups].copy_from_slice(values);
-        }
-    }
-}
-
-impl DeltaShape {
-    /// The groups of a row's queries, keys and values.
-    fn channel_groups(self) -> usize {
-        (2 * self.key_heads * self.key_width + self.value_heads * self.value_width) / GROUP
-    }
-
-    pub(crate) fn row_groups(self) -> usize {
-        self.channel_groups() + 2 * self.value_heads.div_ceil(GROUP)
-    }
-
-    /// The groups of one head's query, key and value.
-    fn head_groups(self) -> usize {
-        (2 * self.key_width + self.value_width) / GROUP
-    }
-
-    /// A head's *page* has its state, 32 columns after another, and then the queries, keys and values of the
-    /// last tokens, for the convolution. Zeros are the page of the empty text.
-    pub(crate) fn page_groups(self) -> usize {
-        self.key_width * self.value_width / GROUP + (self.taps - 1) * self.head_groups()
-    }
-
-    /// Where a head's query, key and value are in a row.
-    fn parts(self, head: usize) -> [Range<usize>; 3] {
-        let Self { key_heads, value_heads, .. } = self;
-        let key = if self.is_grouped { head / (value_heads / key_heads) } else { head % key_heads };
-        let (key_groups, value_groups) = (self.key_width / GROUP, self.value_width / GROUP);
-        let part = |first: usize, groups: usize| first..first + groups;
-        [
-            part(key * key_groups, key_groups),
-            part((key_heads + key) * key_groups, key_groups),
-            part(2 * key_heads * key_groups + head * value_groups, value_groups),
-        ]
-    }
-
-    /// Copies a head's query, key and value out of a row.
-    fn gather(self, head: usize, row: &[Floats], mut copy: &mut [Floats]) {
-        for part in self.parts(head) {
-            copy.split_off_mut(..part.len()).expect("it has room").copy_from_slice(&row[part]);
         }
     }
 }

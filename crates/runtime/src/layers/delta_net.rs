@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cpu::{Backend, DeltaShape, Loader, Matrix};
+use architecture::DeltaShape;
+use cpu::{Backend, Loader, Matrix};
 use gguf::Error;
 use protocol::integrity;
 
@@ -18,19 +19,7 @@ pub(crate) struct DeltaNet {
 }
 
 impl DeltaNet {
-    pub(super) fn load(
-        loader: &mut LayerLoader,
-        described: architecture::DeltaNet,
-    ) -> Result<Self, Error> {
-        let architecture::DeltaNet {
-            key_heads,
-            value_heads,
-            key_width,
-            value_width,
-            taps,
-            is_grouped,
-        } = described;
-        let shape = DeltaShape { key_heads, value_heads, key_width, value_width, taps, is_grouped };
+    pub(super) fn load(loader: &mut LayerLoader, shape: DeltaShape) -> Result<Self, Error> {
         let projections = [
             loader.read("attn_qkv.weight", Loader::matrix)?,
             loader.read("ssm_alpha.weight", Loader::matrix)?,

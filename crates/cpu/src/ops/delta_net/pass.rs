@@ -1,6 +1,6 @@
 //! A Gated DeltaNet's step in a pass. It stores the tokens' rows, and works on copies of the states.
 
-use super::{DeltaNet, Page, Step};
+use super::{DeltaNet, Layout, Page, Step};
 use crate::kernels::{Floats, GROUP, elementwise};
 use crate::{Activation, Backend, Grid, Input, KvCache};
 
