@@ -34,7 +34,8 @@ macro_rules! vectorize {
 /// `$steps` comes from [`eight_steps`].
 ///
 /// In straight code the compiler adds the products of several steps to each other before it adds them to their
-/// sum, and runs out of registers. It moves nothing across these branches, which are never taken.
+/// sum, and runs out of registers. It moves nothing across these branches, which are never taken
+/// (journal/further-tokens.md).
 macro_rules! in_order {
     ($step:ident in $steps:expr => $body:block) => {
         'steps: {

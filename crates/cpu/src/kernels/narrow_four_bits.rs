@@ -47,13 +47,8 @@ pub(super) fn add_block(
         let sweep = &mut Sweep::new(block, is_first, 1 + later.len());
         kernel::<FIRST>(first)(simd, room, sweep, &inputs[..first], &mut outputs[..first]);
         for tile in later.map(|tile| first + tile.start..first + tile.end) {
-            kernel::<LATER>(tile.len())(
-                simd,
-                room,
-                sweep,
-                &inputs[tile.clone()],
-                &mut outputs[tile],
-            );
+            let add_tile = kernel::<LATER>(tile.len());
+            add_tile(simd, room, sweep, &inputs[tile.clone()], &mut outputs[tile]);
         }
     }
     if let Some(checksum) = checksum {

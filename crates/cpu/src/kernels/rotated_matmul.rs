@@ -143,7 +143,7 @@ impl<'a> Sweep<'a> {
             prefetch_end: next_prefetch.wrapping_add(block.stored.len()),
             lines_per_prefetch: block.stored.len().div_ceil(BLOCK_GROUPS * tiles),
             #[cfg(target_arch = "x86_64")]
-            bytes_per_line: size_of::<Line>().div_ceil(tiles),
+            bytes_per_line: size_of_val(block.stored).div_ceil(block.lines.len() * tiles),
         }
     }
 
@@ -156,7 +156,7 @@ impl<'a> Sweep<'a> {
         }
     }
 
-    /// Serves in place of that, if each tile calls it for as many `lines` as are stored. With several tiles it
+    /// Serves in place of that, if each tile calls it for as many `lines` as the block has. With several tiles it
     /// prefetches lines more than once. AVX2 still gains by having no loop, and AVX-512 loses.
     #[cfg(target_arch = "x86_64")]
     #[inline(always)]
