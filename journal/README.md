@@ -61,6 +61,7 @@ since changed; [a table below](#old-words) translates them.
 - [whole-server.md](whole-server.md): a pass of 133 streams on 32 cores, why its two halves did not overlap, and why it misses 180 ms.
 - [long-contexts.md](long-contexts.md): sharing one long text's attention among all the threads, with the same bits.
 - [experts-steps.md](experts-steps.md): where a mixture's pass goes, its router and its buffers, and what did not help.
+- [further-tokens.md](further-tokens.md): a mixture's pass with draft trees, step by step beside its limit, and why AVX2 cannot come within a quarter of that.
 - [rotated-weights.md](rotated-weights.md): the 8-bit format of converted models, its kernels, and how near they come to the processor's limit.
 - [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
 - [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits, and in which format.

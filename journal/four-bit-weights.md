@@ -63,7 +63,7 @@ The column's error falls ten times, and the block's squared error rises by 1%. I
 
 ## The kernels
 AVX-512 looks up 64 levels with one `vpermb`, inside the loop of the 8-bit kernel, and adds up the checksum there too. AVX2 has a kernel of its own, whose weights are unsigned, so that its correction depends only on the inputs and is computed once as they are rounded.
-From five tokens on, it looks up a block's levels once, into the L1 cache. It adds up the checksum just after each block. AMX gets each block widened to 8 bits, and has not been run.
+From five tokens on, it looks up a block's levels once, into the L1 cache, which [its first tile now does](further-tokens.md). It adds up the checksum just after each block. AMX gets each block widened to 8 bits, and has not been run.
 
 These are the least times of one block from the L2 cache, with its checksum, in ns, on a busy Zen 4. The choice that was kept is in bold.
 
