@@ -29,8 +29,18 @@ pub async fn mismatches_with(
     flags: &[&str],
     exchanges: &[Exchange],
 ) -> Result<Vec<String>> {
+    mismatches_of(MOST_AT_ONCE, program, flags, exchanges).await
+}
+
+/// The same, with no more than this many `oracles` side by side.
+pub(crate) async fn mismatches_of(
+    oracles: usize,
+    program: &Path,
+    flags: &[&str],
+    exchanges: &[Exchange],
+) -> Result<Vec<String>> {
     let bodies: Vec<Value> = exchanges.iter().map(|exchange| exchange.request.body()).collect();
-    let pairs = exchanges.iter().zip(replies_with(program, flags, &bodies).await?);
+    let pairs = exchanges.iter().zip(replies_of(oracles, program, flags, &bodies).await?);
     Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, &truth)).collect())
 }
 
@@ -45,7 +55,16 @@ pub(crate) async fn replies_with(
     flags: &[&str],
     bodies: &[Value],
 ) -> Result<Vec<Reply>> {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(MOST_AT_ONCE);
+    replies_of(MOST_AT_ONCE, program, flags, bodies).await
+}
+
+async fn replies_of(
+    oracles: usize,
+    program: &Path,
+    flags: &[&str],
+    bodies: &[Value],
+) -> Result<Vec<Reply>> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(oracles);
     let shares = bodies.chunks(bodies.len().div_ceil(cores).max(1));
     let replies = try_join_all(shares.map(|share| generate(program, flags, share))).await?;
     Ok(replies.into_iter().flatten().collect())

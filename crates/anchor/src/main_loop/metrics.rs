@@ -126,7 +126,7 @@ impl PassMetrics {
     }
 
     pub(super) fn count_pass(&self, Progress { counts, time_use, .. }: &Progress, time: Duration) {
-        tracing::trace!(target: "passes", ?time, ?counts);
+        tracing::trace!(?time, ?counts, "a pass has ended");
         let TokenCounts {
             prompt,
             decode,

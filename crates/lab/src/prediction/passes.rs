@@ -78,7 +78,11 @@ pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
     };
     let mut curve = measure(largest, |streams| pass(streams, 0));
     let streams = largest / (1 + DRAFTS);
-    curve.fit_drafts(streams, streams * DRAFTS, mean((0..ROUNDS).map(|_| pass(streams, DRAFTS))));
+    // The machine's speed may have drifted since the curve was timed, so this pass takes turns with one of those.
+    let pairs = Vec::from_iter((0..ROUNDS).map(|_| [pass(streams, DRAFTS), pass(largest, 0)]));
+    let [drafted, plain] = [0, 1].map(|kind| mean(pairs.iter().map(|pair| pair[kind])));
+    let time = curve.pass(largest, 0, 0).mul_f64(drafted.div_duration_f64(plain));
+    curve.fit_drafts(streams, streams * DRAFTS, time);
     curve.fit_prompts(shape.prompt_tokens, prompt_time);
     curve
 }

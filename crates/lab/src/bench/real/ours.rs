@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use cli::drafters::Share;
+use cli::drafters::{Memory, Share, memory_needed, model_bytes};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
@@ -117,10 +117,11 @@ impl<'a> Ours<'a> {
         let size = options.check.min(finished.len());
         let middle = |part: usize| finished[(2 * part + 1) * finished.len() / (2 * size)].clone();
         let sample: Vec<_> = (0..size).map(middle).collect();
-        let threads = Cores::count_or_all(None) / size.clamp(1, oracle::MOST_AT_ONCE);
+        let at_once = oracles_that_fit(model_bytes(&options.model), Memory::measure());
+        let threads = Cores::count_or_all(None) / size.clamp(1, at_once);
         let (model, threads) = (options.model.to_string_lossy(), threads.clamp(1, 8).to_string());
         let flags = ["--model", &model, "--threads", &threads];
-        Ok((size, oracle::mismatches_with(&program, &flags, &sample).await?))
+        Ok((size, oracle::mismatches_of(at_once, &program, &flags, &sample).await?))
     }
 
     async fn until_probed(&self, peers: usize) {
@@ -132,6 +133,12 @@ impl<'a> Ours<'a> {
         until_all_are("").await;
         let _ = timeout(PROBE_WAIT, until_all_are("\"idle\"")).await;
     }
+}
+
+/// How many oracles may run side by side, if each loads a model of so many `bytes`.
+fn oracles_that_fit(bytes: u64, memory: Memory) -> usize {
+    let room = memory.total.min(memory.available);
+    ((room / memory_needed(bytes).max(1)) as usize).clamp(1, oracle::MOST_AT_ONCE)
 }
 
 fn anchor_flags(options: &Options, arm: Arm, clients: usize) -> Vec<String> {
@@ -195,6 +202,12 @@ fn rewire(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_model_that_fills_half_of_the_memory_is_checked_by_one_oracle_at_a_time() {
+        let memory = Memory { total: 32 << 30, available: 30 << 30 };
+        assert_eq!([1, 8, 16, 40].map(|gib| oracles_that_fit(gib << 30, memory)), [8, 3, 1, 1]);
+    }
 
     #[test]
     fn a_later_trial_has_the_first_ones_secrets_and_nothing_that_its_ledger_wrote() {
