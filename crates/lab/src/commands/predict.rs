@@ -127,7 +127,8 @@ impl Flags {
         eprintln!("Answering the questions, and timing the target...");
         let tokens = self.reply_tokens.min(MOST_RECORDED_TOKENS);
         let answers = prediction::answer(&mut *target, &chats, tokens.into())?;
-        let passes = prediction::time_target(&mut *target, shape);
+        let texts = Vec::from_iter(answers.iter().map(|answer| answer.text()));
+        let passes = prediction::time_target(&mut *target, shape, &texts);
         drop(target);
 
         let peer = Choice {

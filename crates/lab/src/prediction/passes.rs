@@ -39,42 +39,53 @@ impl Shape {
     }
 }
 
-/// Leaves the model's cache full of nonsense.
-pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
+/// Times passes over these real `texts`, since a mixture of experts reads more weights for tokens that differ
+/// more. Leaves the model's cache full of them.
+pub(crate) fn time_target(model: &mut dyn Model, shape: Shape, texts: &[Vec<Token>]) -> Curve {
     let shape = Shape { streams: shape.streams.min(MOST_STREAMS), ..shape };
     let full_blocks = shape.context_tokens().div_ceil(model.block_tokens());
     let cached = full_blocks * model.block_tokens();
     let largest = (shape.streams.max(8) * (1 + DRAFTS)).next_power_of_two();
+    let distinct = shape.streams.min(texts.len());
+    let text = |stream: usize, positions: Range<usize>| -> Vec<Token> {
+        let text = &texts[stream % distinct];
+        positions.map(|position| text[position % text.len()]).collect()
+    };
     // Passes with more streams than the load has share its full blocks, which saves memory.
-    let segment = |stream: usize, drafts: usize| {
+    let segment = |stream: usize, position: usize, drafts: usize| {
         let shared = stream % shape.streams * full_blocks;
         let blocks = (shared..shared + full_blocks).chain([shape.streams * full_blocks + stream]);
-        let chain = (0..).zip(text(0..drafts));
+        let chain = (0..).zip(text(stream, position + 1..position + 1 + drafts));
         let node = |(depth, token): (usize, _)| DraftNode { token, parent: depth.checked_sub(1) };
         Segment {
             blocks: blocks.map(|block| BlockId(block as u32)).collect(),
             cached,
-            tokens: text(stream..stream + 1),
+            tokens: text(stream, position..position + 1),
             drafts: chain.map(node).collect(),
             samples: true,
         }
     };
-    let prefill =
-        |part: Range<usize>| [Segment { cached: part.start, tokens: text(part), ..segment(0, 0) }];
+    let prefill = |stream, tokens| {
+        [Segment { cached: 0, tokens: text(stream, 0..tokens), ..segment(stream, 0, 0) }]
+    };
 
-    run(model, &prefill(0..shape.prompt_tokens));
-    let prompt_time = mean((0..4).map(|_| run(model, &prefill(0..shape.prompt_tokens))));
+    let prompt_time =
+        mean((0..5).map(|it| run(model, &prefill(it % distinct, shape.prompt_tokens))));
     // This comes last, since a block that a shorter prompt has overwritten is no longer full.
-    run(model, &prefill(0..cached));
-    for block in 0..full_blocks {
-        let copy = model.export(BlockId(block as u32));
-        for stream in 1..shape.streams {
-            let to = BlockId((stream * full_blocks + block) as u32);
-            model.import(to, &copy).expect("a model takes its own blocks");
-        }
+    for stream in 0..distinct {
+        run(model, &prefill(stream, cached));
     }
+    for block in distinct * full_blocks..shape.streams * full_blocks {
+        let copy = model.export(BlockId((block % (distinct * full_blocks)) as u32));
+        model.import(BlockId(block as u32), &copy).expect("a model takes its own blocks");
+    }
+    let mut position = cached;
     let mut pass = |streams: usize, drafts| {
-        run(model, &(0..streams).map(|stream| segment(stream, drafts)).collect::<Vec<_>>())
+        let next = |stream| {
+            position += 1;
+            segment(stream, position, drafts)
+        };
+        run(model, &(0..streams).map(next).collect::<Vec<_>>())
     };
     let mut curve = measure(largest, |streams| pass(streams, 0));
     let streams = largest / (1 + DRAFTS);
@@ -106,7 +117,7 @@ fn run(model: &mut dyn Model, batch: &[Segment]) -> Duration {
 pub(crate) fn time_draft_model(model: &mut dyn BatchDraftModel, shape: Shape) -> Curve {
     let largest = shape.streams.clamp(4, MOST_STREAMS).next_power_of_two();
     let mut pass = |sequences: Range<usize>, tokens: usize| {
-        let segment = |id| draft_after(id as u64, &text(id..id + tokens));
+        let segment = |id| draft_after(id as u64, &any_text(id..id + tokens));
         let (batch, began) = (sequences.map(segment).collect::<Vec<_>>(), Instant::now());
         model.forward(&batch);
         let mut samplers: Vec<_> = batch.iter().map(|_| SAMPLING.into()).collect();
@@ -152,8 +163,8 @@ fn mean(times: impl Iterator<Item = Duration>) -> Duration {
     times[1..].iter().sum::<Duration>() / (times.len() - 1) as u32
 }
 
-/// Varied tokens that every vocabulary has, so that a mixture of experts routes them apart.
-fn text(positions: Range<usize>) -> Vec<Token> {
+/// Tokens that every vocabulary has.
+fn any_text(positions: Range<usize>) -> Vec<Token> {
     positions.map(|position| Token((32 + 37 * position % 223) as u32)).collect()
 }
 

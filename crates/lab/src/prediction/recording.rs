@@ -17,6 +17,13 @@ pub(crate) struct Answered {
     reply: Vec<Token>,
 }
 
+impl Answered {
+    /// The prompt, followed by the reply.
+    pub(crate) fn text(&self) -> Vec<Token> {
+        [&self.request.prompt[..], &self.reply].concat()
+    }
+}
+
 /// Has the target answer all the chats at once, with `tokens` each. Leaves its cache empty.
 pub(crate) fn answer(target: &mut dyn Model, chats: &[Chat], tokens: u32) -> Result<Vec<Answered>> {
     let prepare = |(seed, chat): (i64, &Chat)| {
