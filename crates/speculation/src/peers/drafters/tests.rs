@@ -694,7 +694,7 @@ fn a_member_whose_draft_has_missed_a_pass_is_told_to_send_the_next_sooner() {
 }
 
 #[test]
-fn only_a_member_of_a_team_has_more_than_four_of_its_choices_taken() {
+fn all_of_a_steps_choices_are_taken_from_a_lone_peer_and_from_a_member_of_a_team() {
     let taken = |peers: usize| {
         let mut scene = Scene::new(1);
         let hired = Vec::from_iter((0..peers).map(|_| scene.hire(0)));
@@ -710,5 +710,5 @@ fn only_a_member_of_a_team_has_more_than_four_of_its_choices_taken() {
         scene.peers.hear(&scene.streams, hired[0], &draft, 1_000, scene.now);
         drafters(&mut scene).best_tree().unwrap().0.len() - 2
     };
-    assert_eq!([1, 3].map(taken), [4, 6]);
+    assert_eq!([1, 3].map(taken), [6, 6]);
 }
