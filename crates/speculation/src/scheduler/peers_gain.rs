@@ -120,6 +120,8 @@ pub(crate) struct GainMeter {
     are_peers_busy: bool,
     /// For how many blocks at a steady load they have been predicted to gain too little.
     doubtful_blocks: u32,
+    /// How many passes have run since they were last predicted to gain enough.
+    passes_since_gain: u32,
     verdict: PeersVerdict,
 }
 
@@ -132,6 +134,7 @@ impl GainMeter {
             self.interference.add_quiet(pass.shape, pass.elapsed);
         }
         if pass.shape.streams > 0 {
+            self.passes_since_gain = self.passes_since_gain.saturating_add(1);
             let block = &mut self.block;
             block.passes += 1;
             block.streams += pass.shape.streams;
@@ -176,7 +179,14 @@ impl GainMeter {
         let alone = (predicted.alone + corrections.alone).exp();
         let (gain, slowdown) = (with_peers / alone, self.interference.slowdown());
         let needed = self.needed_gain(gain / slowdown);
-        self.verdict = if gain / slowdown >= needed {
+        if gain / slowdown >= needed {
+            self.passes_since_gain = 0;
+        }
+        // A few slow passes can bend the cost models, and every job that ends must be prefilled again.
+        let may_be_noise = self.verdict == PeersVerdict::Useful
+            && self.passes_since_gain < BLOCK_PASSES
+            && slowdown < LEAST_GAIN;
+        self.verdict = if gain / slowdown >= needed || may_be_noise {
             PeersVerdict::Useful
         } else if supply.share == 0.0 {
             PeersVerdict::ChatsArePrivate

@@ -97,6 +97,14 @@ fn peers_are_rested_only_briefly_when_the_machine_slows_for_another_reason() {
 }
 
 #[test]
+fn peers_keep_their_jobs_while_the_cost_model_is_briefly_wrong_but_not_for_longer() {
+    let mut anchor = Anchor::new(1.1, 1.0);
+    assert_eq!(anchor.run(320), 320);
+    anchor.cost = costs(ms(0.1), ms(20.4), ms(0.0));
+    assert!((32..64).contains(&anchor.run(64)));
+}
+
+#[test]
 fn peers_that_promise_much_and_gain_nothing_are_rested_until_the_load_changes() {
     let mut anchor = Anchor::new(0.95, 1.0);
     anchor.prospect.supply.tokens = 0.3;
