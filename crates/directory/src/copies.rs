@@ -7,7 +7,6 @@ use protocol::CellId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
-use protocol::documents::Documents;
 use protocol::export::Export;
 use protocol::keys::Grants;
 
@@ -42,9 +41,9 @@ pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<Ce
             let copy = |export: &Export| CellUpdate::Copy(layout.clone(), export.clone().into());
             match cells.commit(cell, copy(&export)).await {
                 // A cell of release 0.3 must still get revocations and the page's other settings. The lower
-                // revision has it sent the documents once it has been upgraded.
-                Err(Failure::Outdated) if !export.page.documents.is_empty() => {
-                    export.page.documents = Documents::default();
+                // revision has it sent the documents and the terms once it has been upgraded.
+                Err(Failure::Outdated) if export.page.has_additions() => {
+                    export.page = export.page.without_additions();
                     export.page.revision -= 1;
                     cells.commit(cell, copy(&export)).await?
                 }

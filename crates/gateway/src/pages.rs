@@ -146,6 +146,7 @@ async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl I
     let settings = json!({
         "name": page.name,
         "greeting": page.greeting,
+        "terms": page.terms,
         "sampling": page.sampling_in_force(),
         "context_tokens": gateway.service.context_tokens(None),
         "erase_after_s": gateway.page.erase_after.as_secs(),

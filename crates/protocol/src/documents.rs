@@ -86,14 +86,17 @@ impl OpenStream {
 }
 
 impl FromGateway {
-    /// The answer to a request about documents, if a link of this version cannot carry it.
+    /// The answer to a request about documents or terms, if a link of this version cannot carry it.
     pub fn refusal_under(&self, link_version: u8) -> Option<ToGateway> {
         match *self {
             _ if link_version >= LINK_VERSION => None,
-            Self::ChangeDocument { request_id, .. } => Some(ToGateway::PageChanged {
-                request_id,
-                outcome: Ok(Err(PageRefusal::NotUpgraded)),
-            }),
+            Self::ChangePage { ref change, .. } if !change.page.has_additions() => None,
+            Self::ChangeDocument { request_id, .. } | Self::ChangePage { request_id, .. } => {
+                Some(ToGateway::PageChanged {
+                    request_id,
+                    outcome: Ok(Err(PageRefusal::NotUpgraded)),
+                })
+            }
             Self::ReadDocument { request_id, .. } => {
                 Some(ToGateway::DocumentPart { request_id, outcome: Err(Refusal::Erased) })
             }

@@ -16,6 +16,7 @@ const MAX_LANGUAGES: usize = 32;
 const MAX_TAG_BYTES: usize = 16;
 const MAX_TEXT_BYTES: usize = 1 << 10;
 const MAX_PROMPT_BYTES: usize = 32 << 10;
+const MAX_TERMS_BYTES: usize = 64 << 10;
 const MAX_LOGO_BYTES: usize = 128 << 10;
 
 /// Texts by language tag, such as `es` or `pt-br`. The empty tag is for every other language.
@@ -40,6 +41,9 @@ pub struct Page {
     /// What the page answers from. A [`PageChange`] leaves them as they are.
     #[serde(skip_serializing_if = "Documents::is_empty")]
     pub documents: Documents,
+    /// The terms of use, to which a patron agrees before each chat.
+    #[serde(skip_serializing_if = "Translated::is_empty")]
+    pub terms: Translated,
 }
 
 /// The fields of the same names in the page's requests.
@@ -79,7 +83,7 @@ pub enum PageRefusal {
     Unconfirmed(Vec<CellId>),
     /// The documents would exceed their limits. From link version 16.
     Full,
-    /// Some server has a release that knows nothing of documents. From link version 16.
+    /// Some server has a release that knows nothing of documents or terms. From link version 16.
     NotUpgraded,
 }
 
@@ -92,11 +96,20 @@ impl Page {
 
     /// The page as a gateway is told of it. That asks for the documents' texts itself, and only for those it lacks.
     pub fn announced(&self, link_version: u8) -> Self {
-        let documents = match link_version >= crate::documents::LINK_VERSION {
-            true => self.documents.without_texts_of(&self.documents),
-            false => Documents::default(),
-        };
-        Self { documents, ..self.clone() }
+        if link_version < crate::documents::LINK_VERSION {
+            return self.without_additions();
+        }
+        Self { documents: self.documents.without_texts_of(&self.documents), ..self.clone() }
+    }
+
+    /// Whether it has documents or terms, which release 0.3 cannot read.
+    pub fn has_additions(&self) -> bool {
+        !(self.documents.is_empty() && self.terms.is_empty())
+    }
+
+    /// The page as release 0.3 can read it.
+    pub fn without_additions(&self) -> Self {
+        Self { documents: Documents::default(), terms: Translated::new(), ..self.clone() }
     }
 
     /// The logo's media type, by its first bytes. SVG is not among these, since it can carry script.
@@ -111,12 +124,13 @@ impl Page {
 
     /// Names the first field that is out of bounds, and says what it may be.
     pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
-        let is_short = |texts: &Translated| {
-            let fits = |(tag, text): (&String, &String)| {
-                tag.len() <= MAX_TAG_BYTES && text.len() <= MAX_TEXT_BYTES
-            };
-            texts.len() <= MAX_LANGUAGES && texts.iter().all(fits)
+        let has_few_tags = |texts: &Translated| {
+            texts.len() <= MAX_LANGUAGES && texts.keys().all(|tag| tag.len() <= MAX_TAG_BYTES)
         };
+        let is_short = |texts: &Translated| {
+            has_few_tags(texts) && texts.values().all(|text| text.len() <= MAX_TEXT_BYTES)
+        };
+        let terms_bytes: usize = self.terms.values().map(String::len).sum();
         let is_image = self.logo_type().is_some() && self.logo.len() <= MAX_LOGO_BYTES;
         let Sampling { temperature, top_p, max_tokens } = self.sampling;
         let require = |holds: bool, field, rule| if holds { Ok(()) } else { Err((field, rule)) };
@@ -125,6 +139,11 @@ impl Page {
             is_short(&self.greeting),
             "greeting",
             "the greeting may take 1 KiB in each of 32 languages",
+        )?;
+        require(
+            has_few_tags(&self.terms) && terms_bytes <= MAX_TERMS_BYTES,
+            "terms",
+            "the terms of use may take 64 KiB in all, in up to 32 languages",
         )?;
         require(
             self.logo.is_empty() || is_image,

@@ -52,6 +52,25 @@ function fromLines(label, lines) {
   return texts;
 }
 
+/** A text of many lines for each language, after a line with only its tag. The first may have no tag. */
+const toSections = (texts) =>
+  Object.entries(texts)
+    .map(([tag, text]) => (tag ? `${tag}=\n${text}` : text))
+    .join("\n\n");
+
+function fromSections(label, sections) {
+  const [untagged, ...tagged] = sections.split(/^ *([\w-]+) *= *$/m).map((part) => part.trim());
+  const texts = untagged ? { "": untagged } : {};
+  while (tagged.length) {
+    const [typed, text] = tagged.splice(0, 2);
+    const tag = languageTag(typed);
+    if (!tag) throw new Error(`${label}: “${typed}” is not a language’s tag, such as es.`);
+    if (!text || tag in texts) throw new Error(`${label}: give one text for ${tag}.`);
+    texts[tag] = text;
+  }
+  return texts;
+}
+
 /** Throws if the file would leave the page with no logo, or with a broken one. */
 async function chosenLogo() {
   const [file] = fields.logo.files;
@@ -76,6 +95,7 @@ byId("edit-page").addEventListener("click", async () => {
     original = {
       name: toLines(body.name),
       greeting: toLines(body.greeting),
+      terms: toSections(body.terms ?? {}),
       system_prompt: body.system_prompt,
       ...Object.fromEntries(SAMPLING.map((name) => [name, `${body.sampling[name] ?? ""}`])),
     };
@@ -104,9 +124,12 @@ async function sendInTurn(settings) {
 
 async function save() {
   const number = (name) => [name, fields[name].value ? Number(fields[name].value) : null];
+  const terms = fromSections("Terms of use", fields.terms.value);
   const { ok, body } = await sendInTurn({
     name: fromLines("Page name", fields.name.value),
     greeting: fromLines("Greeting", fields.greeting.value),
+    // A gateway of release 0.3 refuses the field, even if it is empty.
+    ...(Object.keys(terms).length && { terms }),
     logo: await chosenLogo(),
     system_prompt: fields.system_prompt.value.trim(),
     sampling: Object.fromEntries(SAMPLING.map(number)),

@@ -52,7 +52,9 @@ pub(crate) async fn replace(
     let logo = BASE64_STANDARD.decode(&page.logo);
     page.logo = logo.map_err(|_| ApiError::invalid("logo", "give the logo in base64"))?.into();
     page.check().map_err(|(field, rule)| ApiError::invalid(field, rule))?;
-    for (field, texts) in [("name", &page.name), ("greeting", &page.greeting)] {
+    for (field, texts) in
+        [("name", &page.name), ("greeting", &page.greeting), ("terms", &page.terms)]
+    {
         if let Some(tag) = texts.keys().find(|tag| !tag.is_empty() && !is_language_tag(tag)) {
             let message = format!("{tag:?} is not a language's tag, such as `es` or `pt-BR`");
             return Err(ApiError::invalid(field, message));
@@ -63,6 +65,8 @@ pub(crate) async fn replace(
         return Err(ApiError::invalid("system_prompt", misfit));
     }
     let replaces = body.get("revision").and_then(Value::as_u64);
+    // The ledger numbers the new page. A revision's top bits have another meaning on the way there.
+    page.revision = 0;
 
     let outcome = gateway.service.change_page(operator.0, replaces, page).await;
     answer(outcome.map_err(|_| gateway.unavailable())?)
@@ -85,7 +89,8 @@ pub(super) fn answer(outcome: Result<(), PageRefusal>) -> Result<StatusCode, Api
         }
         Err(PageRefusal::Full) => Err(super::documents::full()),
         Err(PageRefusal::NotUpgraded) => {
-            let message = "documents cannot be used until every server has been upgraded";
+            let message =
+                "documents and terms of use cannot be added until every server has been upgraded";
             Err(ApiError::new(StatusCode::CONFLICT, "not_upgraded", message))
         }
         Err(PageRefusal::Stale | PageRefusal::Invalid) => {

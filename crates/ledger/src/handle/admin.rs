@@ -161,6 +161,9 @@ impl Ledger {
         &self,
         change: PageChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
+        if change.page.has_additions() && !self.can_add_to_page() {
+            return Ok(Err(PageRefusal::NotUpgraded));
+        }
         self.commit_page(Command::ChangePage(change)).await
     }
 

@@ -15,12 +15,17 @@ impl Ledger {
         &self,
         change: DocumentChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        // A gateway of release 0.3 would answer patrons without the documents.
-        let has_earlier_gateway = self.role() != Role::Directory && !self.has_summaries();
-        if self.version() < LEDGER_VERSION || (has_earlier_gateway && change.document.is_some()) {
+        if self.version() < LEDGER_VERSION || (change.document.is_some() && !self.can_add_to_page())
+        {
             return Ok(Err(PageRefusal::NotUpgraded));
         }
         self.commit_page(Command::ChangeDocument(change)).await
+    }
+
+    /// Whether every server would serve the page's documents and terms. A gateway of release 0.3 would
+    /// answer patrons without them.
+    pub(super) fn can_add_to_page(&self) -> bool {
+        self.version() >= LEDGER_VERSION && (self.role() == Role::Directory || self.has_summaries())
     }
 
     /// A part of a document's text. It is not verified here, since its reader checks the whole by its digest.

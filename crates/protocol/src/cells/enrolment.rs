@@ -135,7 +135,7 @@ impl CellUpdate {
     pub fn first_ledger_version(&self) -> u32 {
         match self {
             Self::CopyChanges(..) | Self::ForgetMissedTurns(_) | Self::NoteDeclines(_) => 22,
-            Self::Copy(_, export) if !export.page.documents.is_empty() => 22,
+            Self::Copy(_, export) if export.page.has_additions() => 22,
             _ => 21,
         }
     }

@@ -169,12 +169,12 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
         true => Some(Erasure::All),
         false => replies::to_erase_first(&kept, &agreed)?,
     };
-    // A secrets folder may have documents although the log is from before the upgrade.
-    if !import.page.documents.is_empty() {
+    // A secrets folder may have documents or terms although the log is from before the upgrade.
+    if import.page.has_additions() {
         ensure!(
             plan.newest_version >= documents::LEDGER_VERSION,
-            "nothing was changed, since a survivor's release cannot hold the chat page's documents; \
-             upgrade every survivor and run this again"
+            "nothing was changed, since a survivor's release cannot hold the chat page's documents or \
+             terms; upgrade every survivor and run this again"
         );
         plan.version = plan.version.max(documents::LEDGER_VERSION);
     }
