@@ -38,6 +38,10 @@ With SmolLM2's tokenizer on that machine, truncation added about 20 ms to the op
 The pass loop publishes the prefills that have taken half a second, and an anchor tells the gateways that follow those streams. Nothing goes through the ledger, since a figure that is lost costs nothing.
 Clients get comments and not events, because a resume must repeat the same events.
 
+## Terms of use
+They are a part of the page's settings, and are encoded as its documents are, so they are replicated and backed up with no further code. The page enforces them, and the service does not:
+a script could claim to have agreed, and a record of who had would be a record of patrons.
+
 ## Files
 The page must fetch no code, or it could mix two releases. pdf.js is ten times the page's size, so it is the one exception, and is kept apart: it runs in a worker that takes a file and returns its pages' texts.
 The worker has its own policy, and ending it is both the time limit and the erasure. A patron's file is often a letter or a form, so attaching one switches Private on.

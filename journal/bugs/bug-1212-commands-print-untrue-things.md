@@ -12,5 +12,7 @@ An independent check found these by following the manual.
 
 The last answer is still a 503, and counts as an error in the daily totals. A 429 was rejected, because the gateway cannot tell a new request from the repeat of one that was accepted, and because a restart that fails is a real outage.
 
+That answer at first also quoted what a restarting anchor was waiting for, which advised `anchors recover` during an ordinary change (bug 1450). It now points to `draftmesh status`.
+
 ## Test
 `a_recovery_is_suggested_only_while_the_cluster_does_not_serve`, `the_commands_to_run_are_printed_and_terminals_get_a_pilots_public_name`, `a_backup_does_not_count_the_doctors_own_keys_as_revoked` and `every_refusal_during_a_change_of_model_names_that_change`.

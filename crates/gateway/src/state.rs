@@ -79,13 +79,11 @@ impl Gateway {
             Some(_) if self.service.anchors_serving() > 0 => {
                 ApiError::unreachable("the directory is not answering")
             }
-            _ if self.service.is_changing_model() => {
-                let awaited = self.service.awaited().map(|it| format!(". One says: {it}"));
-                ApiError::unreachable(format!(
-                    "no anchor is serving: the model is being changed, and they are restarting{}",
-                    awaited.unwrap_or_default()
-                ))
-            }
+            // Anchors that restart wait for each other, and what they say of that would advise a recovery.
+            _ if self.service.is_changing_model() => ApiError::unreachable(
+                "no anchor is serving: the model is being changed, and they are restarting; \
+                 `draftmesh status` shows how far they are",
+            ),
             _ => ApiError::unavailable(self.service.awaited()),
         }
     }

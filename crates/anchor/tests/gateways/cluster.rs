@@ -17,6 +17,7 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
 use protocol::export::Export;
 use protocol::keys::{Grant, Grants, KeyChange, KeyLimits, KeyRefusal, Kind};
+use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{
     End, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, ToGateway,
 };
@@ -369,6 +370,15 @@ impl Gateway {
                 ToGateway::Grants(grants) => self.grants = grants.into(),
                 ToGateway::ChangedGrants(grants) => _ = self.grants.merge(grants),
                 _ => {}
+            }
+        }
+    }
+
+    pub(crate) async fn change_page(&mut self, change: PageChange) -> Result<(), PageRefusal> {
+        self.send(FromGateway::ChangePage { request_id: 0, change }).await;
+        loop {
+            if let ToGateway::PageChanged { outcome, .. } = self.receiver.recv().await.unwrap() {
+                return outcome.unwrap();
             }
         }
     }

@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use link::{Identity, Links, Simulated};
 use model::{LastTurn, Message, Role};
+use protocol::changes::{ChangeCount, ChangeId};
+use protocol::keys::Kind;
+use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{FromGateway, Refusal, Summary};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Gateway, opening};
+use crate::cluster::{Cluster, Gateway, key, opening};
 
 /// Links a gateway of 0.3 to every anchor, until the result is dropped.
 async fn link_earlier_gateway() -> JoinSet<()> {
@@ -66,6 +69,23 @@ fn version_2_of_prompts_waits_while_a_gateway_of_the_last_release_is_linked() {
         }
         drop(earlier);
         until_version_2_is(gateway, true, 300).await;
+    });
+}
+
+#[test]
+fn terms_of_use_wait_for_a_gateway_of_the_last_release_which_would_not_show_them() {
+    let change = |nonce| {
+        let operator = key("operator", Kind::OperatorKey).caller();
+        let page = Page { terms: [(String::new(), "Be kind.".into())].into(), ..Page::default() };
+        PageChange { id: ChangeId { operator, after: ChangeCount(0), nonce }, replaces: None, page }
+    };
+    Cluster::start().with_gateway(0, async move |gateway| {
+        let earlier = link_earlier_gateway().await;
+        until_version_2_is(gateway, false, 100).await;
+        assert_eq!(gateway.change_page(change(1)).await, Err(PageRefusal::NotUpgraded));
+        drop(earlier);
+        until_version_2_is(gateway, true, 200).await;
+        assert_eq!(gateway.change_page(change(2)).await, Ok(()));
     });
 }
 

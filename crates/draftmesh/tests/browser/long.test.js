@@ -149,3 +149,18 @@ test("a truncated response is stored whole, and the next one reads its prompt fr
   assert.equal(dropped, "4");
   assert(json.usage.input_tokens_details.cached_tokens > 0.9 * first.usage.input_tokens);
 });
+
+test("a truncated chat still shows its sources, and both outlast a reload in mid-reply", async (t) => {
+  const headers = { Authorization: `Bearer ${cluster.operator_key}` };
+  const url = `${cluster.url}/operator/documents?name=hours.txt`;
+  await fetch(url, { method: "PUT", headers, body: "On Saturday we close at four." });
+  const patron = await arrive(t, 200);
+  await patron.ask(words(7700));
+  await patron.hasEnded();
+  await patron.ask(`When do you close on Saturday?${words(300)}`);
+  await patron.hasBegun();
+  await patron.page.reload();
+  await patron.hasEnded();
+  assert.match(await patron.page.locator("#turns > li").last().textContent(), /hours\.txt/);
+  assert.equal(await firstSeen(patron), await patron.page.locator(".reply").first().textContent());
+});

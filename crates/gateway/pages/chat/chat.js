@@ -1,12 +1,14 @@
 // The chat page: what the patron does, and what they see and hear.
 
-import { byId, element, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
+import { byId, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
 import { drawAttachment, isReadingFile, stopReadingFile, watchForFiles } from "./attachment.js";
 import { copy, emptyClipboardAt, rescheduleClipboard, watchClipboard } from "./clipboard.js";
 import { Conversation } from "./conversation.js";
 import { endVisit, privateChats, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
+import { adviceOnLength, isTooLong } from "./history.js";
 import { watchForIdleness } from "./idle.js";
+import { drawNotice, privacyOf } from "./privacy.js";
 import { check, follow } from "./service.js";
 import { loadSettings, pickLanguage, presentLanguage, say, settings, terms } from "./settings.js";
 import { setProgress, setStatus } from "./status.js";
@@ -64,31 +66,7 @@ function drawControls() {
   // Move the focus to the conversation and not to Stop, where a second press of Enter would end the
   // reply.
   if (hadFocus) byId("scroller").focus({ preventScroll: true });
-  drawNotice();
-}
-
-function drawNotice() {
-  const [lead, why] = whoCanRead();
-  byId("privacy").hidden = clusterPrivacy() === "private" && lead === "readers_none";
-  byId("privacy").classList.toggle("on", chat.private);
-  byId("private").ariaChecked = byId("private").ariaDisabled = chat.private;
-  const [readers, reason] = [byId("readers"), why ? ` ${say(why)}` : ""];
-  if (readers.textContent !== say(lead) + reason)
-    readers.replaceChildren(say(lead), element("span", "why", reason));
-}
-
-/** With no peers the page says nothing of them, so none that joins later may read this chat. */
-const clusterPrivacy = () => (settings.has_peers ? settings.privacy : "private");
-
-/** The request asks for this level too, so the notice is true even if the cluster's has changed. */
-const privacy = () => (chat.private ? "private" : clusterPrivacy());
-
-/** A running reply keeps the level that it was asked for, whatever the next one will ask for. */
-function whoCanRead() {
-  const levels = [privacy(), ...chat.runningLevels];
-  const least = ["open", "trusted"].find((level) => levels.includes(level));
-  if (least) return [`readers_${least}`, "readers_why"];
-  return chat.mayHaveBeenRead ? ["readers_earlier"] : ["readers_none", "readers_none_why"];
+  drawNotice(chat);
 }
 
 function putOffErasure() {
@@ -167,7 +145,7 @@ async function write(turn, { isNew = false } = {}) {
     if (signal.aborted) return;
     if (error.code === "differs" && turn.wasMadePrivate) return startOver(turn);
     if (error.status === 401) askForKey();
-    if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(turn, error));
+    if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(chat.turns, turn, error));
     else giveUp(turn, "refused");
   }
 }
@@ -179,19 +157,6 @@ function startOver(turn) {
   setStatus({ notice: "started_over" });
   keepingUp(() => drawLastReply(turn));
   write(turn);
-}
-
-const isTooLong = ({ status, code, param }) =>
-  status === 413 || (code === "context_length_exceeded" && param === "messages");
-
-/** Asks the patron to shorten a question only if that could help. */
-function adviceOnLength(turn, { message }) {
-  // Earlier turns count against a question only until every server can drop them.
-  const isAlone = turn === chat.turns[0] || message.includes("The last turn alone");
-  if (message.includes("The system prompt alone")) return "refused";
-  if (turn.origin === "button") return isAlone ? "refused" : "chat_full";
-  if (!isAlone) return "chat_too_long";
-  return turn.file ? "file_too_long" : "question_too_long";
 }
 
 /** Ends a turn whose reply is not whole. It replaces no others unless some of the reply came. */
@@ -225,7 +190,7 @@ function takeBack(notice) {
 }
 
 function ask(asking) {
-  const turn = chat.ask(asking, privacy());
+  const turn = chat.ask(asking, privacyOf(chat));
   putOffErasure();
   setStatus({ notice: null });
   draw();
@@ -353,7 +318,7 @@ function heedOtherTabs() {
   if (chat.unfinished && withdrawnTurns.has(chat.unfinished.id)) stop();
   if (!chat.private && privateChats.has(chat.id)) makePrivate();
   chat.enforcePrivacy();
-  keepingUp(drawNotice);
+  keepingUp(() => drawNotice(chat));
 }
 
 async function checkCredential() {

@@ -54,3 +54,20 @@ export function firstSeen(turns, turn, dropped) {
   const place = dropped && 2 * turns.indexOf(kept) + (dropped % 2);
   return Math.max(place, 2 * (turn.firstSent ?? 0));
 }
+
+/** @param {{ status: number, code?: string, param?: string }} refusal */
+export const isTooLong = ({ status, code, param }) =>
+  status === 413 || (code === "context_length_exceeded" && param === "messages");
+
+/**
+ * The text for such a refusal. It asks the patron to shorten a question only if that could help.
+ * @type {(turns: Turn[], turn: Turn & { origin: string }, refusal: Error) => string}
+ */
+export function adviceOnLength(turns, turn, { message }) {
+  if (message.includes("The system prompt alone")) return "refused";
+  // Earlier turns count against a question only until every server can drop them.
+  const isAlone = turn === turns[0] || message.includes("The last turn alone");
+  if (turn.origin === "button") return isAlone ? "refused" : "chat_full";
+  if (!isAlone) return "chat_too_long";
+  return turn.file ? "file_too_long" : "question_too_long";
+}

@@ -29,6 +29,7 @@ const OURS: &[File] = ours![
     "chat/idle.js",
     "chat/markdown.js",
     "chat/pdf-reader.js",
+    "chat/privacy.js",
     "chat/service.js",
     "chat/settings.js",
     "chat/sources.js",

@@ -1,5 +1,7 @@
 //! Requests that meet a change of model.
 
+use protocol::AnchorId;
+use protocol::cluster::Awaited;
 use protocol::serving::{FromGateway, Opened, Refusal, Status, ToGateway};
 use serde_json::json;
 
@@ -45,4 +47,21 @@ async fn a_request_for_any_model_that_waits_through_a_change_names_the_new_one()
     rig.hear().await;
     rig.deliver(OWNER, opening.stream, 0, &["Hello"], FINISHED);
     assert_eq!(response.await.unwrap().json().await["model"], "newer");
+}
+
+/// Bug 1450.
+#[tokio::test(start_paused = true)]
+async fn anchors_that_restart_with_another_model_are_not_said_to_need_a_recovery() {
+    let rig = Rig::start().await;
+    let awaited = Some(Awaited::Voters(vec![AnchorId(1)]));
+    for anchor in 0..3 {
+        rig.say(anchor, ToGateway::ChangingModel(true));
+        rig.say(
+            anchor,
+            ToGateway::Status(Status { awaited: awaited.clone(), ..status(anchor, false) }),
+        );
+    }
+    settle().await;
+    let said = rig.ask(&[], json!({"model": "default"})).await.unwrap().json().await.to_string();
+    assert!(said.contains("model is being changed") && !said.contains("recover"), "{said}");
 }
