@@ -711,3 +711,4 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1372](bug-679-damaged-files-keep-text.md#an-anchor-that-hears-the-others-but-cannot-follow-bug-1372): an anchor whose port is blocked kept erased text in its log.
 - [1380](bug-1380-gateways-differ-during-an-upgrade.md): a response read differently through two gateways during an upgrade.
 - [1403](bug-1403-requests-keep-a-replaced-directorys-answer.md): requests that a replaced directory had answered got 503.
+- [1460](bug-1460-top-logprobs-have-other-digits.md): a completion printed one log probability in two ways.
