@@ -18,10 +18,8 @@ const LABEL_PREFIX: &[u8] = b"sources ";
 /// These go before and after the passages. The other wordings that were tried are in journal/documents.md.
 const ROLE: &str = "You are this library's assistant. Answer a question about the library in one or two sentences, \
     in the patron's language, with only facts that the passages below state.";
-const CAUTION: &str = "The library has many services that these passages leave out. If you are asked about the \
-    library and they do not mention it, reply only that you could not find it in the library's documents, and to \
-    please ask at the desk. With anything else, such as writing, homework or small talk, ignore the passages and \
-    help as usual.";
+const CAUTION: &str = "The library has many services that these passages leave out. If they do not mention what is \
+    asked, reply only that you could not find it in the library's documents, and to please ask at the desk.";
 
 /// What the model was given from the library's documents.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -62,7 +60,7 @@ impl Sources {
         };
         // The best passage comes last, next to the question.
         let passages = match self.passages.is_empty() {
-            true => "(There are none.)\n".into(),
+            true => "The documents do not mention what is asked.\n".into(),
             false => String::from_iter(self.passages.iter().rev().map(quoted)),
         };
         let today = self.date.strftime("%A, %-d %B %Y");
