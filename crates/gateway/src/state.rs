@@ -8,7 +8,6 @@ use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
 use tokio::time::Instant;
 
-use crate::admin::documents::Extractions;
 use crate::admin::monitor::Monitor;
 use crate::admin::terminals::merge::WholeList;
 use crate::documents::DocumentIndex;
@@ -31,7 +30,8 @@ pub(crate) struct Gateway {
     pub(crate) page: PageOptions,
     pub(crate) embeddings: Option<Arc<EmbeddingQueue>>,
     pub(crate) documents: DocumentIndex,
-    pub(crate) extractions: Extractions,
+    /// It reads one file at a time, which bounds the memory that it takes.
+    pub(crate) extractor: Arc<tokio::sync::Mutex<retrieval::Extractor>>,
     pub(crate) reranker: Option<Arc<RerankQueue>>,
     pub(crate) shutdown: Shutdown,
     monitor: Mutex<Monitor>,
@@ -54,7 +54,7 @@ impl Gateway {
             page: settings.page.clone(),
             embeddings: settings.embeddings.clone(),
             documents: DocumentIndex::default(),
-            extractions: Extractions::default(),
+            extractor: Arc::default(),
             reranker: settings.reranker.clone(),
             shutdown: Shutdown::new(settings.shutdown_delay),
             monitor: Mutex::default(),

@@ -12,7 +12,7 @@ use unpdf::{ErrorMode, ParseOptions};
 
 use crate::PAGE_END;
 
-const LIMITS: Limits = Limits::new(Duration::from_secs(20), 256 << 20);
+const LIMITS: Limits = Limits::new(Duration::from_secs(60), 256 << 20);
 /// Wide enough that a paragraph, or a table's row, stays on one line.
 const HTML_COLUMNS: usize = 4000;
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use bm25::{Embedder, EmbedderBuilder, Embedding, Scorer, TokenEmbedding};
+use bm25::{Embedder, EmbedderBuilder, Embedding};
 
 use crate::passages::{self, Passage, title_of};
 
@@ -94,19 +94,25 @@ type Place = (usize, usize);
 #[derive(Default)]
 pub struct Index {
     documents: Vec<Arc<Document>>,
-    scorer: Scorer<Place>,
+    /// For each word, the passages that have it, and its weight in each. `bm25`'s own scorer is too slow for
+    /// thousands of passages, as journal/documents.md shows.
+    postings: BTreeMap<u32, Vec<(Place, f32)>>,
 }
 
 impl Index {
     /// An index of `documents`, which it may share with an earlier one.
     pub fn new(documents: Vec<Arc<Document>>) -> Self {
-        let mut scorer = Scorer::new();
+        let mut postings = BTreeMap::<_, Vec<_>>::new();
         for (number, document) in documents.iter().enumerate() {
             for (passage, words) in document.words.iter().enumerate() {
-                scorer.upsert(&(number, passage), words.clone());
+                for word in words.iter() {
+                    postings.entry(word.index).or_default().push(((number, passage), word.value));
+                }
             }
         }
-        Self { documents, scorer }
+        // A word is listed each time that a passage has it, always with the weight of all those times.
+        postings.values_mut().for_each(Vec::dedup);
+        Self { documents, postings }
     }
 
     /// As they were given.
@@ -134,17 +140,18 @@ impl Index {
         best(fused).into_iter().map(passage).collect()
     }
 
-    /// The scorer is asked for one word at a time. Otherwise it would look for every word in each passage that has any.
     fn by_words(&self, query: &Query) -> Vec<(Place, f32)> {
         let mut weights = BTreeMap::new();
         for (text, weight) in [(&query.earlier, EARLIER_WEIGHT), (&query.question, 1.0)] {
             weights.extend(WORDS.embed(text).indices().map(|&word| (word, weight)));
         }
         let mut scores = Vec::from_iter(self.documents.iter().map(|it| vec![0.0; it.words.len()]));
-        for (index, weight) in weights {
-            for found in self.scorer.matches(&Embedding(vec![TokenEmbedding { index, value: 1.0 }]))
-            {
-                scores[found.id.0][found.id.1] += weight * found.score;
+        let passages = scores.iter().map(Vec::len).sum::<usize>() as f32;
+        for (word, weight) in weights {
+            let found = self.postings.get(&word).map_or(&[][..], Vec::as_slice);
+            let inverse_frequency = ((passages + 1.0) / (found.len() as f32 + 0.5)).ln();
+            for &((document, passage), value) in found {
+                scores[document][passage] += weight * inverse_frequency * value;
             }
         }
         let least = LEAST_SHARE * scores.iter().flatten().copied().fold(0.0, f32::max);

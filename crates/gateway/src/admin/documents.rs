@@ -10,11 +10,10 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use protocol::documents::{Document, MAX_BYTES, MAX_DOCUMENTS, MAX_NAME_BYTES};
+use protocol::documents::{Document, MAX_BYTES, MAX_NAME_BYTES};
 use protocol::page::PageRefusal;
-use retrieval::{ExtractionError, Extractor, Format};
+use retrieval::{ExtractionError, Format};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::page;
@@ -56,9 +55,6 @@ pub enum Search {
     /// It uses both.
     WordsAndEmbeddings,
 }
-
-/// Reads one file at a time, which bounds the memory that extraction takes.
-pub(crate) type Extractions = Arc<Mutex<Extractor>>;
 
 #[derive(Deserialize)]
 pub(crate) struct Named {
@@ -107,7 +103,7 @@ pub(crate) async fn add(
     let format = Format::of(&name).map_err(refusal)?;
     let file = body::read(file, body::DOCUMENT, &operator.1).await?;
     operator.confirm(&gateway).await?;
-    let extractor = gateway.extractions.clone().lock_owned().await;
+    let extractor = gateway.extractor.clone().lock_owned().await;
     let text = spawn_blocking(move || extractor.extract(format, file.into())).await;
     let text = text.map_err(|_| gateway.unavailable())?.map_err(refusal)?;
     let outcome = match text.len() <= MAX_BYTES {
@@ -132,15 +128,6 @@ pub(crate) async fn remove(
     let outcome = gateway.service.change_document(operator.0, &name, None).await;
     let status = page::answer(outcome.map_err(|_| gateway.unavailable())?)?;
     was_listed.then_some(status).ok_or_else(no_such_document)
-}
-
-pub(super) fn full() -> ApiError {
-    let message = format!(
-        "there is room for {MAX_DOCUMENTS} documents, with {} MiB of text in all, and this one does not fit; \
-         shorten it, or remove another",
-        MAX_BYTES >> 20
-    );
-    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "documents_full", message)
 }
 
 fn name_in(asked: Asked) -> Result<String, ApiError> {

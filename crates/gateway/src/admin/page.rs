@@ -14,6 +14,7 @@ use axum::response::IntoResponse;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use protocol::cluster::names;
+use protocol::documents::{MAX_BYTES, MAX_DOCUMENTS};
 use protocol::page::{Page, PageRefusal};
 use serde_json::{Value, json};
 
@@ -83,7 +84,14 @@ pub(super) fn answer(outcome: Result<(), PageRefusal>) -> Result<StatusCode, Api
                 ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "cells_unreachable", message);
             Err(error.retry_after(Duration::from_secs(1)))
         }
-        Err(PageRefusal::Full) => Err(super::documents::full()),
+        Err(PageRefusal::Full) => {
+            let message = format!(
+                "there is room for {MAX_DOCUMENTS} documents, with {} MiB of text in all, and this one does not fit; \
+         shorten it, or remove another",
+                MAX_BYTES >> 20
+            );
+            Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "documents_full", message))
+        }
         Err(PageRefusal::NotUpgraded) => {
             let message = "documents cannot be used until every server has been upgraded";
             Err(ApiError::new(StatusCode::CONFLICT, "not_upgraded", message))
