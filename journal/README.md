@@ -159,6 +159,7 @@ since changed; [a table below](#old-words) translates them.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
 - [terminal-list.md](terminal-list.md): where missing terminals are remembered, how the list is bounded, and what it costs.
+- [documents.md](documents.md): where the chat page's documents are kept, where their passages go, and how the prompt was chosen.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.
 - [security.md](security.md): what TLS costs, and how secrets and floods are handled.

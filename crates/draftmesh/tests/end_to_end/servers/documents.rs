@@ -11,7 +11,9 @@ use super::rig::{Server, cluster, pilot, until};
 async fn add(server: &Server, name: &str, text: &str) {
     let file = server.root.path().join(name);
     fs::write(&file, text).unwrap();
-    server.run(&format!("documents add {}", file.display())).await;
+    // Servers that have only just started may yet have to answer, and to record their releases.
+    let command = format!("documents add {}", file.display());
+    until(async || server.try_run(&command).await.status.success()).await;
 }
 
 async fn ask(server: &Server, patron: u8, fields: Value) -> Value {
