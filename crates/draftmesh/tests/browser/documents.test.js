@@ -88,3 +88,24 @@ test("a reply keeps its text and its sources through a change, a reload and Priv
   const undisturbed = await (await fetch(`${cluster.url}/v1/chat/completions`, request)).json();
   assert.equal(await patron.reply(), undisturbed.choices[0].message.content);
 });
+
+test("with an embedding model, a question finds a passage that has none of its words", async (t) => {
+  const model = "--embedding-model=sentence-transformers/all-MiniLM-L6-v2";
+  const other = await Cluster.start("--anchors=1", "--fleet=none", model);
+  const headers = { Authorization: `Bearer ${other.operator_key}` };
+  const url = `${other.url}/operator/documents`;
+  const body = "# Animals\nPets must stay outside.\n# Fines\nA late book costs 15 cents a day.";
+  assert.equal((await fetch(`${url}?name=a.md`, { method: "PUT", headers, body })).status, 204);
+  const search = async () => (await (await fetch(url, { headers })).json()).search;
+  await until("it is embedded", async () => (await search()) === "words_and_embeddings");
+
+  const patron = await Patron.arrive(t, { cluster: other, browser, tokens: 1 });
+  await patron.ask("Can I bring my dog?");
+  // On a busy machine the question's embedding can come too late, and is then done without.
+  const passages = await until("there are sources", async () => {
+    await patron.hasEnded();
+    const found = await patron.page.locator(".sources blockquote").allTextContents();
+    return found.length ? found : void (await patron.press("Retry"));
+  });
+  assert.deepEqual(passages, ["Animals\nPets must stay outside."]);
+});
