@@ -62,7 +62,7 @@ so the rig's early firewall faults failed, and it later applied their rules for 
 ## What was found
 
 **`draftmesh model` changed a 4-bit cluster to 8 bits without a word,** given the model that it already ran. And after a `model` that changed the format, `backup` and `restore` brought back the format of `init`. Both changed the cluster's text.
-0f1d4357 fixed them, and the same steps gave the right text at C. Bugs 1400 to 1402 in [the known issues](../docs/known-issues.md#lesser-surprises) are lesser.
+0f1d4357 fixed them, and the same steps gave the right text at C. It also found [bugs 1400 and 1401](bugs/bug-1401-a-format-of-weights-was-assumed.md), and bug 1402 in [the known issues](../docs/known-issues.md#lesser-surprises).
 
 ## The changed tests
 

@@ -168,7 +168,7 @@ pub enum Reply {
     Members(Vec<Address>),
     /// To `ReadEmbeddingModels`.
     EmbeddingModels(EmbeddingDigests),
-    /// To `ReadModelSettings`. It is `None` if the ledger has recorded no model.
+    /// To `ReadModelSettings`. It is `None` if the ledger has recorded no model, and the node has loaded none.
     ModelSettings(Option<SettingValues>),
 }
 

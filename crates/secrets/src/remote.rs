@@ -23,6 +23,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// An earlier link cannot open a [`Reading`] without the keys.
 const FIRST_WITH_LEDGER_ID: u8 = 16;
+/// An earlier link cannot ask for a model's settings.
+const FIRST_WITH_MODEL_SETTINGS: u8 = 16;
 
 /// An anchor gave no answer, for this reason.
 #[derive(Debug, thiserror::Error)]
@@ -150,6 +152,19 @@ pub async fn read_model_settings(
         .into_iter()
         .flatten()
         .next()
+}
+
+/// The same from the one anchor at `address`, which must answer. Release 0.3 has no such settings.
+pub async fn read_model_settings_of(
+    links: &Links,
+    address: &Address,
+) -> Result<BTreeMap<String, String>, NoAnswer> {
+    let mut connection = Connection::open(links, address).await?;
+    if connection.version < FIRST_WITH_MODEL_SETTINGS {
+        return Ok(BTreeMap::new());
+    }
+    let settings = |reply| if let Reply::ModelSettings(it) = reply { it } else { None };
+    connection.ask(&Request::ReadModelSettings, settings).await
 }
 
 /// The answers of those of `nodes` that give one.

@@ -16,6 +16,7 @@ use link::Links;
 use model::Fingerprint;
 use protocol::maintenance::{Inspection, ModelChange, Request};
 use protocol::{Address, CellId};
+use secrets::remote::read_model_settings_of;
 use tokio::time::{Instant, sleep};
 
 use self::cell_by_cell::Turn;
@@ -94,12 +95,22 @@ impl Cluster {
         Ok(turns)
     }
 
-    /// The format of the model that the first turn's anchors serve.
+    /// The format of the model that is to be replaced. Every anchor of every turn must name the same one.
     async fn weights_format(&self) -> Result<WeightsFormat> {
-        let (turns, links) = (self.turns().await?, links(&self.secrets)?);
-        let anchors = turns.first().map_or(&[][..], |turn| &turn.anchors);
-        let recorded = secrets::remote::read_model_settings(&links, anchors).await;
-        WeightsFormat::in_settings(&recorded.unwrap_or_default())
+        let (links, mut formats) = (links(&self.secrets)?, Vec::new());
+        for turn in self.turns().await? {
+            for Session { address, .. } in self.open(&turn).await? {
+                let settings = read_model_settings_of(&links, &address).await.context(
+                    "nothing was changed, since an anchor did not name its model's format; run this again",
+                )?;
+                formats.push(WeightsFormat::in_settings(&settings)?);
+            }
+        }
+        formats.dedup();
+        match formats[..] {
+            [format] => Ok(format),
+            _ => bail!("the anchors' models differ in their formats, so give --weights-format"),
+        }
     }
 
     /// A drained cell that is changing its model is given time to finish, since its anchors restart for that.

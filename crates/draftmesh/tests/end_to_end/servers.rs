@@ -35,7 +35,7 @@ mod stalls;
 mod stolen;
 mod upgrades;
 mod usage;
-mod weights_format;
+pub(crate) mod weights_format;
 mod without_systemd;
 mod witness;
 

@@ -35,7 +35,7 @@ struct Up {
 
 fn up_command(folder: &Path, flags: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_draftmesh"));
-    command.current_dir(folder).arg("up").args(flags);
+    command.current_dir(folder).env("HF_ASSETS_CACHE", folder.join("assets")).arg("up").args(flags);
     command
 }
 
@@ -130,6 +130,24 @@ fn a_cluster_becomes_the_first_of_several_cells_which_survive_a_restart() {
     );
     let fewer = up_command(folder.path(), &["--cells=2"]).output().unwrap();
     assert!(String::from_utf8(fewer.stderr).unwrap().contains("--cells 3 or more"));
+}
+
+/// Bug 1400.
+#[test]
+fn up_keeps_the_format_of_weights_that_it_was_last_given() {
+    let folder = tempfile::tempdir().unwrap();
+    crate::servers::weights_format::write_checkpoint(folder.path());
+    let runs_four_bits = |format: &[&str]| {
+        let flags = [&["--model", ".", "--anchors", "1", "--no-draft-model"], format].concat();
+        let mut up = Up::start(folder.path(), &flags);
+        signal(up.process.0.id(), Signal::SIGINT);
+        assert!(up.process.0.wait().unwrap().success());
+        let command = &up.manifest.nodes[0].command;
+        command.iter().any(|argument| hub::has_four_bits(Path::new(argument)))
+    };
+    assert!(!runs_four_bits(&[]));
+    assert!(runs_four_bits(&["--weights-format", "4-bit"]));
+    assert!(runs_four_bits(&[]));
 }
 
 /// Bug 187.

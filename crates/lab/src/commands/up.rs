@@ -200,7 +200,7 @@ impl Flags {
     }
 }
 
-/// The value of a `flag` that was chosen when the cluster in `data` was new, if any was. A ledger is tied to
+/// The value of a `flag` that the cluster in `data` keeps, if any. It is chosen when the cluster is new. A ledger is tied to
 /// its model and its context, so a change in the machine's memory or in a default must not change them.
 fn kept_choice<T>(data: &Path, flag: &str, choose: impl FnOnce() -> Result<T>) -> Result<Option<T>>
 where
@@ -213,9 +213,15 @@ where
         return file.exists().then(read).transpose().with_context(unusable);
     }
     let value = choose()?;
-    std::fs::create_dir_all(data).with_context(unusable)?;
-    secrets::write_public(&file, &value.to_string()).with_context(unusable)?;
+    keep_choice(data, flag, &value)?;
     Ok(Some(value))
+}
+
+fn keep_choice(data: &Path, flag: &str, value: &impl ToString) -> Result<()> {
+    let file = data.join(flag);
+    let unusable = || format!("--data: cannot use {}", file.display());
+    std::fs::create_dir_all(data).with_context(unusable)?;
+    secrets::write_public(&file, &value.to_string()).with_context(unusable)
 }
 
 /// As many of the smallest of `models` as each of `peers` can hold, if together they take a third of
@@ -256,6 +262,7 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
             .status()?;
         ensure!(status.success(), "the cluster was not started");
     }
+    let (data, format) = (flags.data.clone(), flags.choice.weights_format);
     let settings = flags.settings()?;
     let mut stop = std::pin::pin!(cli::stop::signal()?);
     eprintln!("Starting the cluster...");
@@ -263,6 +270,8 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
         cluster = Cluster::start(&settings) => Arc::new(cluster?),
         () = &mut stop => return Ok(()),
     };
+    // A format that the ledger has refused must not be kept.
+    format.map(|it| keep_choice(&data, "weights-format", &it)).transpose()?;
     let demo = Demo::start(cluster.clone(), settings).await?;
     greet(&cluster, &demo.url()).await;
     loop {

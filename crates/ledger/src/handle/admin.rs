@@ -109,9 +109,12 @@ impl Ledger {
         self.local.model_id(self.local.state().settings().target())
     }
 
-    /// The settings with which the cluster's model was loaded, if those have been recorded.
+    /// The settings with which the cluster's model was loaded. Until this replica has them on record, they are
+    /// those of this anchor's own model.
     pub fn model_settings(&self) -> Option<model::SettingValues> {
-        self.local.state().settings().target().record.as_ref().map(|it| it.settings.clone())
+        let state = self.local.state();
+        let recorded = state.settings().target().record.as_ref();
+        recorded.or(self.local.model_record.as_ref()).map(|it| it.settings.clone())
     }
 
     /// Whether every gateway can show a reply's summary. Until then, none may be given one.

@@ -4,12 +4,14 @@ use std::fs;
 use std::path::Path;
 
 use serde_json::{Map, json};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::restores::Safe;
 use super::rig::{Server, until};
 
 /// Writes a checkpoint of one layer, whose weights are noise.
-fn write_checkpoint(folder: &Path) {
+pub(crate) fn write_checkpoint(folder: &Path) {
     let layer = [
         ("input_layernorm", vec![256]),
         ("post_attention_layernorm", vec![256]),
@@ -58,6 +60,39 @@ fn write_checkpoint(folder: &Path) {
 fn has_four_bits(server: &Server) -> bool {
     let files = server.path("/var/lib/draftmesh-models/current").read_dir().unwrap();
     files.flatten().any(|file| hub::has_four_bits(&file.path()))
+}
+
+/// An address that leads to `server`, except for the connection that has the number `lost`.
+async fn lossy_path_to(server: &Server, lost: usize) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, anchor) = (listener.local_addr().unwrap().to_string(), server.address());
+    tokio::spawn(async move {
+        for number in 0.. {
+            let (mut near, _) = listener.accept().await.unwrap();
+            if number != lost {
+                let mut far = TcpStream::connect(&anchor).await.unwrap();
+                tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+            }
+        }
+    });
+    address
+}
+
+/// Bug 1401.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_model_keeps_the_format_whichever_of_its_connections_is_lost() {
+    let (folder, mut server) = (tempfile::tempdir().unwrap(), Server::bare());
+    write_checkpoint(folder.path());
+    let (model, name) = (folder.path().display(), server.name.clone());
+    let init = format!("init {name} --model {model} --weights-format 4-bit --no-standby");
+    server.invite(&init, &mut []).await;
+    until(async || server.http("GET /health", "", "").await.0 == 200).await;
+    for lost in 0..4 {
+        let path = lossy_path_to(&server, lost).await;
+        let said = server.run(&format!("model {model} --anchors {path}")).await;
+        assert!(said.contains("serves this model already"), "without connection {lost}: {said}");
+    }
+    assert!(has_four_bits(&server));
 }
 
 #[tokio::test(flavor = "multi_thread")]
