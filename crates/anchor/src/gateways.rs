@@ -1,6 +1,7 @@
 //! Serves gateways: opens their streams, and delivers what has been committed.
 
 pub(crate) mod announcements;
+mod chat_levels;
 mod fair_queue;
 mod key_news;
 mod request_tokenizer;
@@ -21,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::announcements::Announcements;
+use self::chat_levels::ChatLevels;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
 use crate::main_loop::StatusClient;
@@ -104,6 +106,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         working: BTreeSet::new(),
         say_working: Instant::now(),
         answers: JoinSet::new(),
+        levels: ChatLevels::default(),
         reports: JoinSet::new(),
         process: None,
         details: None,
@@ -130,6 +133,7 @@ struct Connection {
     working: BTreeSet<u64>,
     say_working: Instant,
     answers: JoinSet<ToGateway>,
+    levels: ChatLevels,
     reports: JoinSet<Option<(u64, Report)>>,
     /// The gateway's process is named in the reports for as long as this is kept.
     process: Option<Arc<u64>>,
@@ -153,8 +157,10 @@ impl Connection {
                 biased;
                 news = self.announcements.next() => self.send(news).await?,
                 Some(answer) = next_result(&mut self.answers) => {
-                    if let ToGateway::Tokenized { request_id, .. } = &answer {
-                        self.working.remove(request_id);
+                    match answer {
+                        ToGateway::Tokenized { request_id, .. } => _ = self.working.remove(&request_id),
+                        ToGateway::Opened { request_id, .. } => self.levels.end(request_id),
+                        _ => {}
                     }
                     // An answer never overtakes a change that was applied before it was made.
                     while let Some(news) = self.announcements.next_change() {
@@ -169,7 +175,8 @@ impl Connection {
                 }
                 Some((request_id, lookup, request)) = next_result(&mut self.preparing) => {
                     self.working.remove(&request_id);
-                    self.answers.spawn(open(self.service.clone(), request_id, lookup, request));
+                    let answer = open(self.service.clone(), request_id, lookup, request);
+                    self.await_opening(request_id, lookup, answer);
                 }
                 () = sleep_until(self.say_working), if !self.working.is_empty() => {
                     self.say_working = Instant::now() + SAY_WORKING_EVERY;
@@ -247,9 +254,10 @@ impl Connection {
             FromGateway::Open { request_id, opening }
                 if opening.resuming || self.service.ledger.holds(opening.stream) =>
             {
-                let ledger = self.service.ledger.clone();
-                self.answers.spawn(async move {
-                    let found = ledger.find(Lookup::of(&opening)).await;
+                let (ledger, lookup) = (self.service.ledger.clone(), Lookup::of(&opening));
+                self.levels.begin(request_id, opening.routing);
+                self.await_opening(request_id, lookup, async move {
+                    let found = ledger.find(lookup).await;
                     // If the ledger has just forgotten the stream, the gateway's retry starts it anew.
                     let outcome = found.and_then(|found| found.ok_or(Refusal::Unavailable));
                     ToGateway::Opened { request_id, outcome }
@@ -257,6 +265,7 @@ impl Connection {
             }
             FromGateway::Open { request_id, opening } => {
                 let service = self.begin_work(request_id);
+                self.levels.begin(request_id, opening.routing);
                 self.preparing.spawn(async move {
                     let lookup = Lookup::of(&opening);
                     let request = async {
@@ -266,6 +275,7 @@ impl Connection {
                     (request_id, lookup, request.await.map(|it| it.with_twin(twin)))
                 });
             }
+            FromGateway::Level { request_id, routing } => self.levels.hear(request_id, routing),
             FromGateway::Act { request_id, stream, action, caller, seal, routing } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
@@ -374,6 +384,16 @@ impl Connection {
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }
         Ok(())
+    }
+
+    fn await_opening(
+        &mut self,
+        request_id: u64,
+        request: Lookup,
+        answer: impl Future<Output = ToGateway> + Send + 'static,
+    ) {
+        let ledger = self.service.ledger.clone();
+        self.answers.spawn(self.levels.settle_during(request_id, (ledger, request), answer));
     }
 
     /// Notes that a request is going to the tokenizer, and returns what its task needs.

@@ -334,6 +334,10 @@ impl MainLoop {
                 self.kv_transfer.fetch(stream, cached_at, self.engine.kv_cache());
             }
             OwnershipChange::Standby { stream, standby } => self.set_standby(stream, standby),
+            OwnershipChange::Level { stream, privacy } => {
+                self.apply_peer_access();
+                self.engine.settle_level(stream, privacy, now());
+            }
             OwnershipChange::Release { stream, new_owner } => {
                 new_owner.inspect(|&owner| self.send_drafters(stream, owner));
                 self.uncommitted.release(stream, now());

@@ -15,7 +15,7 @@ use crate::auth::Caller;
 use crate::http::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
 use crate::http::sse::Framing;
 use crate::request::{ChatRequest, FieldNames};
-use crate::service::{Opening, StreamName};
+use crate::service::{ExtraPrivacy, Opening, StreamName};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 
@@ -143,8 +143,12 @@ pub(crate) fn opening(
     if let Some(sent) = first_turn_as_sent {
         request.identify_by(&sent);
     }
-    let raises_privacy = privacy > caller.privacy && !caller.repeats_privacy;
-    let opening = Opening { request, name: stream, raises_privacy };
+    let extra_privacy = match privacy > caller.privacy && !caller.repeats_privacy {
+        true => ExtraPrivacy::ToBeRecorded,
+        false if request.privacy > caller.privacy => ExtraPrivacy::ForEveryTurn,
+        false => ExtraPrivacy::None,
+    };
+    let opening = Opening { request, name: stream, extra_privacy };
     Ok((opening, Objection(objection)))
 }
 

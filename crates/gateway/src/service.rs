@@ -7,8 +7,10 @@ mod catch_up;
 mod cells;
 mod changes;
 mod chat_levels;
+mod claims;
 mod documents;
 mod locating;
+mod missed_turns;
 mod models;
 mod names;
 mod opening;
@@ -28,6 +30,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::cells::Cells;
+pub(crate) use self::chat_levels::ExtraPrivacy;
 pub(crate) use self::locating::Holder;
 pub(crate) use self::names::{Location, StreamName, key_prefix, response_number};
 pub(crate) use self::opening::Opening;
@@ -36,7 +39,7 @@ pub(crate) use self::second_attempts::{Spare, first_cell, first_number, second_n
 use self::candidates::Budget;
 use self::catch_up::{CatchUps, Need};
 use self::cells::Linker;
-use self::chat_levels::MissedTurns;
+use self::missed_turns::MissedTurns;
 pub(crate) use self::randomness::Randomness;
 use self::usage::Unreported;
 use crate::Settings;

@@ -13,6 +13,7 @@ pub(crate) mod fixtures;
 mod follows;
 mod key_lists;
 mod live_chats;
+mod opening;
 mod page;
 mod prefill;
 mod reply;
@@ -32,13 +33,11 @@ use std::time::Duration;
 use link::Links;
 use protocol::cells::Routing;
 use protocol::cluster::{Awaited, MembershipId};
-use protocol::serving::{
-    CellLoad, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction,
-};
+use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, SealKey, StreamAction};
 use protocol::{Address, CallerId, ClusterId, Position, StreamId};
 use secrets::Folder;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 pub(crate) use answers::Expected;
 pub use connection::REDIAL_AFTER;
@@ -46,13 +45,12 @@ pub(crate) use live_chats::{LiveChats, LiveTurn};
 pub(crate) use page::KnownPage;
 pub(crate) use prefill::PrefillReader;
 pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason};
-pub(crate) use retry::MAX_UNANSWERED;
+pub(crate) use retry::{BRIEF_TIMEOUT, MAX_UNANSWERED};
 pub(crate) use shared::Shared;
 pub(crate) use terminals::Unread;
 pub(crate) use timeouts::QUORUM_TIMEOUT;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
-use self::reply::HangUp;
 use self::router::AnchorRouter;
 
 /// How often the gateway asks again for tokens that it missed, sends cancellations that have had to
@@ -174,100 +172,9 @@ impl Upstream {
         self.router().context_tokens
     }
 
-    /// Starts the choices that `opening` describes, or finds them.
-    pub(crate) async fn start_or_find(
-        &self,
-        opening: &OpenStream,
-        twin: Option<StreamId>,
-        reading: Reading,
-        arrived: Instant,
-    ) -> Result<Vec<Opened>, Refusal> {
-        self.start_or_find_with(|| opening.routing, opening, twin, reading, arrived).await
-    }
-
-    /// The same, but each attempt gets the `routing` that is then the latest.
-    pub(crate) async fn start_or_find_with(
-        &self,
-        routing: impl Fn() -> Option<protocol::cells::Routing>,
-        opening: &OpenStream,
-        twin: Option<StreamId>,
-        Reading { repeatable, seen, .. }: Reading,
-        arrived: Instant,
-    ) -> Result<Vec<Opened>, Refusal> {
-        if !opening.resuming
-            && let Some(load) = &mut self.router().load
-        {
-            load.streams = load.streams.saturating_add(opening.choices.into());
-        }
-        let attempts = AtomicUsize::new(0);
-        let request = |request_id| {
-            attempts.fetch_add(1, Ordering::Relaxed);
-            let opening = OpenStream { routing: routing(), ..opening.clone() };
-            match twin {
-                Some(twin) => FromGateway::OpenKeyed { request_id, opening, twin },
-                None => FromGateway::Open { request_id, opening },
-            }
-        };
-        let choices = self.ask::<Vec<Opened>>(request).await;
-        let may_run_unread = match &choices {
-            Ok(_) => false,
-            Err(_) if repeatable => false,
-            // The ledger may have opened the streams although no answer came.
-            Err(Refusal::Unavailable) => true,
-            // One anchor has refused, but another may yet admit the request. A tombstone bars that.
-            Err(_) if attempts.into_inner() > 1 => self
-                .erase(opening.stream, StreamAction::Erase, opening.caller, routing())
-                .await
-                .is_err(),
-            Err(_) => false,
-        };
-        if may_run_unread {
-            for stream in opening.stream.choices().take(opening.choices.into()) {
-                self.router().cancel(stream, arrived);
-            }
-        }
-        let choices = choices?;
-        if opening.model.as_ref().is_some_and(|it| choices.iter().any(|one| one.model != *it)) {
-            return Err(Refusal::Conflict);
-        }
-        if seen > committed(&choices) {
-            let message = format!("this stream has only {} tokens so far", committed(&choices));
-            return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
-        }
-        Ok(choices)
-    }
-
-    /// Reads one choice of a completion that has just been opened.
-    pub(crate) fn follow(
-        self: &Arc<Self>,
-        opening: &OpenStream,
-        choice: u8,
-        opened: Opened,
-        Reading { repeatable, background, seen }: Reading,
-        arrived: Instant,
-        asked: Instant,
-    ) -> Reply {
-        let OpenStream { stream, caller, resuming, choices, .. } = *opening;
-        let (stream, began) = (stream.choice(choice), (!resuming).then_some(asked));
-        // Which tokens of several choices have been seen is known only once they are read by turns.
-        let seen = if choices == 1 { seen } else { Position(0) };
-        let usual_limit = model::RequestSettings::default().default_limit(&opened.format);
-        let transcript = self.router().follow(stream, &opened);
-        let mut reply =
-            Reply::new(self.clone(), stream, &opening.chat.stop, opened, transcript, seen, began);
-        if opening.chat.echo {
-            reply.begin_with_prompt(&opening.chat);
-        }
-        let longest = opening.chat.max_tokens.unwrap_or(usual_limit).min(self.context_tokens());
-        reply.on_hang_up = match (repeatable, background) {
-            (_, true) => HangUp::Ignore,
-            (true, false) => HangUp::Count { max_tokens: longest },
-            (false, false) => HangUp::Cancel { arrived },
-        };
-        self.shared.unread().remove(caller, stream);
-        reply.charged_to = Some(caller.account());
-        reply.caller = caller;
-        reply
+    /// Whether the cell can start a stream whose level is pending. One that is out of reach is not asked to.
+    pub(crate) fn allows_pending_levels(&self) -> bool {
+        self.router().allows_pending_levels()
     }
 
     /// Reads an existing stream again from its start. Dropping the reader does not cancel the
@@ -341,9 +248,10 @@ impl Upstream {
     /// Asks each anchor that serves at most once, for an answer that the asker can do without.
     pub(crate) async fn ask_briefly<T: Expected>(
         &self,
+        timeout: Duration,
         request: impl Fn(u64) -> FromGateway,
     ) -> Result<T, Refusal> {
-        retry::ask_briefly(self, request, self.next_anchor()).await
+        retry::ask_briefly(self, request, self.next_anchor(), timeout).await
     }
 
     /// Each request begins with the next anchor of the nearest site, which spreads them out.

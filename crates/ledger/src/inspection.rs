@@ -26,10 +26,10 @@ impl Inspection {
         self.0.enrolment().map(|it| it.status().cell)
     }
 
-    /// The running streams, each with its account and its level.
+    /// The running streams, each with its account and the level that its owner is given.
     pub fn running(&self) -> impl Iterator<Item = (StreamId, AccountId, Privacy)> {
-        let requests = self.0.streams().running().values().map(|stream| &stream.request);
-        requests.map(|request| (request.stream, request.account, request.privacy))
+        let streams = self.0.streams().running().values();
+        streams.map(|it| (it.request.stream, it.request.account, it.privacy()))
     }
 
     /// The streams that have ended, and those of which there is only a tombstone.

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
 use std::time::UNIX_EPOCH;
 
 use model::Fingerprint;
@@ -23,6 +24,8 @@ use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
 use crate::state::{Event, State};
+
+const WARN_OF_LEVELS_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) type Replica = replication::Replica<Applier>;
 
@@ -62,6 +65,7 @@ pub(crate) struct Local {
     pub has_joined: watch::Sender<bool>,
     /// Notified when streams may be waiting for the leader to give them owners.
     pub decision_needed: Notify,
+    last_warning_of_level: Mutex<Option<Instant>>,
     /// The settings, and when the anchor started. Together they give the date.
     clock: (Settings, Instant),
     /// To avoid deadlock, lock this before `state`.
@@ -108,6 +112,7 @@ impl Local {
             revision,
             has_joined: watch::Sender::default(),
             decision_needed,
+            last_warning_of_level: Mutex::default(),
             clock: (settings.clone(), Instant::now()),
             planner,
             state,
@@ -191,6 +196,18 @@ impl Local {
         result
     }
 
+    /// While the directory is down this happens to every request, so the log gets only some of them.
+    fn warn_of_missing_level(&self) {
+        let mut last = self.last_warning_of_level.lock().expect("no holder panics");
+        if last.is_none_or(|it| it.elapsed() >= WARN_OF_LEVELS_EVERY) {
+            *last = Some(Instant::now());
+            tracing::warn!(
+                "a request runs as private, with no peers, since the directory gave no level for its chat in \
+                 time; draftmesh_ledger_private_by_default_total counts all such requests"
+            );
+        }
+    }
+
     fn report(&self, event: Event) {
         self.metrics.count(event);
         match event {
@@ -201,6 +218,7 @@ impl Local {
             Event::TimedOut(stream) => {
                 tracing::warn!(%stream, "ended, since no anchor has been able to run it for a long time");
             }
+            Event::NoLevel => self.warn_of_missing_level(),
             Event::Aborted(stream) => {
                 tracing::error!(%stream, "ended, since it crashes its owners; please report this");
             }

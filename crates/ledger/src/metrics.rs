@@ -27,6 +27,7 @@ pub(crate) struct Metrics {
     evictions: Counter,
     moved_streams: Counter,
     aborted_streams: Counter,
+    private_by_default: Counter,
     alarms: Counter,
     refusals: Labelled<Counter>,
 }
@@ -53,6 +54,11 @@ impl Metrics {
             evictions: add(registry, "evictions", "Anchors evicted as dead"),
             moved_streams: add(registry, "moved_streams", "Streams given to another anchor"),
             aborted_streams: add(registry, "aborted_streams", "Streams that no anchor could run"),
+            private_by_default: add(
+                registry,
+                "private_by_default",
+                "Requests that ran as private because the directory gave no level in time",
+            ),
             alarms: add(registry, "alarms", "Appends that only a faulty anchor could have made"),
             refusals: add(registry, "refusals", "Requests that this anchor refused"),
         }
@@ -90,6 +96,7 @@ impl Metrics {
             Event::Evicted(_) => &self.evictions,
             Event::Moved(_) => &self.moved_streams,
             Event::Aborted(_) | Event::TimedOut(_) => &self.aborted_streams,
+            Event::NoLevel => &self.private_by_default,
             Event::Alarm(..) => &self.alarms,
         };
         counter.inc();

@@ -3,8 +3,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use protocol::{AnchorId, Epoch, OwnedStream, StreamId};
+use protocol::{AnchorId, Epoch, OwnedStream, Privacy, StreamId};
 use tokio::sync::watch;
 
 use crate::command::Session;
@@ -31,6 +32,13 @@ pub enum OwnershipChange {
         /// Its new standby.
         standby: Option<AnchorId>,
     },
+    /// This stream's level is no longer pending.
+    Level {
+        /// The stream.
+        stream: StreamId,
+        /// Which peers may see it from now on.
+        privacy: Privacy,
+    },
     /// Stop running this stream.
     Release {
         /// The stream.
@@ -48,11 +56,19 @@ pub enum OwnershipChange {
 pub struct OwnershipChanges {
     local: Arc<Local>,
     changes: watch::Receiver<(Option<Session>, u64)>,
-    /// The epoch and the standby of each stream that has been handed out.
-    held: BTreeMap<StreamId, (Epoch, Option<AnchorId>)>,
+    /// Each stream that has been handed out.
+    held: BTreeMap<StreamId, Held>,
     ready: VecDeque<OwnershipChange>,
     /// The revision that the anchor will have reached once it has taken all the changes in `ready`.
     revision: u64,
+}
+
+/// What the pass loop has been told of a stream.
+#[derive(Clone, Copy)]
+struct Held {
+    epoch: Epoch,
+    standby: Option<AnchorId>,
+    is_level_pending: bool,
 }
 
 impl OwnershipChanges {
@@ -103,35 +119,40 @@ impl OwnershipChanges {
         for (id, stream) in state.streams_of(anchor).filter(|(_, stream)| ours(stream)) {
             // KV blocks never cross sites.
             let standby = stream.placement.standby.filter(|&it| !are_apart(&state, anchor, it));
-            let epoch = stream.epoch;
-            // Tokens that followed a damaged reply would be committed as if they were sound.
-            let is_new = self.held.get(&id).is_none_or(|(held, _)| *held != epoch);
-            if is_new && !stream.is_intact() {
+            let (epoch, is_level_pending) = (stream.epoch, stream.level.is_pending());
+            if let Some(held) = self.held.get(&id).filter(|held| held.epoch == epoch) {
+                if held.standby != standby {
+                    self.ready.push_back(OwnershipChange::Standby { stream: id, standby });
+                }
+                if held.is_level_pending && !is_level_pending {
+                    let privacy = stream.privacy();
+                    self.ready.push_back(OwnershipChange::Level { stream: id, privacy });
+                }
+            } else if stream.is_intact() {
+                let (owned, cached_at) = (as_owned(stream, state.now()), stream.cached_at);
+                self.ready.push_back(OwnershipChange::Take { owned, standby, cached_at });
+            } else {
+                // Tokens that followed a damaged reply would be committed as if they were sound.
                 continue;
             }
-            let request = if is_new { stream.request.verified() } else { &stream.request };
-            self.ready.push_back(match self.held.insert(id, (epoch, standby)) {
-                Some(held) if held == (epoch, standby) => continue,
-                Some((held, _)) if held == epoch => {
-                    OwnershipChange::Standby { stream: id, standby }
-                }
-                _ => OwnershipChange::Take {
-                    owned: OwnedStream {
-                        stream: id,
-                        epoch,
-                        account: request.account,
-                        cache_scope: request.cache_scope,
-                        privacy: stream.privacy(),
-                        ticket_key: request.ticket_key,
-                        request: request.generation.clone(),
-                        reply: stream.reply.clone(),
-                        pause: stream.waited(state.now()),
-                        lost_a_pass: stream.crashes.count(|loss| loss.is_recent) > 0,
-                    },
-                    standby,
-                    cached_at: stream.cached_at,
-                },
-            });
+            self.held.insert(id, Held { epoch, standby, is_level_pending });
         }
+    }
+}
+
+fn as_owned(stream: &Running, now: Duration) -> OwnedStream {
+    let request = stream.request.verified();
+    OwnedStream {
+        stream: request.stream,
+        epoch: stream.epoch,
+        account: request.account,
+        cache_scope: request.cache_scope,
+        privacy: stream.privacy(),
+        is_level_pending: stream.level.is_pending(),
+        ticket_key: request.ticket_key,
+        request: request.generation.clone(),
+        reply: stream.reply.clone(),
+        pause: stream.waited(now),
+        lost_a_pass: stream.crashes.count(|loss| loss.is_recent) > 0,
     }
 }

@@ -12,6 +12,7 @@ use protocol::serving::{OpenStream, Origin, SealKey, label_after_dropping};
 use protocol::{AccountId, CacheScope, CellId, ChatId, ChatTurn, Privacy, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
+use crate::command::LevelAnswer;
 use crate::text::reply_bytes;
 
 /// The memory that a stream's record and its index entries take, whatever the stream holds.
@@ -29,6 +30,7 @@ pub struct Lookup {
     pub(crate) account: AccountId,
     pub(crate) choices: u8,
     pub(crate) body: BodyDigest,
+    pub(crate) former_chat: ChatId,
     pub(crate) seal: Option<SealKey>,
     pub(crate) resuming: bool,
     pub(crate) routing: Option<Routing>,
@@ -40,7 +42,8 @@ impl Lookup {
     pub fn of(opening: &OpenStream) -> Self {
         let OpenStream { stream, account, choices, seal, resuming, routing, .. } = *opening;
         let body = BodyDigest::of(opening, &callers_chat(opening));
-        Self { stream, account, choices, body, seal, resuming, routing, twin: None }
+        let former_chat = opening.turn().former_chat;
+        Self { stream, account, choices, body, former_chat, seal, resuming, routing, twin: None }
     }
 }
 
@@ -69,6 +72,14 @@ impl BodyDigest {
 
 fn callers_chat(opening: &OpenStream) -> Chat {
     Chat { messages: opening.callers_messages().into(), ..opening.chat.clone() }
+}
+
+impl LevelAnswer {
+    /// The answer to the question that a gateway has asked for `request`.
+    pub(crate) fn to(request: Lookup, routing: Routing) -> Self {
+        let Lookup { stream, body, former_chat, .. } = request;
+        Self { stream, body, former_chat, routing }
+    }
 }
 
 /// A request for a stream, with tokens in place of its text and digests in place of names.
@@ -183,8 +194,10 @@ impl StreamRequest {
     }
 
     pub(crate) fn lookup(&self) -> Lookup {
-        let Self { stream, account, choices, body, seal, resuming, routing, .. } = *self;
-        Lookup { stream, account, choices, body, seal, resuming, routing, twin: self.twin }
+        let Self {
+            stream, account, choices, body, former_chat, seal, resuming, routing, twin, ..
+        } = *self;
+        Lookup { stream, account, choices, body, former_chat, seal, resuming, routing, twin }
     }
 
     pub(crate) fn turn(&self) -> ChatTurn {

@@ -27,6 +27,7 @@ mod expiring;
 pub mod inherited;
 mod leases;
 mod model_change;
+mod pending_levels;
 mod settings;
 mod streams;
 mod terminal_list;
@@ -55,6 +56,7 @@ use self::embedding_models::EmbeddingModels;
 use self::enrolment::Enrolment;
 pub(crate) use self::expiring::ENTRY_BYTES;
 pub use self::leases::NO_LEASE;
+use self::pending_levels::PendingLevels;
 pub use self::settings::ModelRecord;
 use self::settings::Settings;
 pub(crate) use self::settings::Target;
@@ -86,6 +88,7 @@ pub(crate) struct Parts {
     directory: Option<Directory>,
     history: Since<21, History>,
     embedding_models: Since<21, EmbeddingModels>,
+    pending_levels: Since<22, PendingLevels>,
 }
 
 /// The version under which commands are applied. The log's membership records it, and a snapshot does not.
@@ -109,6 +112,8 @@ pub(crate) enum Event {
     Aborted(StreamId),
     /// The stream was ended because no anchor has given it a token for a whole retention.
     TimedOut(StreamId),
+    /// A completion is private only because the directory has given no level for its chat.
+    NoLevel,
     Alarm(AnchorId, StreamId, Alarm),
     /// The owner of this epoch of the stream has committed its tokens up to that position.
     Appended(AnchorId, StreamId, protocol::Epoch, protocol::Position),
@@ -335,6 +340,7 @@ impl Checksummed for Parts {
             directory,
             history,
             terminal_list: _,
+            pending_levels: _,
             // A digest that has gone bad can only get a gateway refused.
             embedding_models: _,
         } = self;

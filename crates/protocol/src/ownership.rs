@@ -23,6 +23,8 @@ pub struct OwnedStream {
     pub cache_scope: CacheScope,
     /// Which peers may see it.
     pub privacy: Privacy,
+    /// It is private only until the ledger has its chat's level.
+    pub is_level_pending: bool,
     /// The key that signs the tickets with which the stream's peers follow it to a new owner.
     pub ticket_key: TicketKey,
     /// The prompt and sampling settings, which determine the reply.
@@ -47,6 +49,7 @@ impl OwnedStream {
             account,
             cache_scope,
             privacy,
+            is_level_pending: false,
             ticket_key,
             request,
             reply,

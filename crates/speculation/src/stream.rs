@@ -101,6 +101,8 @@ pub(crate) struct Stream {
     pub(crate) account: AccountId,
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
+    /// It is private only until the ledger has its chat's level.
+    pub(crate) is_level_pending: bool,
     /// It is kept from peers for now, since they would not make it faster.
     pub(crate) is_capped: bool,
     pub(crate) ticket_key: TicketKey,
@@ -146,6 +148,7 @@ impl Stream {
             account,
             cache_scope,
             privacy,
+            is_level_pending: owned.is_level_pending,
             is_capped: false,
             ticket_key: owned.ticket_key,
             text: request.prompt.iter().chain(reply).copied().collect(),

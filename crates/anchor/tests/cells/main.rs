@@ -19,6 +19,7 @@ mod one_way_enrolment;
 mod orders;
 mod peer_access;
 mod peers;
+mod pending_levels;
 mod replacement;
 mod rollback;
 mod routing;

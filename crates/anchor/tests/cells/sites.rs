@@ -25,7 +25,7 @@ async fn mean_wait() -> Duration {
 }
 
 #[test]
-fn three_sites_add_under_five_round_trips_to_a_first_token_with_the_directory_across_them_too() {
+fn three_sites_add_at_most_85_ms_to_a_first_token_with_the_directory_across_them_too() {
     let [together, apart] = [Duration::ZERO, ROUND_TRIP / 2].map(|latency| {
         let mut service =
             Service::with(Setup { has_sites: true, ..Setup::default() }).adding_both();
@@ -40,5 +40,5 @@ fn three_sites_add_under_five_round_trips_to_a_first_token_with_the_directory_ac
         service.run(mean_wait())
     });
     println!("{together:?} together, and {apart:?} apart");
-    assert!(apart - together < 5 * ROUND_TRIP);
+    assert!(apart - together <= Duration::from_millis(85));
 }

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::cells::LinkedCell;
 use super::{Cells, Service};
+use crate::upstream::BRIEF_TIMEOUT;
 
 /// The least time from one question to the next, unless a metered request is waiting.
 const SPACING: Duration = Duration::from_millis(20);
@@ -122,7 +123,7 @@ impl Service {
         for (part, cluster) in directory.iter().map(|it| (Part::Directory, it)).chain(chosen) {
             answers.push(async move {
                 let answer: Result<ChangeCount, _> = match is_brief {
-                    true => cluster.ask_briefly(question).await,
+                    true => cluster.ask_briefly(BRIEF_TIMEOUT, question).await,
                     false => cluster.ask(question).await,
                 };
                 (part, answer.is_ok())

@@ -1,81 +1,135 @@
-//! Makes sure that the directory hears of each turn that runs as private only because its chat's level is unknown.
+//! Finding out from the directory how private a turn's chat is.
 //!
-//! A chat's record lasts for a day after the last turn that the directory has heard of. So a turn that it missed,
-//! or for which it may have lost the record, could otherwise be followed by one that peers read.
+//! Most turns start while the directory is being asked, with their level [pending](Routing::pending). Whatever goes
+//! wrong, the outcome is a routing with no level, and a cell runs such a stream as private.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::join_all;
 use protocol::cells::{RouteRequest, Routing};
 use protocol::holdings::LOST_CHATS;
 use protocol::serving::{OpenStream, Refusal};
-use protocol::{AccountId, ChatId, ChatTurn, Privacy};
-use tokio::time::sleep;
+use protocol::{AccountId, ChatTurn, Privacy};
+use tokio::sync::watch;
 
 use super::Service;
 use super::locating::Route;
+use crate::upstream::BRIEF_TIMEOUT;
 
-/// The most chats whose turns wait for the directory. They take about 20 MB.
-const MOST_MISSED_CHATS: usize = 1 << 18;
-/// How many of them the directory is told of at a time.
-const TOLD_AT_ONCE: usize = 256;
-const TELL_EVERY: Duration = Duration::from_millis(500);
+/// What a request asks for, beside the privacy that its key gives every turn.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ExtraPrivacy {
+    /// Nothing, so the turn need not wait for the directory.
+    None,
+    /// A stricter level, which the chat's later turns will ask for too.
+    ForEveryTurn,
+    /// A stricter level, which later turns will lack unless the directory has it on record.
+    ToBeRecorded,
+}
 
-/// What the directory is told of a turn.
+/// All that the directory is told of a turn.
 #[derive(Clone, Copy)]
-struct Turn {
+pub(super) struct Turn {
     account: AccountId,
-    of_chat: ChatTurn,
+    pub(super) of_chat: ChatTurn,
+    /// The same turn with a third id under which its chat may be on record.
+    with_third_id: Option<ChatTurn>,
     is_first: bool,
+    extra_privacy: ExtraPrivacy,
 }
 
 impl Turn {
-    fn question(self, turn: ChatTurn) -> RouteRequest {
+    pub(super) fn of(request: &OpenStream, extra_privacy: ExtraPrivacy) -> Self {
+        Self {
+            account: request.account,
+            of_chat: request.turn(),
+            with_third_id: request.turn_with_third_id(),
+            is_first: request.is_first_turn(),
+            extra_privacy,
+        }
+    }
+
+    pub(super) fn question(self, turn: ChatTurn) -> RouteRequest {
         RouteRequest { account: self.account, claim: None, turn: Some(turn) }
     }
 }
 
-/// The latest turn of each chat that went on without an answer from the directory.
-#[derive(Default)]
-pub(super) struct MissedTurns(Mutex<BTreeMap<ChatId, Turn>>);
+impl Service {
+    /// The routing with which a turn that needs no claim is sent to a cell. [`Self::keep_current`] must follow.
+    pub(super) async fn first_routing(
+        &self,
+        turn: Turn,
+    ) -> Result<watch::Sender<Routing>, Refusal> {
+        let cells = self.cells_now();
+        let may_start_now = turn.extra_privacy == ExtraPrivacy::None
+            && self.directory().is_some_and(|it| it.anchors_serving() > 0)
+            && cells.serving().all(|cell| cell.upstream.allows_pending_levels());
+        Ok(watch::Sender::new(match may_start_now {
+            true => Routing::pending(cells.layout.directory.generation),
+            false => self.ask_for_level(turn, BRIEF_TIMEOUT).await?,
+        }))
+    }
 
-impl MissedTurns {
-    fn add(&self, turn: Turn) {
-        let mut missed = self.lock();
-        if missed.len() < MOST_MISSED_CHATS {
-            missed.insert(turn.of_chat.chat, turn);
+    /// Replaces a pending `routing` by the directory's answer. It asks again whenever the layout has another
+    /// generation of the directory than the one that answered, since no cell would take that answer.
+    pub(super) async fn keep_current(
+        &self,
+        routing: &watch::Sender<Routing>,
+        turn: Turn,
+    ) -> Infallible {
+        let mut layouts = self.shared.layout.subscribe();
+        if routing.borrow().is_pending() {
+            let answer = self.ask_for_level(turn, Routing::LEVEL_TIMEOUT).await;
+            routing.send_replace(answer.unwrap_or_default());
+        }
+        loop {
+            let given_by = routing.borrow().generation;
+            if given_by.is_some_and(|it| it != self.cells_now().layout.directory.generation)
+                && let Ok(renewed) = self.ask_for_level(turn, BRIEF_TIMEOUT).await
+            {
+                routing.send_replace(renewed);
+            }
+            layouts.changed().await.expect("the service holds the sender");
         }
     }
 
-    fn take_some(&self) -> Vec<Turn> {
-        let mut missed = self.lock();
-        std::iter::from_fn(|| missed.pop_first()).take(TOLD_AT_ONCE).map(|it| it.1).collect()
+    /// Reads the chat's privacy, and records the turn's. Only a level that has yet to be recorded is waited for
+    /// beyond the `timeout`. The outcome is never pending.
+    async fn ask_for_level(&self, turn: Turn, timeout: Duration) -> Result<Routing, Refusal> {
+        let is_whole = self.merge_third_id(turn, timeout).await;
+        let question = turn.question(turn.of_chat);
+        let routing = match turn.extra_privacy {
+            ExtraPrivacy::ToBeRecorded => match self.route(question).await? {
+                Route::Directed(routing) => routing,
+                Route::Traced(_) => Routing::default(),
+            },
+            _ => self.route_within(timeout, question).await?.unwrap_or_default(),
+        };
+        let routing = self.with_level(routing, turn, is_whole).await?;
+        Ok(if routing.chat_privacy.is_some() { routing } else { Routing::default() })
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<ChatId, Turn>> {
-        self.0.lock().expect("no holder panics")
+    /// A question names only two of a chat's ids. This one has the directory copy the level of a third to the
+    /// chat's own. Returns false if it has not, so that its next answer may be too low.
+    pub(super) async fn merge_third_id(&self, turn: Turn, timeout: Duration) -> bool {
+        let Some(with_third_id) = turn.with_third_id else { return true };
+        matches!(self.route_within(timeout, turn.question(with_third_id)).await, Ok(Some(_)))
     }
-}
 
-impl Service {
     /// Completes a `routing` that has no level for the chat. If it still has none, the stream runs as private.
-    pub(super) async fn with_chats_level(
+    /// `is_whole` is what [`Self::merge_third_id`] returned.
+    pub(super) async fn with_level(
         &self,
         routing: Routing,
-        request: &OpenStream,
+        turn: Turn,
+        is_whole: bool,
     ) -> Result<Routing, Refusal> {
-        if routing.chat_privacy.is_some() || request.resuming {
-            return Ok(routing);
-        }
-        let (account, is_first) = (request.account, request.is_first_turn());
-        let turn = Turn { account, of_chat: request.turn(), is_first };
-        let answer = match routing.generation {
-            Some(_) => self.ask_despite_loss(turn).await?,
-            None => None,
+        let answer = match routing {
+            Routing { generation: Some(_), chat_privacy: None, .. } if is_whole => {
+                self.ask_despite_loss(turn).await?.filter(|it| it.generation == routing.generation)
+            }
+            _ => is_whole.then_some(routing),
         };
-        let answer = answer.filter(|it| it.generation == routing.generation);
         let chat_privacy = answer.and_then(|it| it.chat_privacy);
         if chat_privacy.is_none() {
             self.missed_turns.add(turn);
@@ -85,7 +139,7 @@ impl Service {
 
     /// A directory that may have lost the chat's record gives no level. Only some losses concern a chat that has
     /// had no reply yet, so it is asked again about such a chat. Any other is recorded as private.
-    async fn ask_despite_loss(&self, turn: Turn) -> Result<Option<Routing>, Refusal> {
+    pub(super) async fn ask_despite_loss(&self, turn: Turn) -> Result<Option<Routing>, Refusal> {
         if turn.is_first {
             let question = turn.question(ChatTurn { former_chat: LOST_CHATS, ..turn.of_chat });
             let answer = self.route_briefly(question).await?;
@@ -98,37 +152,5 @@ impl Service {
             Route::Directed(routing) => Some(routing),
             Route::Traced(_) => None,
         })
-    }
-
-    /// Tells the directory of the turns that it has missed, whenever it serves. Never returns.
-    pub(super) async fn keep_telling_missed_turns(self: Arc<Self>) {
-        loop {
-            sleep(TELL_EVERY).await;
-            while self.cells().is_some_and(|it| it.directory.anchors_serving() > 0)
-                && let turns = self.missed_turns.take_some()
-                && !turns.is_empty()
-            {
-                let told =
-                    join_all(turns.into_iter().map(|turn| self.tell_missed_turn(turn))).await;
-                if told.contains(&false) {
-                    break;
-                }
-            }
-        }
-    }
-
-    /// Returns whether the directory answered. If not, the turn waits again.
-    async fn tell_missed_turn(&self, turn: Turn) -> bool {
-        let answer = match self.route_briefly(turn.question(turn.of_chat)).await {
-            Ok(Some(routing)) if routing.chat_privacy.is_none() => {
-                self.ask_despite_loss(turn).await
-            }
-            answer => answer,
-        };
-        let is_missed = matches!(answer, Ok(None) | Err(Refusal::Unavailable));
-        if is_missed {
-            self.missed_turns.add(turn);
-        }
-        !is_missed
     }
 }

@@ -3,6 +3,7 @@
 //! A stream is reported as gone only on the word of the directory, or of every cell.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -12,7 +13,7 @@ use protocol::{CallerId, CellId, StreamId};
 
 use super::cells::LinkedCell;
 use super::{Cells, Location, Service, StreamName};
-use crate::upstream::{Reply, Upstream};
+use crate::upstream::{BRIEF_TIMEOUT, Reply, Upstream};
 
 /// How often a request is routed again for any reason but a cell's refusal. Each time takes a change of the
 /// layout, a sweep of old claims, or another gateway that moves the same claim.
@@ -275,8 +276,17 @@ impl Service {
         &self,
         request: RouteRequest,
     ) -> Result<Option<Routing>, Refusal> {
+        self.route_within(BRIEF_TIMEOUT, request).await
+    }
+
+    pub(super) async fn route_within(
+        &self,
+        timeout: Duration,
+        request: RouteRequest,
+    ) -> Result<Option<Routing>, Refusal> {
         let Some(directory) = self.directory() else { return Ok(None) };
-        match directory.ask_briefly(|request_id| FromGateway::Route { request_id, request }).await {
+        let question = |request_id| FromGateway::Route { request_id, request };
+        match directory.ask_briefly(timeout, question).await {
             Err(Refusal::Unavailable) => Ok(None),
             outcome => outcome.map(Some),
         }

@@ -4,19 +4,18 @@
 //! may have started it, so a client with an idempotency key is then told to try again. A request that has a spare id is
 //! started once more under that, as its client would have done.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::cells::{ClaimRequest, RouteRequest, Routing};
-use protocol::serving::{OpenStream, Opened, Refusal, StreamAction};
+use protocol::cells::Routing;
+use protocol::serving::{OpenStream, Opened, Refusal};
 use protocol::{CellId, Position};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::candidates::{Candidates, PAUSES_MS};
-use super::locating::{MOST_REROUTES, Route};
-use super::{Holder, Location, Service, StreamName};
+use super::candidates::Candidates;
+use super::chat_levels::Turn;
+use super::{ExtraPrivacy, Holder, Location, Service, StreamName};
 use crate::upstream::{LiveTurn, Reading, Reply, committed};
 
 /// How often a request that has nowhere to go looks again.
@@ -26,29 +25,27 @@ const POLL_EVERY: Duration = Duration::from_millis(25);
 pub(crate) struct Opening {
     pub(crate) request: OpenStream,
     pub(crate) name: StreamName,
-    /// Its chat's later turns would be less private than this one, unless its level is on record.
-    pub(crate) raises_privacy: bool,
+    pub(crate) extra_privacy: ExtraPrivacy,
 }
 
 /// An opening on its way from cell to cell.
-struct Attempt {
-    opening: Opening,
+pub(super) struct Attempt {
+    pub(super) opening: Opening,
+    pub(super) turn: Turn,
     reading: Reading,
     arrived: Instant,
-    turn: Option<LiveTurn>,
+    live_turn: Option<LiveTurn>,
     has_been_sent: bool,
-    /// The directory could not be asked about one of the chat's ids.
-    may_lack_level: bool,
 }
 
 impl Attempt {
-    fn candidates(&self) -> Candidates {
-        Candidates::of(&self.opening.request, self.turn.as_ref())
+    pub(super) fn candidates(&self) -> Candidates {
+        Candidates::of(&self.opening.request, self.live_turn.as_ref())
     }
 }
 
 /// Every choice of a completion, and where it is.
-type Placed = (Holder, Vec<Opened>);
+pub(super) type Placed = (Holder, Vec<Opened>);
 
 impl Service {
     /// Starts the choices that `opening` describes, or finds them, and follows each.
@@ -68,14 +65,9 @@ impl Service {
         // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
         // are then dropped, as they would be if it had left later.
         let task = self.openings.spawn(async move {
-            let mut attempt = Attempt {
-                opening,
-                reading,
-                arrived,
-                turn: None,
-                has_been_sent: false,
-                may_lack_level: false,
-            };
+            let turn = Turn::of(&opening.request, opening.extra_privacy);
+            let mut attempt =
+                Attempt { opening, turn, reading, arrived, live_turn: None, has_been_sent: false };
             let (holder, choices) = match service.place(&mut attempt).await {
                 Ok(placed) => placed,
                 Err(refusal) => {
@@ -87,7 +79,7 @@ impl Service {
                 let request = &attempt.opening.request;
                 let mut reply =
                     holder.upstream.follow(request, index, opened, reading, arrived, asked);
-                (reply.cell, reply.turn) = (holder.cell, attempt.turn.take());
+                (reply.cell, reply.turn) = (holder.cell, attempt.live_turn.take());
                 reply
             };
             Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))
@@ -96,27 +88,15 @@ impl Service {
     }
 
     async fn place(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
-        let opening = &attempt.opening;
-        let at_home = self.home.start_or_find(
-            &opening.request,
-            opening.name.twin,
-            attempt.reading,
-            attempt.arrived,
-        );
+        let Attempt { opening: Opening { request, name, .. }, reading, arrived, .. } = &*attempt;
+        let at_home = self.home.start_or_find(request, None, name.twin, *reading, *arrived);
         if let Some(outcome) = self.try_alone(at_home).await {
             return Ok((self.home_as_holder(), outcome?));
         }
         self.detours.earn();
-        attempt.turn = self.live_chats.begin(opening.request.turn().chat);
-        // A question to the directory names two of a chat's ids. Asking copies a record's level to the chat's own.
-        if let turn @ Some(_) = opening.request.turn_with_third_id()
-            && !opening.request.resuming
-        {
-            let request = RouteRequest { account: opening.request.account, claim: None, turn };
-            attempt.may_lack_level = !matches!(self.route_briefly(request).await, Ok(Some(_)));
-        }
-        match opening.name.location {
-            Location::Any if opening.request.resuming => Err(Refusal::Unknown),
+        attempt.live_turn = self.live_chats.begin(attempt.turn.of_chat.chat);
+        match attempt.opening.name.location {
+            Location::Any if attempt.opening.request.resuming => Err(Refusal::Unknown),
             Location::Any => self.place_anywhere(attempt).await,
             Location::Claimed => self.place_by_claim(attempt).await,
             Location::Cell(cell) => self.place_in(cell, attempt).await,
@@ -124,11 +104,23 @@ impl Service {
     }
 
     async fn place_anywhere(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
-        let routing = Some(self.route_without_claim(&attempt.opening).await?);
+        let (routing, turn) = (self.first_routing(attempt.turn).await?, attempt.turn);
+        tokio::select! {
+            biased;
+            placed = self.try_each_cell(routing.subscribe(), attempt) => placed,
+            never = self.keep_current(&routing, turn) => match never {},
+        }
+    }
+
+    async fn try_each_cell(
+        &self,
+        routing: watch::Receiver<Routing>,
+        attempt: &mut Attempt,
+    ) -> Result<Placed, Refusal> {
         let mut candidates = attempt.candidates();
         loop {
             let cell = self.choose(&mut candidates).await?;
-            match self.open_at(cell, routing, attempt).await {
+            match self.open_at(cell, Some(routing.clone()), attempt).await {
                 Err(Refusal::Unavailable)
                     if self.cells_now().get(cell).is_none_or(|it| it.is_lost()) =>
                 {
@@ -146,11 +138,20 @@ impl Service {
     /// A cell that could not start the stream is only asked whether it has it.
     async fn place_in(&self, cell: CellId, attempt: &mut Attempt) -> Result<Placed, Refusal> {
         self.holder_for_key(cell).await?;
+        let turn = attempt.turn;
         let routing = match self.could_start(cell, attempt) && !attempt.opening.request.resuming {
-            true => self.route_without_claim(&attempt.opening).await,
+            true => self.first_routing(turn).await,
             false => Err(Refusal::Fenced),
         };
-        match self.open_at(cell, routing.clone().ok(), attempt).await {
+        let outcome = match &routing {
+            Ok(routing) => tokio::select! {
+                biased;
+                placed = self.open_at(cell, Some(routing.subscribe()), attempt) => placed,
+                never = self.keep_current(routing, turn) => match never {},
+            },
+            Err(_) => self.open_at(cell, None, attempt).await,
+        };
+        match outcome {
             // One cell cannot say which models the service has.
             Err(Refusal::Fenced | Refusal::UnknownModel { .. }) => {
                 self.model(attempt.opening.request.model.as_deref()).await?;
@@ -160,146 +161,27 @@ impl Service {
         }
     }
 
-    fn could_start(&self, cell: CellId, attempt: &Attempt) -> bool {
+    pub(super) fn could_start(&self, cell: CellId, attempt: &Attempt) -> bool {
         let model = attempt.opening.request.model.as_deref();
         self.cells_now().serving_model(model).any(|it| it.id == cell)
     }
 
-    async fn place_by_claim(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
-        let request = &attempt.opening.request;
-        let OpenStream { stream, caller, account, resuming, .. } = *request;
-        let (turn, mut candidates) = ((!resuming).then(|| request.turn()), attempt.candidates());
-        // A repeat is found even if no cell could start the stream now.
-        let cell = candidates.best(&self.cells_now()).and_then(Result::ok).filter(|_| !resuming);
-        let mut claim = ClaimRequest { stream, cell, fenced: None };
-        let mut fenced_by = None;
-        let tries_per_cell = 2 * (1 + PAUSES_MS.len());
-        for _ in 0..MOST_REROUTES + tries_per_cell * self.cells_now().layout.cells.len() {
-            let route = self.route(RouteRequest { account, claim: Some(claim), turn }).await;
-            let (cell, routing) = match route.map(Route::destination) {
-                Ok(Some(destination)) => destination,
-                Ok(None) if resuming => return Err(Refusal::Unknown),
-                Ok(None) | Err(Refusal::Fenced) => {
-                    claim.cell = Some(self.choose(&mut candidates).await?);
-                    continue;
-                }
-                Err(refusal) => return Err(refusal),
-            };
-            if let Some((twin, routing)) = attempt.opening.name.twin.zip(routing)
-                && !resuming
-                && let Err(refusal) = self.fence_twin(twin, caller, routing).await
-            {
-                // With no routing, the cell only finds a stream that it has.
-                let found = self.open_at(cell, None, attempt).await;
-                return found.map_err(|it| if it == Refusal::Fenced { refusal } else { it });
-            }
-            let mut is_fenced = match self.open_at(cell, routing, attempt).await {
-                Err(Refusal::Fenced) => {
-                    // The first claim may only have been too old. A cell that fences a new one declines it.
-                    if fenced_by.replace(cell) == Some(cell) {
-                        candidates.leave(cell, Refusal::Fenced, &self.detours)?;
-                    }
-                    true
-                }
-                // An earlier request left the claim there, and that cell's model is no judge of this one.
-                Err(Refusal::Invalid { .. } | Refusal::TooLong { .. })
-                    if !self.could_start(cell, attempt) =>
-                {
-                    false
-                }
-                Err(refusal) => candidates.leave(cell, refusal, &self.detours).map(|()| false)?,
-                placed => return placed,
-            };
-            claim.cell = Some(self.choose(&mut candidates).await?);
-            if !is_fenced {
-                let left = self.holder(cell).await?.upstream;
-                match left.act(stream, StreamAction::Fence, caller, None, routing).await {
-                    Err(Refusal::Unavailable) => return Err(Refusal::Unavailable),
-                    // If the cell has come to have the stream after all, the claim leads back there.
-                    outcome => is_fenced = outcome == Err(Refusal::Fenced),
-                }
-            }
-            claim.fenced = routing.and_then(|it| it.claim).filter(|_| is_fenced);
-        }
-        Err(Refusal::Unavailable)
-    }
-
-    /// Sends the request to one cell.
-    async fn open_at(
+    /// Sends the request to one cell. With no `routing`, the cell only finds a stream that it has.
+    pub(super) async fn open_at(
         &self,
         cell: CellId,
-        routing: Option<Routing>,
-        Attempt { opening, reading, arrived, has_been_sent, may_lack_level, .. }: &mut Attempt,
+        routing: Option<watch::Receiver<Routing>>,
+        Attempt { opening, reading, arrived, has_been_sent, .. }: &mut Attempt,
     ) -> Result<Placed, Refusal> {
         let holder = self.holder(cell).await?;
         if holder.upstream.is_down() {
             return Err(Refusal::Unavailable);
         }
-        let routing = match routing {
-            Some(routing) => Some(self.with_level(routing, opening, *may_lack_level).await?),
-            None => None,
-        };
-        (opening.request.routing, *has_been_sent) = (routing, true);
-        let (latest, twin) = (watch::Sender::new(routing), opening.name.twin);
-        let routing = || *latest.borrow();
-        let starting =
-            holder.upstream.start_or_find_with(routing, &opening.request, twin, *reading, *arrived);
-        let choices = tokio::select! {
-            biased;
-            choices = starting => choices?,
-            never = self.renew(&latest, opening, *may_lack_level) => match never {},
-        };
+        *has_been_sent = true;
+        let Opening { request, name, .. } = opening;
+        let choices =
+            holder.upstream.start_or_find(request, routing, name.twin, *reading, *arrived).await?;
         Ok((holder, choices))
-    }
-
-    async fn with_level(
-        &self,
-        routing: Routing,
-        opening: &Opening,
-        may_lack_level: bool,
-    ) -> Result<Routing, Refusal> {
-        if !may_lack_level {
-            return self.with_chats_level(routing, &opening.request).await;
-        }
-        // As if the directory had not answered at all.
-        self.with_chats_level(Routing::default(), &opening.request).await?;
-        Ok(Routing { chat_privacy: None, ..routing })
-    }
-
-    /// Asks for a `routing` again whenever the layout has another generation of the directory than the one that
-    /// gave it, since no cell would take it. One with a claim is left alone, because a new claim may name another cell.
-    async fn renew(
-        &self,
-        routing: &watch::Sender<Option<Routing>>,
-        opening: &Opening,
-        may_lack_level: bool,
-    ) -> Infallible {
-        let mut layouts = self.shared.layout.subscribe();
-        loop {
-            let given_by =
-                routing.borrow().filter(|it| it.claim.is_none()).and_then(|it| it.generation);
-            if given_by.is_some_and(|it| it != self.cells_now().layout.directory.generation)
-                && let Ok(renewed) = self.route_without_claim(opening).await
-                && let Ok(renewed) = self.with_level(renewed, opening, may_lack_level).await
-            {
-                routing.send_replace(Some(renewed));
-            }
-            layouts.changed().await.expect("the service holds the sender");
-        }
-    }
-
-    /// Reads the chat's privacy, and records the turn's. Without the directory the stream runs as private,
-    /// which is enough unless its level has yet to be recorded.
-    async fn route_without_claim(&self, opening: &Opening) -> Result<Routing, Refusal> {
-        let (account, turn) = (opening.request.account, Some(opening.request.turn()));
-        let request = RouteRequest { account, claim: None, turn };
-        if !opening.raises_privacy {
-            return Ok(self.route_briefly(request).await?.unwrap_or_default());
-        }
-        Ok(match self.route(request).await? {
-            Route::Directed(routing) => routing,
-            Route::Traced(_) => Routing::default(),
-        })
     }
 
     /// A cell that could serve a refused request, if its client were to take a key that names that cell.

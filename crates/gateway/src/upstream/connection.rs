@@ -246,6 +246,10 @@ async fn pump(
                 message = queued.recv() => message,
             };
             let Some(message) = message else { return Error::Closed };
+            // An anchor of release 0.3 runs the stream as private, without waiting for this.
+            if matches!(message, FromGateway::Level { .. }) && !has_details {
+                continue;
+            }
             let mut message = message.for_link_version(link_version);
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.

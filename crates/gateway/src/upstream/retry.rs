@@ -26,9 +26,10 @@ pub(crate) const MAX_UNANSWERED: usize = 3;
 /// A request is held back after this many links have broken while it was outstanding. One anchor may
 /// crash at any moment, but a second within seconds suggests that the request is the cause.
 const MAX_LOST: usize = 2;
-/// How long an answer that can be done without is waited for, from one anchor and from all.
+/// How long an answer that can be done without is waited for from one anchor.
 const BRIEF_HEDGE_AFTER: Duration = Duration::from_millis(100);
-const BRIEF_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long it is waited for from all, if a client has to wait meanwhile.
+pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Asks the anchors in turn, from the `first`, until one gives a definite answer or time runs out.
 /// `request` is given each attempt's id.
@@ -45,6 +46,7 @@ pub(super) async fn ask_briefly<T: Expected>(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     first: usize,
+    timeout: Duration,
 ) -> Result<T, Refusal> {
     let (sender, mut news) = mpsc::unbounded_channel();
     let (delays, mut asked, mut failures) = (&upstream.shared.delays, Vec::new(), 0);
@@ -63,7 +65,7 @@ pub(super) async fn ask_briefly<T: Expected>(
             }
         }
     };
-    expected(delays.timeout(BRIEF_TIMEOUT, asking).await)
+    expected(delays.timeout(timeout, asking).await)
 }
 
 fn expected<T: Expected>(outcome: Option<Result<Outcome, Refusal>>) -> Result<T, Refusal> {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use link::RoundTrips;
+use protocol::cells::Routing;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, ToGateway};
@@ -384,6 +385,19 @@ impl AnchorRouter {
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
         self.connections[connection.0].send(request(request_id));
+    }
+
+    pub(super) fn allows_pending_levels(&self) -> bool {
+        let versions = self.connections.iter().filter(|it| it.serving().is_some());
+        let version = versions.map(|it| it.ledger_version).max();
+        version.is_none_or(|it| it >= Routing::FIRST_WITH_PENDING_LEVELS)
+    }
+
+    /// Sends a later `routing` after an `Open`, unless that has been answered.
+    pub(super) fn send_level(&mut self, request_id: u64, routing: Routing) {
+        if let Some((connection, _)) = self.unanswered.get(&request_id) {
+            self.connections[connection.0].send(FromGateway::Level { request_id, routing });
+        }
     }
 
     /// Asks each of its anchors that it is linked to. The channel closes when no more reports can come.

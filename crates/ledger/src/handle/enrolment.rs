@@ -252,8 +252,7 @@ impl Ledger {
     /// The turns that the directory has yet to take in, with all that were committed before the call.
     pub async fn missed_turns(&self, generation: u64) -> Result<Vec<MissedTurn>, Refusal> {
         self.catch_up().await?;
-        let state = self.state_under(generation)?;
-        Ok(state.enrolment().map(|it| it.missed_turns.all()).unwrap_or_default())
+        Ok(self.state_under(generation)?.missed_turns())
     }
 
     /// The latest write that this generation of the directory has had the cell note.

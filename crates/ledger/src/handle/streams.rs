@@ -1,6 +1,7 @@
 //! Opening streams, committing their tokens, and reading them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::UNIX_EPOCH;
 
 use protocol::cells::Routing;
@@ -11,10 +12,10 @@ use replication::Preview;
 use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
-use crate::command::{Command, Outcome};
+use crate::command::{Command, LevelAnswer, Outcome};
 use crate::local::Applier;
 use crate::placement::{Tombstones, are_apart};
-use crate::state::{Running, Stream};
+use crate::state::{Running, State, Stream};
 use crate::{Follower, Lookup, NO_LEASE, StreamRequest};
 
 /// What this replica knows of a request that it would not refuse.
@@ -90,6 +91,9 @@ impl Ledger {
         is_for_default: bool,
     ) -> Result<Standing, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
+        if state.is_level_pending(request.stream) {
+            return Ok(Standing::Pending);
+        }
         match state.find(request.lookup())? {
             Some(choices) => Ok(Standing::Repeat(choices)),
             None if state.streams().is_pending(request.stream) => Ok(Standing::Pending),
@@ -103,9 +107,24 @@ impl Ledger {
         }
     }
 
+    /// Passes on the directory's answer about `request`, whenever the ledger is waiting for it. The request may yet
+    /// have to be submitted, even more than once, so this goes on until it is dropped.
+    pub async fn settle_level(&self, request: Lookup, routing: Routing) -> Infallible {
+        let (answer, mut changes) = (LevelAnswer::to(request, routing), self.local.changes());
+        loop {
+            if self.local.state().awaits(&answer) {
+                self.try_commit(Command::SettleLevel(answer)).await;
+            }
+            changes.changed().await.expect("the sender is in `local`");
+        }
+    }
+
+    /// Waits until a request has been refused, or has been admitted and has its final level.
     async fn until_decided(&self, stream: StreamId) {
         let mut changes = self.local.changes();
-        while self.local.state().streams().is_pending(stream) {
+        let is_undecided =
+            |state: &State| state.streams().is_pending(stream) || state.is_level_pending(stream);
+        while is_undecided(&self.local.state()) {
             changes.changed().await.expect("the sender is in `local`");
         }
     }

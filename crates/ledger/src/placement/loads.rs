@@ -164,12 +164,12 @@ impl Loads {
     }
 
     pub(super) fn holding(&self, stream: &Running) -> Holding {
-        self.one_stream(&stream.request, stream.text_tokens(), stream.request.privacy)
+        self.one_stream(&stream.request, stream.text_tokens(), stream.expected_privacy())
     }
 
     /// What a request would hold as it starts.
     pub(super) fn new_holding(&self, request: &StreamRequest, state: &State) -> Holding {
-        self.one_stream(request, request.prompt_tokens(), state.settings().privacy_of(request))
+        self.one_stream(request, request.prompt_tokens(), state.expected_privacy_of(request))
     }
 
     fn one_stream(&self, request: &StreamRequest, context: u64, privacy: Privacy) -> Holding {

@@ -15,7 +15,6 @@ use protocol::{AccountId, CellId, ChatTurn, Privacy, StreamId};
 
 use super::directory::merge_ancestors;
 use super::{Directory, Enrolment, Parts};
-use crate::StreamRequest;
 use crate::command::{DirectoryCommand, Outcome};
 
 impl Parts {
@@ -119,16 +118,6 @@ impl Parts {
         Some(())
     }
 
-    /// Keeps a note of a request that is being admitted, if the directory has given no level for its chat.
-    pub(super) fn note_if_missed(&mut self, request: &StreamRequest) {
-        if self.version() >= 22
-            && request.routing.is_some_and(|it| it.chat_privacy.is_none())
-            && let Some(enrolment) = &mut self.enrolment
-        {
-            enrolment.missed_turns.note(request.turn(), request.account, self.clocks.expiry());
-        }
-    }
-
     /// The record that the directory would have written or prolonged, had it heard of this turn.
     pub(crate) fn record_for(&self, missed: &MissedTurn) -> Option<PrivateChat> {
         let privacy = self.known_level_of(missed.turn).unwrap_or(Privacy::Private);
@@ -217,7 +206,7 @@ impl Parts {
             directory.grant(stream, cell, request.account);
         }
         if let Some(turn) = request.turn {
-            self.settings.note_turn(turn, request.account, self.clocks.expiry());
+            self.note_turn(turn, request.account);
         }
         Ok(self.routing_of(request))
     }
@@ -312,6 +301,13 @@ impl Parts {
             }
         }
         Outcome::CellsChanged(Ok(()))
+    }
+
+    /// Remembers a turn's privacy for the later ones, if they would not have it anyway.
+    pub(super) fn note_turn(&mut self, turn: ChatTurn, account: AccountId) {
+        if self.settings.is_stricter_than_its_key(turn, account) {
+            self.keep_private(vec![(turn.chat, self.settings.level_of(turn), account)]);
+        }
     }
 
     pub(super) fn keep_private(&mut self, chats: Vec<PrivateChat>) {

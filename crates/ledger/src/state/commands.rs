@@ -32,6 +32,7 @@ fn is_write(command: &Command) -> bool {
         Command::Submit(_)
         | Command::SubmitForDefault(_)
         | Command::SubmitKeyed { .. }
+        | Command::SettleLevel(_)
         | Command::Act(..)
         | Command::ChangeKeys(_)
         | Command::ChangeKeysAsServer(_)
@@ -90,6 +91,10 @@ impl Parts {
             Command::SubmitForDefault(request) => self.submit(request, true),
             Command::SubmitKeyed { request, is_for_default, twin } => {
                 self.submit(request.with_twin(Some(twin)), is_for_default)
+            }
+            Command::SettleLevel(answer) => {
+                self.settle_level(answer, events);
+                Outcome::Recorded
             }
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, account, routing) => {

@@ -17,6 +17,7 @@ impl Parts {
             for decision in round.decisions {
                 self.record(decision, events);
             }
+            self.expire_pending_levels(events);
             self.streams.expire_early_cancellations(self.clocks.expiry());
             self.streams.forget_unused_tables(self.settings.target().served_vocabulary());
         }
@@ -26,7 +27,7 @@ impl Parts {
     /// Applies one decision. Returns `None` if it was skipped.
     fn record(&mut self, decision: Decision, events: &mut Vec<Event>) -> Option<()> {
         match decision {
-            Decision::Admit { submission, to } => self.admit(submission, to)?,
+            Decision::Admit { submission, to } => self.admit(submission, to, events)?,
             Decision::Refuse { submission, refusal } => {
                 let request = self.streams.take_pending(submission)?;
                 self.streams.refuse(&request, refusal, &self.clocks);
@@ -81,27 +82,26 @@ impl Parts {
     }
 
     /// Starts every choice of a request, or none. If an owner has died, the request stays pending.
-    fn admit(&mut self, submission: u64, to: Vec<Destination>) -> Option<()> {
+    fn admit(
+        &mut self,
+        submission: u64,
+        to: Vec<Destination>,
+        events: &mut Vec<Event>,
+    ) -> Option<()> {
         let checked = to.into_iter().map(|to| self.check_destination(to));
         let destinations: Vec<_> = checked.collect::<Option<_>>()?;
         // The lease may have shrunk since the leader decided.
         self.check_lease(self.streams.pending().find(|it| it.submission == submission)?).ok()?;
         let mut request = self.streams.take_pending(submission)?;
         self.settings.check_key(request.account).ok()?;
-        self.note_if_missed(&request);
-        self.settings.apply_privacy(&mut request, self.clocks.expiry());
         let vocabulary = self.settings.target().served_vocabulary();
         let privacy = self.access_table().and_then(|it| it.choice().privacy).unwrap_or_default();
+        let level = self.admit_level(&mut request, privacy, events);
         for (choice, to) in request.each_choice().zip(destinations) {
             let revision = self.anchors.assign(to.placement.owner, choice.stream);
-            self.streams.start(Running::new(
-                choice,
-                privacy,
-                vocabulary,
-                to,
-                revision,
-                &self.clocks,
-            ));
+            let mut stream = Running::new(choice, privacy, vocabulary, to, revision, &self.clocks);
+            *stream.level = level;
+            self.streams.start(stream);
         }
         Some(())
     }

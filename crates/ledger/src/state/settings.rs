@@ -105,22 +105,6 @@ impl Settings {
         self.is_stricter_than_its_key(turn, account) && self.private_chats.get(turn.chat).is_none()
     }
 
-    /// Gives a request that is being admitted its chat's privacy. A cell remembers only what its directory
-    /// does, so that its records can stand in for the directory's.
-    pub(super) fn apply_privacy(&mut self, request: &mut StreamRequest, now: Duration) {
-        if request.routing.is_none_or(|it| it.chat_privacy.is_some()) {
-            self.note_turn(request.turn(), request.account, now);
-        }
-        request.privacy = self.privacy_of(request);
-    }
-
-    /// Remembers a turn's privacy for the later ones, if they would not have it anyway.
-    pub(super) fn note_turn(&mut self, turn: ChatTurn, account: AccountId, now: Duration) {
-        if self.is_stricter_than_its_key(turn, account) {
-            self.remember_privacy(turn.chat, self.level_of(turn), account, now);
-        }
-    }
-
     /// The record outlives the stream, so it does not name a patron's address. It stays with its first
     /// account, or a patron could move records away to make room for more.
     pub(super) fn remember_privacy(

@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod early_cancellations;
 mod ended;
+mod level;
 mod running;
 mod sealed;
 mod stream;
@@ -20,13 +21,14 @@ use model::{Fingerprint, Token};
 use protocol::integrity::{Checked, checksum};
 use protocol::serving::{End, Opened, Refusal, SealKey};
 use protocol::versioned::Since;
-use protocol::{AccountId, StreamId};
+use protocol::{AccountId, StreamId, StreamPrivacy};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::crashes::{Cause, Loss};
 use self::early_cancellations::EarlyCancellations;
 pub(crate) use self::ended::Ended;
 pub(super) use self::ended::Plain;
+pub(crate) use self::level::Level;
 pub(super) use self::running::Rejection;
 pub(crate) use self::running::{Alarm, Running};
 pub(crate) use self::stream::Stream;
@@ -106,7 +108,7 @@ impl Streams {
 
     /// Whether a stream is not to be stored, or has left a tombstone which says that it was not.
     pub(crate) fn is_sealed(&self, id: StreamId) -> bool {
-        self.describe(id, None).is_ok_and(|opened| opened.sealed)
+        self.get(id).is_some_and(|stream| stream.is_closed_to(None))
             || self.tombstones.get(id.completion()).is_some_and(|it| *it.was_sealed.verified())
     }
 
@@ -250,6 +252,25 @@ impl Streams {
         self.pending.retain(|request| !is_dropped(request.stream));
     }
 
+    /// Changes the request for `id` in the queue, if it is there.
+    pub(super) fn change_pending(&mut self, id: StreamId, change: impl FnOnce(&mut StreamRequest)) {
+        if let Some(request) = self.pending.iter_mut().find(|request| request.stream == id) {
+            request.edit(change);
+        }
+    }
+
+    /// Gives its final level to a stream, running or ended, whose level is pending.
+    pub(super) fn settle_level(&mut self, id: StreamId, privacy: StreamPrivacy) {
+        if let Some(mut stream) = self.running.get_mut(id).filter(|it| it.level.is_pending()) {
+            *stream.level = Level::Settled(privacy);
+        }
+        let ended = self.ended.entry(id).filter(|it| it.value.level.verified().is_pending());
+        if let Some(mut entry) = ended.cloned() {
+            *Arc::make_mut(&mut entry.value).level = Checked::new(Level::Settled(privacy));
+            self.ended.insert(id, entry);
+        }
+    }
+
     /// Keeps a completion that has not started from ever doing so.
     pub(super) fn cancel_early(&mut self, id: StreamId, now: Duration) {
         if !self.has_record_of(id) {
@@ -285,11 +306,12 @@ impl Streams {
         self.running_charges.subtract(account, stream.request.most_bytes);
         self.last_end = Some(clocks.now());
         let summary = stream.summary().filter(|_| matches!(end, End::Finished(..)));
-        let spelt_tokens = stream.spelt_tokens();
+        let (spelt_tokens, level) = (stream.spelt_tokens(), *stream.level);
         let (opened, plain) = stream.into_reply();
         let bytes = plain.bytes(&opened) + spelt_tokens.length_in_bytes() as u64;
         let mut ended = Ended::new(id, opened, end, vocabulary, plain);
         (*ended.summary, *ended.spelt_tokens) = (Checked::new(summary), Checked::new(spelt_tokens));
+        *ended.level = Checked::new(level);
         let value = Arc::new(ended);
         self.ended.insert(id, Entry { value, account, bytes, written: Duration::MAX });
         // A resume needs every choice, so none of them ages until all have ended.

@@ -4,6 +4,7 @@ mod leases;
 mod missed_turns;
 mod models;
 mod orders;
+mod pending_levels;
 
 use protocol::cells::enrolment::{CellUpdate, CopyStatus, Records};
 use protocol::cells::operating::{CellChange, CellsError};
@@ -152,6 +153,7 @@ impl Cluster {
         for update in [CellUpdate::ForgetMissedTurns(taken), declines] {
             self.apply(Command::UpdateCell(GENERATION, update));
         }
+        self.settle_some_levels();
         self.become_directory();
         let (claim, layout) = (self.claim(900, FIRST, None), self.layout());
         self.claim(900, SECOND_CELL, Some(claim));

@@ -6,6 +6,8 @@
 //! [`Fenced`](crate::serving::Refusal::Fenced), and never because of a timeout. So no two cells ever have
 //! a record of one stream.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, CellId, ChatTurn, Privacy, StreamId};
@@ -69,4 +71,22 @@ pub struct Routing {
     pub claim: Option<Claim>,
     /// The strictest level that the chat has had. If it is not known, the stream runs as private.
     pub chat_privacy: Option<Privacy>,
+}
+
+impl Routing {
+    /// The first ledger version in which a stream's level can be pending.
+    pub const FIRST_WITH_PENDING_LEVELS: u32 = 22;
+    /// A stream whose level has been pending for this long is private for good.
+    pub const LEVEL_TIMEOUT: Duration = Duration::from_secs(2);
+
+    /// Starts a stream before this `generation` of the directory has given its chat's level. That is sent
+    /// [afterwards](crate::serving::FromGateway::Level). A cell that does not expect it runs the stream as private.
+    pub fn pending(generation: u64) -> Self {
+        Self { generation: Some(generation), ..Self::default() }
+    }
+
+    /// Whether this is what [`Self::pending`] gives.
+    pub fn is_pending(self) -> bool {
+        self.generation.map(Self::pending) == Some(self)
+    }
 }

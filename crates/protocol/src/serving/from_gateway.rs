@@ -202,6 +202,14 @@ pub enum FromGateway {
         /// The part's number, from 0.
         part: usize,
     },
+    /// Replaces the [pending](Routing::pending) routing of an `Open` that has yet to be answered. From ledger
+    /// version 22.
+    Level {
+        /// As in the `Open`.
+        request_id: u64,
+        /// What the directory has said, or the default if it has not answered.
+        routing: Routing,
+    },
 }
 
 impl FromGateway {

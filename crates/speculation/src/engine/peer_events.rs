@@ -24,8 +24,8 @@ impl Engine {
         self.peers.join(peer, credentials, ready, ticket, now);
     }
 
-    /// Sets the least privacy of any stream, and ends the jobs that it forbids. A running stream never
-    /// becomes less private. While the level is unknown, no peer is shown any stream.
+    /// Sets the least privacy of any stream, and ends the jobs that it forbids. A looser level applies only
+    /// to later streams. While the level is unknown, no peer is shown any stream.
     pub fn set_least_privacy(&mut self, level: Option<Privacy>) {
         if level == (!self.is_withholding).then_some(self.policy.privacy) {
             return;
@@ -36,6 +36,17 @@ impl Engine {
             stream.privacy = stream.privacy.max(self.policy.privacy);
             self.peers.end_jobs_below(stream, level.unwrap_or(Privacy::Private));
         }
+    }
+
+    /// Gives its final level to a stream whose level was pending. No other stream ever becomes less private.
+    pub fn settle_level(&mut self, stream: StreamId, privacy: Privacy, now: Instant) {
+        let Some(stream) = self.streams.get_mut(&stream).filter(|it| it.is_level_pending) else {
+            return;
+        };
+        (stream.privacy, stream.is_level_pending) = (privacy.max(self.policy.privacy), false);
+        self.cap.stream_began(stream);
+        self.peers.level_settled(stream);
+        self.assign_peers(now);
     }
 
     /// Says that the model keeps every core busy, so that each message to or from a peer holds up a pass.

@@ -129,7 +129,7 @@ impl Ledger {
                     ToGateway::Tokenized { request_id, outcome: Ok(Default::default()) },
                 );
             }
-            FromGateway::Details(_) => {}
+            FromGateway::Details(_) | FromGateway::Level { .. } => {}
             FromGateway::ChangeKeys { .. }
             | FromGateway::ChangePage { .. }
             | FromGateway::GetReport { .. }

@@ -10,6 +10,7 @@ use protocol::versioned::Since;
 use protocol::{Position, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
+use super::level::Level;
 use super::sealed::{Cipher, PART_TOKENS, Sealed};
 use crate::request::{BodyDigest, STREAM_BYTES};
 use crate::state::checksums::Checksums;
@@ -27,6 +28,7 @@ pub(crate) struct Ended {
     /// Set only if the reply is complete.
     pub(super) summary: Since<22, Checked<Option<Summary>>>,
     pub(super) spelt_tokens: Since<22, Checked<SpeltTokens>>,
+    pub(super) level: Since<22, Checked<Level>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,8 +82,9 @@ impl Ended {
                 Content::Sealed(sealed)
             }
         };
-        let (checksum, summary, spelt_tokens) = Default::default();
-        let mut ended = Self { opened, end, vocabulary, content, checksum, summary, spelt_tokens };
+        let (checksum, summary, spelt_tokens, level) = Default::default();
+        let mut ended =
+            Self { opened, end, vocabulary, content, checksum, summary, spelt_tokens, level };
         // The cipher would vouch for text that had already gone bad, so such a record gets no checksum.
         if is_sound {
             ended.checksum = ended.compute_checksum();

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::crashes::Crashes;
 use super::ended::Plain;
+use super::level::Level;
 use crate::StreamRequest;
 use crate::decision::{Destination, Placement};
 use crate::state::checksums::{Checksummed, Checksums};
@@ -57,6 +58,7 @@ pub(crate) struct Running {
     service_privacy: Since<21, Privacy>,
     /// As of its latest append, if that gave a time.
     summary: Since<22, Option<Summary>>,
+    pub level: Since<22, Level>,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
@@ -120,6 +122,7 @@ impl Running {
             crashes: Crashes::default(),
             service_privacy: Since(service_privacy),
             summary: Since(None),
+            level: Since::default(),
         }
     }
 
@@ -127,9 +130,23 @@ impl Running {
         describe(&self.request, *self.service_privacy, self.placement.owner, &self.reply)
     }
 
-    /// The level that its client was told of. It holds on any owner, even once the anchors' settings are looser.
+    /// Which peers may see it. That holds on any owner, even once the anchors' settings are looser.
     pub(crate) fn privacy(&self) -> Privacy {
-        self.request.privacy.max(*self.service_privacy)
+        match *self.level {
+            Level::Settled(privacy) => privacy.applied(),
+            Level::AsAdmitted | Level::Pending { .. } => {
+                self.request.privacy.max(*self.service_privacy)
+            }
+        }
+    }
+
+    /// The level that its chat has, or is likely to have. This is only for estimates of its load.
+    pub(crate) fn expected_privacy(&self) -> Privacy {
+        match *self.level {
+            Level::AsAdmitted => self.request.privacy,
+            Level::Pending { expected } => expected,
+            Level::Settled(privacy) => privacy.of_chat(),
+        }
     }
 
     pub(in crate::state) fn text(&self) -> Text<'_> {
@@ -346,6 +363,7 @@ impl Checksummed for Running {
             crashes,
             service_privacy,
             summary,
+            level,
             logprobs: _,
             origins: _,
             checksums: _,
@@ -362,6 +380,7 @@ impl Checksummed for Running {
             crashes,
             service_privacy,
             summary,
+            level,
         ))
     }
 }

@@ -81,22 +81,25 @@ impl<'a> Stream<'a> {
     }
 
     /// The digest of its request, and its description. If it is closed to `key`, there is no digest and
-    /// the description has no secrets. Fails if it has no reply, or has gone bad in this replica.
+    /// the description has no secrets. Fails if it has no reply or no level yet, or has gone bad in this replica.
     pub(super) fn describe(
         self,
         key: Option<SealKey>,
     ) -> Result<(Option<BodyDigest>, Opened), Refusal> {
-        match self {
+        let ((body, admitted), level) = match self {
             Self::Running(running) => match running.opened() {
                 opened if !running.checksums.describes(running.request.body, &opened) => {
-                    Err(Refusal::Unavailable)
+                    return Err(Refusal::Unavailable);
                 }
-                opened if self.is_closed_to(key) => Ok((None, without_secrets(opened))),
-                opened => Ok((Some(running.request.body), opened)),
+                opened if self.is_closed_to(key) => {
+                    ((None, without_secrets(opened)), *running.level)
+                }
+                opened => ((Some(running.request.body), opened), *running.level),
             },
-            Self::Ended(id, _, ended) => ended.describe(id, key),
-            Self::Pending | Self::Refused(_) | Self::Erased => Err(Refusal::Erased),
-        }
+            Self::Ended(id, _, ended) => (ended.describe(id, key)?, *ended.level.verified()),
+            Self::Pending | Self::Refused(_) | Self::Erased => return Err(Refusal::Erased),
+        };
+        Ok((body, level.describe(admitted)?))
     }
 
     /// Reads tokens until their [weight](Excerpt::weight_of) fills `room`. Returns `None` if they have

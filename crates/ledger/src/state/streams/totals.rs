@@ -232,7 +232,7 @@ impl Summary {
         Self {
             id: stream.request.stream,
             account: stream.request.account,
-            privacy: stream.request.privacy,
+            privacy: stream.expected_privacy(),
             placement: stream.placement,
             orphaned: stream.orphaned,
             mirrored: stream.mirrored,

@@ -1,0 +1,74 @@
+//! A turn starts while the directory is being asked for its chat's level.
+
+use std::time::Duration;
+
+use protocol::Privacy;
+use protocol::cells::Routing;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::client::*;
+use crate::service::*;
+
+/// Slows the first gateway's links to the directory, in steps that are too small to break them.
+fn slow_the_directory(service: &mut Service, round_trip: Duration) {
+    const STEPS: u32 = 20;
+    for step in 1..=STEPS {
+        for id in nodes(DIRECTORY) {
+            service.sim.set_link_latency(gateway(0), host(id), round_trip / 2 * step / STEPS);
+        }
+        service.run(async { sleep(Duration::from_millis(300)).await });
+    }
+}
+
+fn later_turn(chat: usize) -> Request {
+    let question = json!({"role": "user", "content": format!("Where is shelf {chat}?")});
+    let messages = json!([question, {"role": "assistant", "content": "Upstairs."}, question]);
+    Request::chat(chat).with(json!({"messages": messages}))
+}
+
+#[test]
+fn a_slow_directory_makes_no_open_chat_private_and_no_private_chat_open() {
+    let mut service = with_gateways(Service::apart());
+    let private = Request::chat(1).with(json!({"private": true}));
+    let first_cell = service.run(async move { private.insist(1).await.cell() });
+    slow_the_directory(&mut service, Duration::from_millis(800));
+    service.run(async move {
+        let in_other_cell = |key| format!("draftmesh-cell-{}-{key}", 1 - first_cell);
+        // A reply of one token has ended before its level comes.
+        for (key, tokens) in [(0, 1), (2, 400)] {
+            for (chat, level) in [(0, "open"), (1, "private")] {
+                let turn = later_turn(chat).lasting(tokens);
+                for turn in [turn.clone().keyed(in_other_cell(key + chat)), turn] {
+                    assert_eq!(turn.send(0).await.privacy(), level);
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_repeat_that_meets_a_pending_level_is_told_the_same_level_as_the_first_request() {
+    let mut service = with_gateways(Service::apart());
+    slow_the_directory(&mut service, Duration::from_millis(800));
+    service.run(async {
+        let turn = Request::chat(0).lasting(400).keyed("draftmesh-cell-0-a");
+        let repeat = async {
+            sleep(Duration::from_millis(200)).await;
+            turn.send(1).await
+        };
+        let (first, repeat) = tokio::join!(turn.send(0), repeat);
+        assert_eq!([first.privacy(), repeat.privacy()], ["open"; 2]);
+    });
+}
+
+#[test]
+fn a_stream_whose_gateway_passes_on_no_level_is_private_after_two_seconds() {
+    Service::joined().run(async {
+        let generation = route(0, 0, None).await.generation.unwrap();
+        let sent = Instant::now();
+        let opened = open(0, opening(1, Some(Routing::pending(generation)))).await.unwrap();
+        assert_eq!(opened.privacy.applied(), Privacy::Private);
+        assert!((1_900..2_500).contains(&sent.elapsed().as_millis()), "{:?}", sent.elapsed());
+    });
+}
