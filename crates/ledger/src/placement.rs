@@ -36,7 +36,7 @@ use std::time::Duration;
 use protocol::serving::Refusal;
 use protocol::{AnchorId, PeerShare};
 
-pub(crate) use self::directory_room::check_room_in_directory;
+pub(crate) use self::directory_room::{check_room_in_directory, record_within_room};
 use self::failure_detector::FailureDetector;
 use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;

@@ -54,12 +54,11 @@ use self::directory::Directory;
 pub use self::directory::{Lease, LeaseTable, began_in_one_ledger};
 use self::embedding_models::EmbeddingModels;
 use self::enrolment::Enrolment;
-pub(crate) use self::expiring::ENTRY_BYTES;
 pub use self::leases::NO_LEASE;
 use self::pending_levels::PendingLevels;
 pub use self::settings::ModelRecord;
 use self::settings::Settings;
-pub(crate) use self::settings::Target;
+pub(crate) use self::settings::{PrivateChats, Target};
 pub(crate) use self::streams::{
     Alarm, BYTES_PER_TOMBSTONE, Cause, Loss, Owned, Running, Stream, Streams, Sum,
 };

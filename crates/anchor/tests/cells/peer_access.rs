@@ -18,16 +18,16 @@ use crate::peers::dialer;
 use crate::service::*;
 
 /// Tells these tests' chats from probes.
-const TEMPERATURE: f32 = 0.25;
+pub(crate) const TEMPERATURE: f32 = 0.25;
 
 thread_local! {
     /// The anchor that has a privacy level in its settings, and that level.
     static STRICT: Cell<Option<(AnchorId, Privacy)>> = const { Cell::new(None) };
-    static CHATS_READ: Cell<usize> = const { Cell::new(0) };
+    pub(crate) static CHATS_READ: Cell<usize> = const { Cell::new(0) };
 }
 
 /// A perfect drafter with an ordinary join token, which counts the chats that it is shown.
-async fn read_chats(seed: u64) {
+pub(crate) async fn read_chats(seed: u64) {
     let (weights, now) = (Weights::built_in(), || Instant::now().into_std());
     let mut dialer = dialer("token", weights.tokenizer().fingerprint(), seed);
     loop {
@@ -62,7 +62,7 @@ async fn hold_chats() -> usize {
     CHATS_READ.get()
 }
 
-async fn until_peers_read() {
+pub(crate) async fn until_peers_read() {
     while hold_chats().await == 0 {}
 }
 

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use protocol::Privacy;
+use futures::future::join_all;
 use protocol::cells::Routing;
+use protocol::{ChatTurn, Privacy};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::client::*;
+use crate::peer_access::{CHATS_READ, TEMPERATURE, read_chats, until_peers_read};
 use crate::service::*;
 
 /// Slows the first gateway's links to the directory, in steps that are too small to break them.
@@ -71,4 +73,28 @@ fn a_stream_whose_gateway_passes_on_no_level_is_private_after_two_seconds() {
         assert_eq!(opened.privacy.applied(), Privacy::Private);
         assert!((1_900..2_500).contains(&sent.elapsed().as_millis()), "{:?}", sent.elapsed());
     });
+}
+
+#[test]
+fn peers_are_shown_a_stream_only_once_the_directory_has_said_that_its_chat_is_open() {
+    let mut service = with_gateways(Service::apart());
+    service.sim.host("readers", || async {
+        join_all((0..6).map(read_chats)).await;
+        Ok(())
+    });
+    service.run(until_peers_read());
+    // Only the directory knows of these chats, as if they had begun in a third cell.
+    for chat in 100..112 {
+        let first = first_turn(0, &format!("Where is shelf {chat}?")).turn();
+        service.run(level_at(DIRECTORY, ChatTurn { privacy: Privacy::Private, ..first }));
+    }
+    slow_the_directory(&mut service, Duration::from_millis(800));
+    let reads_of = |chats: std::ops::Range<usize>| async move {
+        CHATS_READ.set(0);
+        let turn = |chat| later_turn(chat).lasting(100).with(json!({"temperature": TEMPERATURE}));
+        join_all(chats.map(async |chat| turn(chat).send(0).await.text().await)).await;
+        CHATS_READ.get()
+    };
+    assert_eq!(service.run(reads_of(100..112)), 0);
+    assert!(service.run(reads_of(200..212)) > 0);
 }

@@ -17,7 +17,7 @@ use super::enrolment::{in_parts, private_chats};
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, DirectoryCommand, Outcome};
 use crate::lost_chats;
-use crate::placement::check_room_in_directory;
+use crate::placement::{check_room_in_directory, record_within_room};
 
 /// The directory as one replica has it, without the claims themselves.
 #[derive(Clone, Debug, Default)]
@@ -100,7 +100,7 @@ impl Ledger {
 
     /// The record of a chat, if it has been stricter than its key.
     pub fn private_chat(&self, chat: ChatId) -> Option<Privacy> {
-        self.local.state().settings().private_chats().get(chat).map(|it| *it.verified())
+        self.local.state().settings().private_chats().get(chat)
     }
 
     /// How long an idempotency key stays in use after its stream has ended.
@@ -145,8 +145,10 @@ impl Ledger {
     pub fn records_for(&self, missed: &[MissedTurn]) -> Vec<Records> {
         let state = self.local.state().clone();
         let is_any_turn = |it: &MissedTurn| it.turn.chat == LOST_CHATS;
-        let chats =
-            missed.iter().filter(|it| !is_any_turn(it)).filter_map(|it| state.record_for(it));
+        let chats = missed
+            .iter()
+            .filter(|it| !is_any_turn(it))
+            .filter_map(|it| record_within_room(&state, &self.settings, it));
         let mut records = Vec::from_iter(in_parts(chats).map(Records::PrivateChats));
         if missed.iter().any(is_any_turn) {
             records.extend(private_chats(&state));

@@ -77,9 +77,7 @@ impl Inventory {
 }
 
 pub(super) fn private_chats(state: &State) -> impl Iterator<Item = Records> {
-    let chats = state.settings().private_chats().iter();
-    let chats = chats.map(|(chat, entry)| (chat, *entry.value.verified(), entry.account));
-    in_parts(chats).map(Records::PrivateChats)
+    in_parts(state.settings().private_chats().iter()).map(Records::PrivateChats)
 }
 
 pub(super) fn in_parts<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {

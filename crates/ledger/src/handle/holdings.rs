@@ -129,8 +129,8 @@ fn holdings_of(preview: Preview<Applier>, first: StreamId) -> Result<Holdings, R
 
 /// That this ledger has lost records says nothing about another, so only the chats that it knows are listed.
 fn private_chats(state: &State) -> PrivateChats {
-    let known = state.settings().private_chats().iter().filter(|(chat, _)| *chat != LOST_CHATS);
-    let mut known = known.map(|(chat, entry)| (chat, (*entry.value.verified(), entry.account)));
+    let known = state.settings().private_chats().iter().filter(|(chat, ..)| *chat != LOST_CHATS);
+    let mut known = known.map(|(chat, privacy, account)| (chat, (privacy, account)));
     let mut listed = PrivateChats::from_iter(known.by_ref().take(CHATS_PER_MESSAGE));
     if known.next().is_some() {
         listed.extend(lost_chats());

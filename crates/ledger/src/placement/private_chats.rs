@@ -10,7 +10,7 @@ use protocol::serving::{Limit, Refusal};
 use protocol::{AccountId, ChatTurn};
 
 use crate::decision::Records;
-use crate::state::{Charges, ENTRY_BYTES, State};
+use crate::state::{self, Charges, State};
 use crate::{Settings, StreamRequest};
 
 /// A key, or all patrons together, may hold this many times the room that is still free. The same
@@ -24,13 +24,15 @@ const FULL: Refusal =
 pub(super) struct PrivateChats<'a> {
     state: &'a State,
     capacity: u64,
+    record_bytes: u64,
     charges: Charges,
 }
 
 impl<'a> PrivateChats<'a> {
     pub(super) fn of(state: &'a State, settings: &Settings) -> Self {
         let charges = state.records(Records::PrivateChats).1.clone();
-        Self { state, capacity: settings.storage_bytes / 4, charges }
+        let record_bytes = state::PrivateChats::record_bytes(state.version());
+        Self { state, capacity: settings.storage_bytes / 4, record_bytes, charges }
     }
 
     pub(super) fn check(&self, turn: ChatTurn, account: AccountId) -> Result<(), Refusal> {
@@ -43,13 +45,13 @@ impl<'a> PrivateChats<'a> {
         if account.is_address() {
             room = room_to_grow(self.charges.of(account), room);
         }
-        if room >= ENTRY_BYTES { Ok(()) } else { Err(FULL) }
+        if room >= self.record_bytes { Ok(()) } else { Err(FULL) }
     }
 
     /// Charges for the record, if any, that a stream which is being admitted will add.
     pub(super) fn admit(&mut self, request: &StreamRequest) {
         if self.state.settings().begins_private_chat(request.turn(), request.account) {
-            self.charges.add(request.account.blurred(), ENTRY_BYTES);
+            self.charges.add(request.account.blurred(), self.record_bytes);
         }
     }
 }

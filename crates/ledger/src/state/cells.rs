@@ -311,8 +311,9 @@ impl Parts {
     }
 
     pub(super) fn keep_private(&mut self, chats: Vec<PrivateChat>) {
-        for (chat, privacy, account) in chats {
-            self.settings.remember_privacy(chat, privacy, account, self.clocks.expiry());
+        let (now, version) = (self.clocks.expiry(), self.version());
+        for chat in chats {
+            self.settings.private_chats_mut().remember(chat, now, version);
         }
     }
 

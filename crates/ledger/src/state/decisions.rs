@@ -75,7 +75,7 @@ impl Parts {
                 }
                 Records::Tombstones => self.streams.expire_tombstones(expired),
                 Records::Refusals => self.streams.expire_refusals(expired),
-                Records::PrivateChats => self.settings.expire_private_chats(expired),
+                Records::PrivateChats => self.settings.private_chats_mut().expire(expired),
             },
         }
         Some(())

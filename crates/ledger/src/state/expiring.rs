@@ -65,6 +65,11 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         &self.charges
     }
 
+    /// For records that are kept elsewhere, and share these entries' room.
+    pub(super) fn charges_mut(&mut self) -> &mut Charges {
+        &mut self.charges
+    }
+
     pub(crate) fn get(&self, key: K) -> Option<&V> {
         self.entries.get(&key).map(|entry| &entry.value)
     }

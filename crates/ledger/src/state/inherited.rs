@@ -112,7 +112,8 @@ impl Parts {
             self.anchors.list(anchor).member.draining = is_draining;
         }
         for Record { key, value, account, age } in private_chats {
-            self.settings.remember_privacy(key, value, account, now - age);
+            let version = self.version();
+            self.settings.private_chats_mut().remember((key, value, account), now - age, version);
         }
         for Record { key, account, age, .. } in tombstones {
             self.streams.erase(key, account, now - age, self.version());

@@ -1,11 +1,11 @@
 //! What operators and callers have chosen: the keys, the chat page, the private chats and the model.
 
 mod changes;
+mod private_chats;
 mod recorded;
 mod target;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use protocol::changes::{ChangeCount, ChangeId};
 use protocol::documents::{Document, DocumentChange};
@@ -15,26 +15,24 @@ use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
 use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::Refusal;
-use protocol::{AccountId, ChatId, ChatTurn, Privacy};
+use protocol::{AccountId, ChatTurn, Privacy};
 use serde::{Deserialize, Serialize};
 
 use self::changes::ChangeHistory;
+pub(crate) use self::private_chats::PrivateChats;
 pub use self::recorded::ModelRecord;
 pub(crate) use self::target::Target;
 use super::checksums::Checksummed;
-use super::expiring::{Entry, Expiring};
 use crate::StreamRequest;
 use crate::command::Outcome;
-use crate::decision::Expired;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Settings {
     grants: Arc<Grants>,
     page: Arc<Checked<Page>>,
     changes: ChangeHistory,
-    /// The strictest privacy level that each chat has had. Chats that were never stricter than
-    /// their key's own level are left out.
-    private_chats: Expiring<ChatId, Checked<Privacy>>,
+    /// Chats that were never stricter than their key's own level are left out.
+    private_chats: PrivateChats,
     target: Target,
 }
 
@@ -51,8 +49,12 @@ impl Settings {
         self.changes.count()
     }
 
-    pub(crate) fn private_chats(&self) -> &Expiring<ChatId, Checked<Privacy>> {
+    pub(crate) fn private_chats(&self) -> &PrivateChats {
         &self.private_chats
+    }
+
+    pub(super) fn private_chats_mut(&mut self) -> &mut PrivateChats {
+        &mut self.private_chats
     }
 
     pub(crate) fn target(&self) -> &Target {
@@ -72,8 +74,7 @@ impl Settings {
     /// A turn's privacy. A chat stays as private as it has ever been, since later turns repeat it.
     pub(crate) fn level_of(&self, turn: ChatTurn) -> Privacy {
         let ids = [turn.chat, turn.former_chat].into_iter().filter(|id| *id != LOST_CHATS);
-        let records = ids.filter_map(|id| self.private_chats.get(id));
-        records.map(|it| *it.verified()).fold(turn.privacy, Ord::max)
+        ids.filter_map(|id| self.private_chats.get(id)).fold(turn.privacy, Ord::max)
     }
 
     /// Gives a request the level that an earlier release recorded under a third id. No such record is written
@@ -103,25 +104,6 @@ impl Settings {
     /// Whether admitting a turn would add a record of a private chat.
     pub(crate) fn begins_private_chat(&self, turn: ChatTurn, account: AccountId) -> bool {
         self.is_stricter_than_its_key(turn, account) && self.private_chats.get(turn.chat).is_none()
-    }
-
-    /// The record outlives the stream, so it does not name a patron's address. It stays with its first
-    /// account, or a patron could move records away to make room for more.
-    pub(super) fn remember_privacy(
-        &mut self,
-        chat: ChatId,
-        privacy: Privacy,
-        account: AccountId,
-        now: Duration,
-    ) {
-        let earlier = self.private_chats.entry(chat);
-        let account = earlier.map_or(account.blurred(), |it| it.account);
-        let privacy = earlier.map_or(privacy, |it| privacy.max(*it.value.verified()));
-        self.private_chats.insert(chat, Entry::small(Checked::new(privacy), account, now));
-    }
-
-    pub(super) fn expire_private_chats(&mut self, expired: Expired) {
-        self.private_chats.expire(expired);
     }
 
     pub(super) fn import(&mut self, Export { keys, page, .. }: Export) {
@@ -172,9 +154,8 @@ impl Settings {
     }
 
     #[cfg(test)]
-    pub(crate) fn damage_privacy(&mut self, chat: ChatId) {
-        let entry = self.private_chats.damage().get_mut(chat).expect("it is private");
-        *entry.value.damage() = Privacy::Open;
+    pub(crate) fn damage_privacy(&mut self, chat: protocol::ChatId) {
+        self.private_chats.damage(chat);
     }
 }
 

@@ -4,6 +4,7 @@ use std::io::{BufWriter, Read, Seek};
 use std::ops::RangeFrom;
 use std::{env, fs, process};
 
+use protocol::ChatId;
 use replication::Machine;
 
 use super::*;
@@ -53,6 +54,14 @@ impl Cluster {
         }
     }
 
+    fn fill_private_chats(&mut self, numbers: &mut RangeFrom<u64>) {
+        let record =
+            |number| (ChatId(scattered(number) as u64), (Privacy::Private, account(number)));
+        while self.charged(Records::PrivateChats) < self.settings.storage_bytes / 4 {
+            self.apply(Command::KeepPrivate(numbers.take(32).map(record).collect()));
+        }
+    }
+
     fn fill_tombstones(&mut self, numbers: &mut RangeFrom<u64>, percent: u64) {
         let room = self.settings.tombstone_bytes * percent / 100;
         while self.charged(Records::Tombstones) + self.state.streams().tombstones_to_come().total()
@@ -76,6 +85,7 @@ fn mib_to_install_a_snapshot(label_bytes: usize) -> u64 {
     request(&opening(0));
     let (before, numbers) = (resident_kib(), &mut (0..));
     cluster.fill_storage(numbers, label_bytes);
+    cluster.fill_private_chats(numbers);
     cluster.fill_tombstones(numbers, 91);
     let confirmed = cluster.state.clone();
     cluster.fill_tombstones(numbers, 98);

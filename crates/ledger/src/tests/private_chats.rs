@@ -6,13 +6,14 @@ use protocol::keys::{Grant, KeyLimits, Kind};
 use super::*;
 use crate::decision::Records;
 use crate::lost_chats;
-use crate::state::ENTRY_BYTES;
+use crate::state::PrivateChats;
 
 /// How many records of private chats fit in a [`small_cluster`].
 const RECORDS: u64 = 1024;
 
 fn small_cluster() -> Cluster {
-    Cluster::with(|cluster| cluster.settings.storage_bytes = 4 * RECORDS * ENTRY_BYTES)
+    let room = RECORDS * PrivateChats::record_bytes(crate::VERSION);
+    Cluster::with(|cluster| cluster.settings.storage_bytes = 4 * room)
 }
 
 fn by(account: AccountId, opening: OpenStream) -> OpenStream {

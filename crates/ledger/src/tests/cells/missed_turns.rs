@@ -1,8 +1,10 @@
 //! Turns that a cell runs without its directory. Bug 1343.
 
 use protocol::cells::enrolment::MissedTurn;
+use protocol::{ChatId, ChatTurn};
 
 use super::*;
+use crate::placement::record_within_room;
 
 impl Cluster {
     /// Runs a turn for which the directory has given no level, and returns all the cell's notes.
@@ -58,5 +60,18 @@ fn a_cell_keeps_its_note_of_a_missed_turn_until_a_directory_has_taken_in_that_ve
     {
         cell.apply(Command::UpdateCell(generation, CellUpdate::ForgetMissedTurns(taken)));
         assert_eq!(cell.missed_turns().len(), left);
+    }
+}
+
+#[test]
+fn missed_turns_that_are_private_by_a_shared_id_take_no_room_that_the_directory_lacks() {
+    let (mut directory, greeting, chat) = (Cluster::directory(), ChatId(1), ChatId(2));
+    directory.apply(Command::KeepPrivate([(greeting, (Privacy::Private, AccountId(0)))].into()));
+    let turn = ChatTurn { chat, former_chat: greeting, privacy: Privacy::Open };
+    let missed = MissedTurn { turn, account: AccountId(0), at: Duration::ZERO };
+    for (storage_bytes, id) in [(1 << 20, chat), (400, greeting)] {
+        let settings = Settings { storage_bytes, ..directory.settings.clone() };
+        let record = record_within_room(&directory.state, &settings, &missed);
+        assert_eq!(record, Some((id, Privacy::Private, AccountId(0))));
     }
 }
