@@ -139,6 +139,7 @@ since changed; [a table below](#old-words) translates them.
 - [checking-cells.md](checking-cells.md): how the fault tests judge cells, and what they found.
 - [cells-at-scale.md](cells-at-scale.md): 120 anchors in twenty cells on three sites, beside 30, 6 and 3.
 - [nearest-site.md](nearest-site.md): the round trips before a first token across sites, against the least that the promises need.
+- [pending-levels.md](pending-levels.md): a stream starts as private while the directory is asked for its chat's level, and the records of private chats take a third of the room.
 - [cells-at-scale-again.md](cells-at-scale-again.md): 120 anchors on the final code, with quotas, usage totals and several small clusters to compare with.
 - [peers-across-cells.md](peers-across-cells.md): how terminals find a cell and a model, and why cells are not balanced by drafting power.
 - [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.

@@ -41,4 +41,5 @@ That comparison matters only in the moment between a follower's vote and its not
 |---|---|---|
 | Read under the leader's lease. | 1/3 | A chat's privacy would depend on clocks. |
 | Admit requests beside the round in flight. | 1/2 | Every limit would have to count decisions that are not yet applied. |
-| Read the privacy while the admission commits. | 1 | A stream would start as private, and need a new command to lower its level. |
+
+The read of the privacy now overlaps the admission, which [saves one more round trip](pending-levels.md).

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use model::Token;
-use protocol::{AccountId, CellId, Privacy, StreamId};
+use protocol::{AccountId, CellId, Epoch, Privacy, StreamId};
 
 use crate::Settings;
 use crate::local::Replay;
@@ -30,6 +30,12 @@ impl Inspection {
     pub fn running(&self) -> impl Iterator<Item = (StreamId, AccountId, Privacy)> {
         let streams = self.0.streams().running().values();
         streams.map(|it| (it.request.stream, it.request.account, it.privacy()))
+    }
+
+    /// The running streams whose level is pending, each with its epoch.
+    pub fn pending_levels(&self) -> impl Iterator<Item = (StreamId, Epoch)> {
+        let streams = self.0.streams().running().values();
+        streams.filter(|it| it.level.is_pending()).map(|it| (it.request.stream, it.epoch))
     }
 
     /// The streams that have ended, and those of which there is only a tombstone.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::Inspection;
-use protocol::{AccountId, Privacy, StreamId};
+use protocol::{AccountId, Epoch, Privacy, StreamId};
 
 use super::monitor::Monitor;
 use super::nodes::{LIMIT, limited_key};
@@ -19,6 +19,10 @@ pub(super) struct CellAudit {
     homes: BTreeMap<StreamId, Part>,
     /// The streams that have run at a level below private.
     shown_to_peers: BTreeSet<StreamId>,
+    /// The epochs in which streams have run with their level pending.
+    pending: BTreeSet<(StreamId, Epoch)>,
+    /// The streams that have been private for good.
+    private: BTreeSet<StreamId>,
     limited: AccountId,
     /// The limited key's streams that some replica has seen begin, and none has seen end.
     counted: BTreeSet<StreamId>,
@@ -27,8 +31,9 @@ pub(super) struct CellAudit {
 
 impl CellAudit {
     pub(super) fn new(monitor: Monitor) -> Self {
-        let (homes, shown_to_peers, counted) = Default::default();
-        Self { homes, shown_to_peers, limited: limited_key().caller().into(), counted, monitor }
+        let (homes, shown_to_peers, pending, private, counted) = Default::default();
+        let limited = limited_key().caller().into();
+        Self { homes, shown_to_peers, pending, private, limited, counted, monitor }
     }
 
     /// Takes the states of all the cells' replicas at one instant.
@@ -36,11 +41,12 @@ impl CellAudit {
         let mut has_grown = false;
         for (part, state) in replicas {
             self.monitor.seen().parts.extend(state.cell().map(|cell| (cell, *part)));
+            let pending = BTreeMap::from_iter(state.pending_levels());
             for (stream, account, privacy) in state.running() {
                 if self.note_home(stream, *part) && account == self.limited {
                     has_grown |= self.counted.insert(stream);
                 }
-                self.shown_to_peers.extend((privacy < Privacy::Private).then_some(stream));
+                self.note_level(stream, privacy, pending.get(&stream).copied());
             }
         }
         self.counted.retain(|&stream| !replicas.iter().any(|(_, state)| state.has_ended(stream)));
@@ -71,6 +77,26 @@ impl CellAudit {
         if let Some(stream) = later_turns.intersection(&self.shown_to_peers).next() {
             let seen = format!("{stream:?} continues a private chat, and peers could read it");
             self.monitor.fail(Rule::StaysPrivate, seen);
+        }
+    }
+
+    /// `pending_in` is the stream's epoch, if its level is pending.
+    fn note_level(&mut self, stream: StreamId, privacy: Privacy, pending_in: Option<Epoch>) {
+        match pending_in {
+            Some(epoch) if self.pending.insert((stream, epoch)) => {
+                let what = if epoch == Epoch::default() { "started" } else { "moved" };
+                self.monitor.count(format!("streams {what} with their level pending"), 1);
+            }
+            None if privacy == Privacy::Private => _ = self.private.insert(stream),
+            _ => {}
+        }
+        if privacy < Privacy::Private {
+            self.shown_to_peers.insert(stream);
+            if pending_in.is_some() || self.private.contains(&stream) {
+                let seen =
+                    format!("{stream:?} was pending or private for good, and ran as {privacy}");
+                self.monitor.fail(Rule::StaysPrivate, seen);
+            }
         }
     }
 
