@@ -12,6 +12,7 @@ use secrets::remote::accept_loss;
 use tokio::time::{sleep, timeout};
 
 use super::parts::anchor_id;
+use crate::faults::Host;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
@@ -41,7 +42,7 @@ pub(super) async fn keep_ledger_of(keeper: u32, anchors: Vec<Address>) {
         }
         sleep(RETRY).await;
     }
-    while accept_loss(&links, &anchors[anchor_id(keeper).0 as usize]).await.is_err() {
+    while accept_loss(&links, &Host::Anchor(keeper).address()).await.is_err() {
         sleep(RETRY).await;
     }
 }
