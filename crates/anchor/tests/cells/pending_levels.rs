@@ -12,8 +12,11 @@ use crate::client::*;
 use crate::peer_access::{CHATS_READ, TEMPERATURE, read_chats, until_peers_read};
 use crate::service::*;
 
+/// Release 0.3 made a stream private if the directory took over 300 ms.
+const SLOW: Duration = Duration::from_millis(600);
+
 /// Slows the first gateway's links to the directory, in steps that are too small to break them.
-fn slow_the_directory(service: &mut Service, round_trip: Duration) {
+pub(crate) fn slow_the_directory(service: &mut Service, round_trip: Duration) {
     const STEPS: u32 = 20;
     for step in 1..=STEPS {
         for id in nodes(DIRECTORY) {
@@ -34,7 +37,7 @@ fn a_slow_directory_makes_no_open_chat_private_and_no_private_chat_open() {
     let mut service = with_gateways(Service::apart());
     let private = Request::chat(1).with(json!({"private": true}));
     let first_cell = service.run(async move { private.insist(1).await.cell() });
-    slow_the_directory(&mut service, Duration::from_millis(800));
+    slow_the_directory(&mut service, SLOW);
     service.run(async move {
         let in_other_cell = |key| format!("draftmesh-cell-{}-{key}", 1 - first_cell);
         // A reply of one token has ended before its level comes.
@@ -52,7 +55,7 @@ fn a_slow_directory_makes_no_open_chat_private_and_no_private_chat_open() {
 #[test]
 fn a_repeat_that_meets_a_pending_level_is_told_the_same_level_as_the_first_request() {
     let mut service = with_gateways(Service::apart());
-    slow_the_directory(&mut service, Duration::from_millis(800));
+    slow_the_directory(&mut service, SLOW);
     service.run(async {
         let turn = Request::chat(0).lasting(400).keyed("draftmesh-cell-0-a");
         let repeat = async {
@@ -62,6 +65,42 @@ fn a_repeat_that_meets_a_pending_level_is_told_the_same_level_as_the_first_reque
         let (first, repeat) = tokio::join!(turn.send(0), repeat);
         assert_eq!([first.privacy(), repeat.privacy()], ["open"; 2]);
     });
+}
+
+/// The level of each of 30 open chats that begin 100 ms apart, and how long its headers took.
+async fn steady_chats() -> Vec<(String, Duration)> {
+    let chat = async |number: u32| {
+        sleep(Duration::from_millis(100) * number).await;
+        let sent = Instant::now();
+        let answer = Request::chat(number as usize).lasting(4).send(0).await;
+        (answer.privacy().to_owned(), sent.elapsed())
+    };
+    join_all((0..30).map(chat)).await
+}
+
+#[test]
+fn a_directory_that_keeps_answering_is_given_two_seconds() {
+    for (round_trip, level) in [(1_600, "open"), (2_400, "private")] {
+        let mut service = with_gateways(Service::apart());
+        slow_the_directory(&mut service, Duration::from_millis(round_trip));
+        // The first chats began before the gateway had had any answer.
+        for (told, wait) in &service.run(steady_chats())[20..] {
+            assert_eq!(told, level);
+            assert!(*wait < Duration::from_millis(2_300), "{wait:?}");
+        }
+    }
+}
+
+#[test]
+fn a_directory_that_loses_its_quorum_delays_no_reply_by_a_second() {
+    let mut service = with_gateways(Service::apart());
+    for (one, other) in paths(DIRECTORY, DIRECTORY).filter(|(one, other)| one < other) {
+        service.sim.hold(one, other);
+    }
+    for (told, wait) in service.run(steady_chats()) {
+        assert_eq!(told, "private");
+        assert!(wait < Duration::from_secs(1), "{wait:?}");
+    }
 }
 
 #[test]
@@ -88,7 +127,7 @@ fn peers_are_shown_a_stream_only_once_the_directory_has_said_that_its_chat_is_op
         let first = first_turn(0, &format!("Where is shelf {chat}?")).turn();
         service.run(level_at(DIRECTORY, ChatTurn { privacy: Privacy::Private, ..first }));
     }
-    slow_the_directory(&mut service, Duration::from_millis(800));
+    slow_the_directory(&mut service, SLOW);
     let reads_of = |chats: std::ops::Range<usize>| async move {
         CHATS_READ.set(0);
         let turn = |chat| later_turn(chat).lasting(100).with(json!({"temperature": TEMPERATURE}));

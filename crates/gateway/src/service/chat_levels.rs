@@ -16,6 +16,10 @@ use super::Service;
 use super::locating::Route;
 use crate::upstream::BRIEF_TIMEOUT;
 
+/// A directory that answers no one for this long is not slow but down, and its loss must not delay a first token
+/// by a second.
+const LONGEST_SILENCE: Duration = Duration::from_millis(700);
+
 /// What a request asks for, beside the privacy that its key gives every turn.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum ExtraPrivacy {
@@ -79,8 +83,12 @@ impl Service {
     ) -> Infallible {
         let mut layouts = self.shared.layout.subscribe();
         if routing.borrow().is_pending() {
-            let answer = self.ask_for_level(turn, Routing::LEVEL_TIMEOUT).await;
-            routing.send_replace(answer.unwrap_or_default());
+            let directory = self.cells_now().directory.clone();
+            routing.send_replace(tokio::select! {
+                biased;
+                answer = self.ask_for_level(turn, Routing::LEVEL_TIMEOUT) => answer.unwrap_or_default(),
+                () = directory.until_silent_for(LONGEST_SILENCE) => Routing::default(),
+            });
         }
         loop {
             let given_by = routing.borrow().generation;

@@ -66,6 +66,8 @@ pub(super) struct AnchorRouter {
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_request_id: u64,
+    /// When a directory last gave a routing, even one that no request was still waiting for.
+    pub(super) last_routed: Option<Instant>,
     /// The name of the model, as it was last heard. A directory has none.
     pub(super) model: Option<String>,
     /// The length of the model's context, as it was last heard.
@@ -104,6 +106,7 @@ impl AnchorRouter {
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
+            last_routed: None,
             model: None,
             context_tokens: 0,
             load: None,
@@ -252,6 +255,7 @@ impl AnchorRouter {
                 self.answer(request_id, outcome.map(Outcome::CaughtUp))
             }
             ToGateway::Routed { request_id, outcome } => {
+                self.last_routed = outcome.is_ok().then(Instant::now).or(self.last_routed);
                 self.answer(request_id, outcome.map(Outcome::Routed))
             }
             ToGateway::Searched { request_id, outcome } => {

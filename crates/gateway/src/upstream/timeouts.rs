@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{SWEEP_EVERY, Shared, Upstream};
 
@@ -30,6 +30,16 @@ impl Upstream {
     pub(crate) fn is_down(&self) -> bool {
         let since = self.router().unserved_since;
         since.is_some_and(|since| !self.shared.delays.is_within(QUORUM_TIMEOUT, since))
+    }
+
+    /// Returns once a directory has routed none of this gateway's requests for so long, counted from now at the earliest.
+    pub(crate) async fn until_silent_for(&self, silence: Duration) {
+        let mut heard = Instant::now();
+        loop {
+            sleep_until(heard + silence).await;
+            let Some(later) = self.router().last_routed.filter(|&it| it > heard) else { return };
+            heard = later;
+        }
     }
 
     /// Whether a client had better try another gateway. An anchor that is linked and does not serve may
