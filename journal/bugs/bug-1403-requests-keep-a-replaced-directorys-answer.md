@@ -10,5 +10,9 @@
 **Fix.** While a request with no claim waits for its cell, the gateway asks the directory again whenever the layout has another generation. The attempts keep their stream, their cell and their deadline.
 A resume that a replaced directory has answered searches the cells, as it does when the directory is down.
 
-**What is left.** A new request that has a claim still keeps it, since a new claim could name another cell while an attempt is outstanding in the first (bug 1404).
-With only the first fix, seed 13500009, which the test does not run, ended in a panic of the simulated operator. That was not traced.
+**A request with a claim (bug 1404)** kept it at first, for fear that a new claim could name another cell while an attempt was outstanding in the first. That fear was needless. A new directory answers only once it has
+enrolled and read every cell, so the old claim has either made a record, which the new claim follows, or never will. Such a request is now routed again as soon as the new directory answers.
+The same goes for a request that is still asking the old directory, or that hears of its [twin](../../crates/gateway/src/service/twins.rs) from the new one.
+`a_request_whose_claim_is_from_a_directory_that_has_just_been_replaced_gets_a_new_one` reproduced those two. Only the simulation's splits can reach the wait in the cell, and no seed is known to.
+
+**Seed 13500009** ended in a panic of the simulated operator, and not of the product. The operator took a node's number for its place in the list of addresses, and in that seed a node of the directory had been replaced.

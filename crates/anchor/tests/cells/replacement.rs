@@ -290,3 +290,23 @@ fn a_cell_rejoins_from_an_image_that_is_older_than_the_last_two_directories() {
     let rejoined = async move { timeout(Duration::from_secs(20), until_obeyed(SUCCESSOR)).await };
     service.run(rejoined).expect("the directory enrols the cell again");
 }
+
+/// Bug 1404. The directory's answers are on their way for long enough to be overtaken by its successor.
+#[test]
+fn a_request_whose_claim_is_from_a_directory_that_has_just_been_replaced_gets_a_new_one() {
+    let mut service = with_gateways(Service::apart());
+    service.found_successor(None);
+    crate::pending_levels::slow_the_directory(&mut service, Duration::from_millis(400));
+    service.run(async {
+        let ask = async |number: u32| {
+            sleep(Duration::from_millis(50) * number).await;
+            Request::chat(0).keyed(number).send(0).await.status
+        };
+        let replacing = async {
+            sleep(Duration::from_millis(500)).await;
+            insist(SUCCESSOR, CellsRequest::Add(addresses(0))).await
+        };
+        let (statuses, _) = tokio::join!(futures::future::join_all((0..30).map(ask)), replacing);
+        assert_eq!(statuses, [200; 30]);
+    });
+}

@@ -1,15 +1,21 @@
 //! Placing a request whose idempotency key names no cell. The directory's claim says which cell may have it.
 
-use protocol::CellId;
+use std::time::Duration;
+
 use protocol::cells::{ClaimRequest, RouteRequest, Routing};
 use protocol::serving::{OpenStream, Refusal, StreamAction};
+use protocol::{AccountId, CellId};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::Service;
 use super::candidates::PAUSES_MS;
 use super::locating::{MOST_REROUTES, Route};
 use super::opening::{Attempt, Placed};
 use crate::upstream::BRIEF_TIMEOUT;
+
+/// A directory that has been replaced can go on answering for about this long.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl Service {
     pub(super) async fn place_by_claim(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
@@ -37,11 +43,19 @@ impl Service {
                 && !resuming
                 && let Err(refusal) = self.fence_twin(twin, caller, routing).await
             {
+                if refusal == Refusal::Fenced {
+                    continue;
+                }
                 // With no routing, the cell only finds a stream that it has.
                 let found = self.open_at(cell, None, attempt).await;
                 return found.map_err(|it| if it == Refusal::Fenced { refusal } else { it });
             }
-            let mut is_fenced = match self.open_by_claim(cell, routing, is_whole, attempt).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.open_by_claim(cell, routing, is_whole, attempt) => outcome,
+                () = self.until_replaced(routing.and_then(|it| it.generation), account) => continue,
+            };
+            let mut is_fenced = match outcome {
                 Err(Refusal::Fenced) => {
                     // The first claim may only have been too old. A cell that fences a new one declines it.
                     if fenced_by.replace(cell) == Some(cell) {
@@ -72,7 +86,19 @@ impl Service {
         Err(Refusal::Unavailable)
     }
 
-    /// The `routing` stays as it is meanwhile, because a new claim may name another cell.
+    /// Returns once another generation of the directory answers than the one that has granted a claim. No cell takes
+    /// that claim any more. If one has already, the new directory has read its record, and names that cell again.
+    async fn until_replaced(&self, granted_by: Option<u64>, account: AccountId) {
+        let mut layouts = self.shared.layout.subscribe();
+        while granted_by.is_none_or(|it| it == self.cells_now().layout.directory.generation) {
+            layouts.changed().await.expect("the service holds the sender");
+        }
+        let question = RouteRequest { account, claim: None, turn: None };
+        while !self.ask_directory(question).await.is_ok_and(|it| it.generation != granted_by) {
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+
     async fn open_by_claim(
         &self,
         cell: CellId,

@@ -266,9 +266,23 @@ impl Service {
         self.poll(|| self.directory()).await
     }
 
+    /// A gateway drops its links to a directory that has been replaced, so it then asks the new one.
     pub(super) async fn ask_directory(&self, request: RouteRequest) -> Result<Routing, Refusal> {
-        let directory = self.await_directory().await?;
-        directory.ask_unless_down(|request_id| FromGateway::Route { request_id, request }).await
+        let mut layouts = self.shared.layout.subscribe();
+        let question = |request_id| FromGateway::Route { request_id, request };
+        loop {
+            let directory = self.await_directory().await?;
+            let replacement = async {
+                while Arc::ptr_eq(&directory, &self.cells_now().directory) {
+                    layouts.changed().await.expect("the service holds the sender");
+                }
+            };
+            tokio::select! {
+                biased;
+                answer = directory.ask_unless_down(question) => return answer,
+                () = replacement => {}
+            }
+        }
     }
 
     /// The directory's answer, if it comes promptly.

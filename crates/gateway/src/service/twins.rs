@@ -11,7 +11,8 @@ use protocol::{CallerId, StreamId};
 use super::{Service, StreamName};
 
 impl Service {
-    /// Succeeds if `twin` has no stream, and can get none without seeing the claim in `own`.
+    /// Succeeds if `twin` has no stream, and can get none without seeing the claim in `own`. Fails with
+    /// [`Refusal::Fenced`] if another generation of the directory answers than the one that granted that claim.
     pub(super) async fn fence_twin(
         &self,
         twin: StreamId,
@@ -22,7 +23,7 @@ impl Service {
         let routing =
             self.ask_directory(RouteRequest { account: caller.into(), claim, turn: None }).await?;
         if routing.generation != own.generation {
-            return Err(Refusal::Unavailable);
+            return Err(Refusal::Fenced);
         }
         // Whoever holds a later claim sees this one, and fences it. So two that race never fence each other.
         let earlier = routing.claim.filter(|it| own.claim.is_none_or(|own| it.number < own.number));
