@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use link::RoundTrips;
+use protocol::cells::Routing;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, ToGateway};
@@ -65,6 +66,8 @@ pub(super) struct AnchorRouter {
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_request_id: u64,
+    /// When a directory last gave a routing, even one that no request was still waiting for.
+    pub(super) last_routed: Option<Instant>,
     /// The name of the model, as it was last heard. A directory has none.
     pub(super) model: Option<String>,
     /// The length of the model's context, as it was last heard.
@@ -103,6 +106,7 @@ impl AnchorRouter {
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
+            last_routed: None,
             model: None,
             context_tokens: 0,
             load: None,
@@ -251,6 +255,7 @@ impl AnchorRouter {
                 self.answer(request_id, outcome.map(Outcome::CaughtUp))
             }
             ToGateway::Routed { request_id, outcome } => {
+                self.last_routed = outcome.is_ok().then(Instant::now).or(self.last_routed);
                 self.answer(request_id, outcome.map(Outcome::Routed))
             }
             ToGateway::Searched { request_id, outcome } => {
@@ -384,6 +389,19 @@ impl AnchorRouter {
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
         self.connections[connection.0].send(request(request_id));
+    }
+
+    pub(super) fn allows_pending_levels(&self) -> bool {
+        let versions = self.connections.iter().filter(|it| it.serving().is_some());
+        let version = versions.map(|it| it.ledger_version).max();
+        version.is_none_or(|it| it >= Routing::FIRST_WITH_PENDING_LEVELS)
+    }
+
+    /// Sends a later `routing` after an `Open`, unless that has been answered.
+    pub(super) fn send_level(&mut self, request_id: u64, routing: Routing) {
+        if let Some((connection, _)) = self.unanswered.get(&request_id) {
+            self.connections[connection.0].send(FromGateway::Level { request_id, routing });
+        }
     }
 
     /// Asks each of its anchors that it is linked to. The channel closes when no more reports can come.

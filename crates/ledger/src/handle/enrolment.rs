@@ -77,9 +77,7 @@ impl Inventory {
 }
 
 pub(super) fn private_chats(state: &State) -> impl Iterator<Item = Records> {
-    let chats = state.settings().private_chats().iter();
-    let chats = chats.map(|(chat, entry)| (chat, *entry.value.verified(), entry.account));
-    in_parts(chats).map(Records::PrivateChats)
+    in_parts(state.settings().private_chats().iter()).map(Records::PrivateChats)
 }
 
 pub(super) fn in_parts<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
@@ -252,8 +250,7 @@ impl Ledger {
     /// The turns that the directory has yet to take in, with all that were committed before the call.
     pub async fn missed_turns(&self, generation: u64) -> Result<Vec<MissedTurn>, Refusal> {
         self.catch_up().await?;
-        let state = self.state_under(generation)?;
-        Ok(state.enrolment().map(|it| it.missed_turns.all()).unwrap_or_default())
+        Ok(self.state_under(generation)?.missed_turns())
     }
 
     /// The latest write that this generation of the directory has had the cell note.
