@@ -101,6 +101,7 @@ impl Measurements {
             streams: MEASURED_STREAMS.max(2 * streams),
             fleet: arm.has_peers().then_some(Fleet { churn_per_minute: 0.0, peers }),
             fleet_delay: Duration::ZERO,
+            disruptions: Vec::new(),
             cost: Cost { cache_tokens, ..Cost::FREE },
             measured: Some(Arc::new(measured)),
             policy: Policy { self_draft: arm.self_drafts(), ..Policy::default() },

@@ -6,9 +6,11 @@
 
 mod anchor;
 mod clients;
+mod disruption;
 mod events;
 mod peers;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,6 +26,7 @@ use self::anchor::Anchor;
 pub use self::anchor::Measured;
 use self::clients::Clients;
 pub use self::clients::Timing;
+pub use self::disruption::{Disruption, DisruptionKind};
 use self::events::{Event, EventQueue};
 use self::peers::Peers;
 use crate::fleet::Fleet;
@@ -47,6 +50,8 @@ pub struct Rehearsal {
     pub fleet: Option<Fleet>,
     /// How long after the start they arrive.
     pub fleet_delay: Duration,
+    /// What happens to all of them at once, in order of time.
+    pub disruptions: Vec<Disruption>,
     /// What passes cost.
     pub cost: Cost,
     /// If this is given, passes cost what it says instead.
@@ -66,6 +71,10 @@ pub struct Outcome {
     pub arrivals: Vec<Duration>,
     /// The mean milliseconds a token in each ten seconds, from when the last client started.
     pub windows: Vec<f64>,
+    /// The mean milliseconds a token in each whole second, from the start. It is `NaN` if none came.
+    pub seconds: Vec<f64>,
+    /// The longest wait between two tokens of any stream, warm-up included.
+    pub longest_gap: Duration,
     /// What the passes were spent on, warm-up included.
     pub counts: TokenCounts,
     /// Messages between anchors and peers, per anchor and second.
@@ -84,7 +93,7 @@ struct Run {
     clients: Clients,
     peers: Peers,
     events: EventQueue,
-    outcome: Outcome,
+    counts: TokenCounts,
 }
 
 impl Rehearsal {
@@ -116,15 +125,9 @@ impl Rehearsal {
             last_round: start,
             anchors: (0..self.anchors).map(|index| self.anchor(index)).collect(),
             clients: Clients::new(self, workload, arrivals, start, &mut events),
-            peers: Peers::new(
-                self.fleet.as_ref(),
-                favoured_anchors,
-                self.seed,
-                start + self.fleet_delay,
-                &mut events,
-            ),
+            peers: Peers::new(self, favoured_anchors, start, &mut events),
             events,
-            outcome: Outcome::default(),
+            counts: TokenCounts::default(),
         };
         let mut now = start;
         while !run.clients.are_done() {
@@ -134,18 +137,12 @@ impl Rehearsal {
         }
         let messages_per_second =
             run.peers.messages as f64 / self.anchors as f64 / (now - start).as_secs_f64();
-        let arrivals = std::mem::take(&mut run.clients.chats_begun);
-        let chats = arrivals.len() as u64;
         let chats_read = run.peers.cohorts.iter().map(|it| it.chats_read.get()).collect();
-        let (timings, windows) = run.clients.into_results();
         Outcome {
-            timings,
-            arrivals,
-            windows,
             messages_per_second,
-            chats,
             chats_read,
-            ..run.outcome
+            counts: run.counts,
+            ..run.clients.into_outcome()
         }
     }
 
@@ -209,7 +206,7 @@ impl Run {
                 anchor.engine.finish(verified.stream, now);
             }
         }
-        self.outcome.counts += progress.counts;
+        self.counts += progress.counts;
         self.ledger.hear(AnchorId(index as u32), anchor.engine.load(), progress.verified.clone());
         for verified in progress.verified {
             self.clients.receive(verified, &mut self.events, now);
@@ -224,6 +221,15 @@ impl Outcome {
         figures.sort_by(f64::total_cmp);
         let rank = (share * figures.len() as f64).ceil() as usize;
         figures.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+    }
+
+    /// For how many of these `seconds` the whole speed-up was lost, in effect. The speed-up is that of the
+    /// `usual` run over the run that had no peers and took `plain_ms` a token.
+    pub fn seconds_lost(&self, usual: &Self, plain_ms: f64, seconds: Range<usize>) -> f64 {
+        let gain = |run: &Self| -> f64 {
+            run.seconds[seconds.clone()].iter().map(|ms| plain_ms / ms - 1.0).sum()
+        };
+        seconds.len() as f64 * (1.0 - gain(self) / gain(usual))
     }
 
     /// A quantile of the milliseconds a token.

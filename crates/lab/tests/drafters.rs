@@ -28,6 +28,7 @@ fn tpots_ms(clients: usize, fleet: Option<Fleet>) -> [f64; 2] {
         streams: 100,
         fleet,
         fleet_delay: Default::default(),
+        disruptions: Vec::new(),
         cost: Cost::load(benchmark_file("cost-cpu-1.7b").to_str().unwrap()).unwrap(),
         measured: None,
         policy: Policy { self_draft: false, ..Policy::default() },

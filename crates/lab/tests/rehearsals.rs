@@ -22,6 +22,7 @@ fn alone(clients: usize, streams: usize) -> Rehearsal {
         streams,
         fleet: None,
         fleet_delay: Duration::ZERO,
+        disruptions: Vec::new(),
         cost,
         measured: None,
         policy,

@@ -1,5 +1,6 @@
 //! `draftmesh rehearse`: what a fleet and a policy would gain, worked out in virtual time.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use speculation::Policy;
 use crate::bench::{Arm, ttft_limits_ms};
 use crate::fleet::Fleet;
 use crate::load::Traffic;
-use crate::rehearsal::{Outcome, Rehearsal, Timing};
+use crate::rehearsal::{Disruption, Outcome, Rehearsal, Timing};
 use crate::workload::Requests;
 
 #[derive(clap::Args)]
@@ -41,6 +42,13 @@ pub(crate) struct Flags {
     /// Set no max_tokens, so that each reply ends without warning
     #[arg(long)]
     hide_lengths: bool,
+    /// What happens to all peers at once, such as pause@40s+5s. KIND is opening, closing, pause, outage or
+    /// lateness. Give several in order of time
+    #[arg(long, value_name = "KIND@TIME+LENGTH")]
+    disrupt: Vec<Disruption>,
+    /// How many anchors
+    #[arg(long, value_name = "N", default_value = "3")]
+    anchors: NonZero<usize>,
     /// What a pass costs: reference, fast, compute-bound, or a file
     #[arg(long, value_name = "NAME|FILE", default_value = "reference")]
     cost: String,
@@ -73,7 +81,8 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         streams: flags.streams,
         fleet: None,
         fleet_delay: Duration::ZERO,
-        anchors: 3,
+        disruptions: flags.disrupt.clone(),
+        anchors: flags.anchors.get(),
         measured: None,
         cost: Cost::load(&flags.cost)?,
         policy: Policy { self_draft: false, ..Policy::default() },
@@ -97,6 +106,11 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         describe(arm, &outcome);
         println!("  chats read, of {}: {}", outcome.chats, figures(&outcome, &fleet)["chats_read"]);
         compare(&outcome, &plain);
+        if !flags.disrupt.is_empty() {
+            let windows = String::from_iter(outcome.windows.iter().map(|ms| format!(" {ms:.1}")));
+            println!("  TPOT in each 10 s, from 10 s on:{windows}");
+            println!("  longest gap: {} ms", outcome.longest_gap.as_millis());
+        }
         if flags.requests.constrained_share > 0.0 {
             compare_constrained(&outcome, &plain);
         }
@@ -112,7 +126,9 @@ fn figures(outcome: &Outcome, fleet: &Fleet) -> Value {
         "all": {
             "per_token_ms": {"p50": outcome.tpot_ms(0.5), "p99": outcome.tpot_ms(0.99)},
             "first_token_ms": {"p50": p50, "p90": p90, "p99": p99},
+            "longest_gap_ms": {"max": 1e3 * outcome.longest_gap.as_secs_f64()},
         },
+        "per_token_ms_in_each_second": outcome.seconds,
         "requests": outcome.chats,
         "refusals": 0,
         "draft_tokens_a_pass": {

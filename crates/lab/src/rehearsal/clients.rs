@@ -8,8 +8,8 @@ use protocol::serving::OpenStream;
 use protocol::{AccountId, Append, CacheScope, CallerId, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
-use super::Rehearsal;
 use super::events::{Event, EventQueue};
+use super::{Outcome, Rehearsal};
 use crate::load::{OPEN_WARM_UP_S, Traffic};
 use crate::workload::{CallerAttack, SampleRequest, Workload, arrivals};
 
@@ -18,7 +18,7 @@ const OPENING: Duration = Duration::from_secs(3);
 const RAMP_UP: Duration = Duration::from_secs(7);
 /// From the end of a reply until its client's next request reaches an anchor.
 const TURNAROUND: Duration = Duration::from_millis(5);
-const WINDOW: Duration = Duration::from_secs(10);
+const WINDOW_SECONDS: usize = 10;
 
 /// How one stream went.
 #[derive(Clone, Copy, Debug)]
@@ -63,16 +63,16 @@ pub(super) struct Clients {
     hides_lengths: bool,
     start: Instant,
     /// When each chat began, counted from the start.
-    pub(super) chats_begun: Vec<Duration>,
+    chats_begun: Vec<Duration>,
     /// The hostile caller has the first slots.
     hostile_clients: usize,
     hostile_requests: u64,
     requests: u64,
     measured_chats: std::ops::Range<u64>,
     timings: Vec<Timing>,
-    all_started: Instant,
-    /// Milliseconds waited, and tokens received.
-    windows: Vec<(f64, usize)>,
+    /// The milliseconds waited and the tokens received, in each second from the start.
+    seconds: Vec<(f64, usize)>,
+    longest_gap: Duration,
 }
 
 impl Clients {
@@ -117,8 +117,8 @@ impl Clients {
             chats_begun: Vec::new(),
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
             timings: Vec::new(),
-            all_started: start + OPENING + RAMP_UP,
-            windows: Vec::new(),
+            seconds: Vec::new(),
+            longest_gap: Duration::ZERO,
         }
     }
 
@@ -194,11 +194,12 @@ impl Clients {
         let (first, latest) = client.heard.unwrap_or((now, now));
         client.heard = Some((first, now));
         client.reply.extend(&verified.tokens);
-        if now > self.all_started && latest < now {
-            let window = (now - self.all_started).div_duration_f64(WINDOW) as usize;
-            self.windows.resize(self.windows.len().max(window + 1), (0.0, 0));
-            self.windows[window].0 += milliseconds(now - latest);
-            self.windows[window].1 += verified.tokens.len();
+        if latest < now {
+            let second = (now - self.start).as_secs() as usize;
+            self.seconds.resize(second + 1, (0.0, 0));
+            self.seconds[second].0 += milliseconds(now - latest);
+            self.seconds[second].1 += verified.tokens.len();
+            self.longest_gap = self.longest_gap.max(now - latest);
         }
         if verified.finish.is_none() {
             return;
@@ -228,13 +229,23 @@ impl Clients {
             == (self.measured_chats.end - self.measured_chats.start) as usize * self.turns
     }
 
-    /// The measured streams, and the mean of each whole window.
-    pub(super) fn into_results(mut self) -> (Vec<Timing>, Vec<f64>) {
-        self.windows.pop();
-        (
-            self.timings,
-            self.windows.iter().map(|&(waited, tokens)| waited / tokens as f64).collect(),
-        )
+    /// The part of the outcome that the clients have seen.
+    pub(super) fn into_outcome(mut self) -> Outcome {
+        self.seconds.pop();
+        let mean = |seconds: &[(f64, usize)]| {
+            let (waited, tokens) = (seconds.iter().map(|it| it.0), seconds.iter().map(|it| it.1));
+            waited.sum::<f64>() / tokens.sum::<usize>() as f64
+        };
+        let steady = self.seconds.get((OPENING + RAMP_UP).as_secs() as usize..).unwrap_or_default();
+        Outcome {
+            timings: self.timings,
+            chats: self.chats_begun.len() as u64,
+            arrivals: self.chats_begun,
+            windows: steady.chunks_exact(WINDOW_SECONDS).map(mean).collect(),
+            seconds: self.seconds.chunks(1).map(mean).collect(),
+            longest_gap: self.longest_gap,
+            ..Outcome::default()
+        }
     }
 }
 

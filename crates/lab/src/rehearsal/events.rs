@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use speculation::PeerId;
+
+use super::DisruptionKind;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Event {
@@ -16,10 +18,19 @@ pub(super) enum Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum PeerEvent {
-    Arrives { class: usize },
+    Arrives {
+        class: usize,
+    },
     Wakes(PeerId),
     Leaves(PeerId),
-    Missed { peer: PeerId, anchor: usize },
+    Missed {
+        peer: PeerId,
+        anchor: usize,
+    },
+    Begins(DisruptionKind, Duration),
+    /// A pause or an outage is over.
+    Ends(DisruptionKind),
+    Reconnects(PeerId),
 }
 
 #[derive(Default)]
