@@ -260,7 +260,9 @@ impl MainLoop {
         // No pass is planned while the ledger is backlogged. A mask that had arrived would then end
         // this wait at once, every time, and the loop would never yield its thread.
         let (mask, may_plan) = (self.engine.mask_arrival(), !self.ledger.is_backlogged());
+        let began = now();
         tokio::select! { biased; () = self.attend() => {}, () = mask, if may_plan => {} }
+        self.metrics.idle_seconds.inc_by((now() - began).as_secs_f64());
     }
 
     /// Imports the KV blocks of streams that have come here. Says whether there were any.

@@ -13,6 +13,7 @@ mod formula;
 mod goodput;
 mod options;
 mod page;
+mod peers;
 mod point;
 mod progress;
 pub(crate) mod real;

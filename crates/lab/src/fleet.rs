@@ -7,11 +7,13 @@
 mod cohort;
 mod file;
 mod hostile;
+mod lateness;
 mod recorded;
 mod simulated;
 mod sockets;
 mod wire;
 
+pub use self::lateness::TOO_LATE;
 pub use self::recorded::RecordedDrafter;
 pub use self::simulated::{Output, SimulatedPeer};
 pub use cohort::Cohort;

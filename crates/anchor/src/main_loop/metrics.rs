@@ -13,6 +13,7 @@ pub(super) struct PassMetrics {
     passes: Counter,
     seconds: Counter<f64, AtomicU64>,
     seconds_by_kind: Labelled<Counter<f64, AtomicU64>>,
+    pub(super) idle_seconds: Counter<f64, AtomicU64>,
     self_draft_seconds: Counter<f64, AtomicU64>,
     self_draft_passes: Counter,
     self_draft_tokens: Counter,
@@ -42,6 +43,7 @@ impl PassMetrics {
                 "draftmesh_pass_token_seconds",
                 "That time, divided between the kinds of token by the scheduler's cost model",
             ),
+            idle_seconds: add(registry, "draftmesh_idle_seconds", "Time with no pass to run"),
             self_draft_seconds: add(
                 registry,
                 "draftmesh_self_draft_seconds",

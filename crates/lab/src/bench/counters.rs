@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::formula::TokenTotals;
+use super::peers::Lateness;
 use super::statistics::ratio;
 use crate::client::Exchange;
 use crate::cluster::{Cluster, Node, Role};
@@ -63,6 +64,8 @@ impl Snapshot {
                 model_thread_cpu_s: grown.sum(MODEL_THREAD_CPU),
                 resident_bytes: metrics.sum("process_resident_memory_bytes"),
                 passes: (*role == Role::Anchor).then(|| Passes::from(&grown, cost)),
+                time: (*role == Role::Anchor).then(|| TimeUse::from(&grown, wall_s)),
+                lateness: (*role == Role::Fleet).then(|| Lateness::from(&grown)),
                 copies: Copies::from(&grown),
             }
         };
@@ -107,6 +110,9 @@ pub(super) struct Usage {
     pub(super) model_thread_cpu_s: f64,
     pub(super) resident_bytes: f64,
     pub(super) passes: Option<Passes>,
+    pub(super) time: Option<TimeUse>,
+    /// Only for a process of the fleet.
+    pub(super) lateness: Option<Lateness>,
     pub(super) copies: Copies,
 }
 
@@ -114,6 +120,30 @@ impl Usage {
     /// Cores used, not counting an anchor's model thread.
     pub(super) fn other_cores(&self) -> f64 {
         ratio(self.cpu_s - self.model_thread_cpu_s, self.wall_s)
+    }
+}
+
+/// The shares of an anchor's time, which add up to one.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TimeUse {
+    pub(super) passes: f64,
+    pub(super) own_drafts: f64,
+    /// It had streams, and its model waited for a plan or copied the KV cache.
+    pub(super) between_passes: f64,
+    /// It had no pass to run.
+    pub(super) idle: f64,
+}
+
+impl TimeUse {
+    fn from(metrics: &Metrics, wall_s: f64) -> Self {
+        let [passes, own_drafts, idle] = ["pass", "self_draft", "idle"]
+            .map(|name| ratio(metrics.sum(&format!("draftmesh_{name}_seconds_total")), wall_s));
+        Self {
+            passes,
+            own_drafts,
+            between_passes: (1.0 - passes - own_drafts - idle).max(0.0),
+            idle,
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::{Audit, Usage};
 use super::failover::Failover;
+use super::peers::{Lateness, PeerSample};
 use super::statistics::{Percentiles, Sample, ratio};
 use super::timeline::Timeline;
 use crate::client::Exchange;
@@ -41,6 +42,9 @@ pub(super) struct Results {
     pub(super) timeline: Timeline,
     /// Each node's work during the measurement.
     pub(super) nodes: Vec<Usage>,
+    /// What the peers did in each ten seconds of it.
+    #[serde(default)]
+    pub(super) peers: Vec<PeerSample>,
     pub(super) audit: Audit,
     /// How late the load generator's own timers fired, which bounds its timestamps' error.
     pub(super) generator_lag_ms: Percentiles,
@@ -70,6 +74,12 @@ impl Results {
     pub(super) fn longest_gap_ms(&self) -> f64 {
         let gaps = self.failover.iter().flat_map(|it| [it.moved_gap_ms.max, it.unmoved_gap_ms.max]);
         gaps.fold(self.all.longest_gap_ms.max, f64::max)
+    }
+
+    /// The fleet's process that was most often late, if the cluster lists any.
+    pub(super) fn latest_of_fleet(&self) -> Option<(&str, Lateness)> {
+        let fleet = self.nodes.iter().filter_map(|node| Some((node.name.as_str(), node.lateness?)));
+        fleet.max_by(|(_, a), (_, b)| a.too_late_share.total_cmp(&b.too_late_share))
     }
 
     /// The share of replies whose tokens came at least 4/3 times as fast as the same request's

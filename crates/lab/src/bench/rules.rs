@@ -12,12 +12,15 @@ use super::point::Point;
 use super::results::Results;
 use super::scenario::Scenario;
 use super::statistics::ratio;
+use crate::fleet::TOO_LATE;
 use crate::workload::Dataset;
 
 /// The most that useless peers may slow a stream.
 const WORST_SLOWDOWN: f64 = 1.2;
 /// In `shared`, the most that anchors may prefill for each token that they must.
 const WORST_PREFILL_EXCESS: f64 = 1.1;
+/// The most of its timers that a process of the fleet may run too late. See `journal/late-drafts.md`.
+const WORST_LATE_SHARE: f64 = 0.05;
 
 /// One condition for one arm, whether it held, and the figures that show this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +43,7 @@ pub(super) fn check(point: &Point, arms: &BTreeMap<Arm, Results>) -> Vec<Rule> {
             findings.extend(audit(point, arm, &results.audit));
         }
         findings.extend(copies(point, results));
+        findings.extend(punctual_fleet(results));
         match (arm, arms.get(&Arm::NoPeers)) {
             (Arm::NoPeers, _) => findings.extend(fair_baseline(point, results)),
             // In a search for goodput each arm ends at its own rate, so TTFTs cannot be compared.
@@ -195,6 +199,17 @@ fn copies(point: &Point, results: &Results) -> [Finding; 2] {
     ]
 }
 
+/// Checks that the simulated peers had the processors that they needed. If not, the run measures their machine.
+fn punctual_fleet(results: &Results) -> Option<Finding> {
+    let (name, lateness) = results.latest_of_fleet()?;
+    let found = format!(
+        "{name} ran over {TOO_LATE:?} late {:.1}% of the time, at most {:.0}%",
+        100.0 * lateness.too_late_share,
+        100.0 * WORST_LATE_SHARE
+    );
+    Some(("the fleet keeps its time", lateness.too_late_share <= WORST_LATE_SHARE, found))
+}
+
 fn bounded_harm(point: &Point, results: &Results, base: &Results) -> Vec<Finding> {
     let within = |name, slowdown: f64| {
         (name, slowdown <= WORST_SLOWDOWN, format!("{slowdown:.3} times, at most {WORST_SLOWDOWN}"))
@@ -220,6 +235,7 @@ pub(super) mod tests {
     use super::*;
     use crate::bench::counters::{Passes, Usage};
     use crate::bench::definitions::tests::points;
+    use crate::bench::peers::Lateness;
     use crate::bench::statistics::Percentiles;
 
     /// A point and arms that break no rule, in which the mesh halves the time per token.
@@ -289,6 +305,15 @@ pub(super) mod tests {
         });
         breaks(Scenario::Peak, Arm::Mesh, "links keep to their rate", |it| {
             it.nodes = anchor(Copies { sent: 2.5e5, ..Copies::default() });
+        });
+    }
+
+    #[test]
+    fn one_process_of_the_fleet_that_is_short_of_processors_breaks_a_rule() {
+        breaks(Scenario::Peak, Arm::Mesh, "the fleet keeps its time", |it| {
+            let lateness = |too_late_share| Some(Lateness { mean_ms: 2.0, too_late_share });
+            let process = |share| Usage { lateness: lateness(share), ..Usage::default() };
+            it.nodes = [0.0, 0.06, 0.0].map(process).into();
         });
     }
 

@@ -29,6 +29,9 @@ impl Display for Comparison {
             writeln!(out, "\n-- {arm}")?;
             streams(out, results)?;
             nodes(out, results)?;
+            if arm.has_peers() {
+                peers(out, results)?;
+            }
         }
         writeln!(out, "\n-- rules")?;
         for rule in &self.rules {
@@ -120,13 +123,19 @@ fn latencies(out: &mut Formatter, group: &str, it: &Latencies) -> fmt::Result {
 }
 
 fn nodes(out: &mut Formatter, results: &Results) -> fmt::Result {
-    writeln!(out, "node       cores* in passes  ms/pass   prompt   decode accepted rejected")?;
+    writeln!(
+        out,
+        "node       cores* in passes  drafting   between      idle  ms/pass   prompt   decode accepted rejected"
+    )?;
     for node in &results.nodes {
         write!(out, "{:<11}{:>5.2}", node.name, node.other_cores())?;
         if let Some(it) = node.passes {
-            let (busy, pass_ms) =
-                (ratio(it.seconds, node.wall_s), 1e3 * ratio(it.seconds, it.count));
-            write!(out, "{:>10.1}%{pass_ms:>9.1}", 100.0 * busy)?;
+            write!(out, "{:>10.1}%", 100.0 * ratio(it.seconds, node.wall_s))?;
+            let time = node.time.unwrap_or_default();
+            [time.own_drafts, time.between_passes, time.idle]
+                .iter()
+                .try_for_each(|share| write!(out, "{:>9.1}%", 100.0 * share))?;
+            write!(out, "{:>9.1}", 1e3 * ratio(it.seconds, it.count))?;
             [it.prompt_tokens, it.decode_tokens, it.accepted_tokens, it.rejected_tokens]
                 .iter()
                 .try_for_each(|tokens| write!(out, "{tokens:>9}"))?;
@@ -136,9 +145,36 @@ fn nodes(out: &mut Formatter, results: &Results) -> fmt::Result {
                 write!(out, "  {accepted:.0}% accepted, {gain:.2} tokens a pass")?;
             }
         }
+        if let Some(it) = node.lateness {
+            write!(out, "  ran its peers {:.1} ms late on average", it.mean_ms)?;
+        }
         writeln!(out)?;
     }
     writeln!(out, "* beyond an anchor's model thread")
+}
+
+fn peers(out: &mut Formatter, results: &Results) -> fmt::Result {
+    if results.latest_of_fleet().is_none() {
+        writeln!(out, "The fleet's own lateness is unknown, since no node of it is listed.")?;
+    }
+    let Some(first) = results.peers.first() else { return Ok(()) };
+    write!(out, "peers at")?;
+    first.states.keys().try_for_each(|state| write!(out, "{state:>12}"))?;
+    writeln!(out, "    left drafts/s late steps  accepted a pass  from peers")?;
+    for it in &results.peers {
+        write!(out, "{:>6.0} s", it.until_s)?;
+        it.states.values().try_for_each(|peers| write!(out, "{peers:>12}"))?;
+        writeln!(
+            out,
+            "{:>8}{:>9.0}{:>10.0}%{:>17.2}{:>12.2}",
+            it.disconnections,
+            it.drafts_per_second,
+            100.0 * it.late_share,
+            it.accepted_a_pass,
+            it.accepted_from_peers_a_pass
+        )?;
+    }
+    Ok(())
 }
 
 fn gains(out: &mut Formatter, arm: Arm, results: &Results, base: &Results) -> fmt::Result {

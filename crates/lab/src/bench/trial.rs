@@ -15,6 +15,7 @@ use super::counters::{Audit, Snapshot};
 use super::failover::Outage;
 use super::formula::TokenTotals;
 use super::options::Arm;
+use super::peers::PeerSample;
 use super::point::Point;
 use super::progress::Progress;
 use super::results::{Latencies, Results, measured_chats};
@@ -109,9 +110,13 @@ impl Trial<'_> {
         let outage = OptionFuture::from(outage);
         let over = CancellationToken::new();
         let lag = tokio::spawn(timer_lag(over.clone()));
-        let stop_timing = over.drop_guard();
-        let (misses, mut outage) = tokio::try_join!(run.measure(), outage.map(Option::transpose))?;
-        drop(stop_timing);
+        let measuring = async {
+            let _stop_timing = over.drop_guard_ref();
+            tokio::try_join!(run.measure(), outage.map(Option::transpose))
+        };
+        let (measured, peers) =
+            tokio::join!(measuring, PeerSample::take_until(&over, cluster, epoch));
+        let (misses, mut outage) = measured?;
 
         let (end_s, measured) = (epoch.elapsed().as_secs_f64(), run.measured.clone());
         let exchanges = run.stop().await;
@@ -124,6 +129,7 @@ impl Trial<'_> {
             chats_read: classes.map(|name| (name.into(), end.chats_read_by(name))).collect(),
             misses,
             nodes: end.usage_since(&warm, cost),
+            peers,
             generator_lag_ms: lag.await?,
             failover: outage.map(|outage| outage.effect_on(&exchanges)),
             ..self.clients_view(&exchanges, measured, audit, end_s)

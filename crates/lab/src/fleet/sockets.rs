@@ -23,6 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::hostile::Forger;
+use super::lateness::Lateness;
 use super::{Behaviour, Class, Cohort, Fleet, Output, SimulatedPeer, wire};
 
 /// How many one-way delays pass before a peer has joined. The TCP handshake and the WebSocket
@@ -84,6 +85,7 @@ struct Shared {
     network: Arc<dyn Network>,
     started: Instant,
     joined: Gauge,
+    lateness: Lateness,
 }
 
 /// One place in the fleet, held by one peer after another.
@@ -104,6 +106,7 @@ pub fn run(
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
     let registry = registry.sub_registry_with_prefix("draftmesh_fleet");
     let joined = add(registry, "peers_joined", "Peers of the file that have ever got in");
+    let lateness = Lateness::register(registry);
     let cohort = |class: &Class| {
         let (cohort, label) = (Cohort::default(), ("class".into(), class.name.clone().into()));
         let help = "Different chats that this class's peers have been sent";
@@ -116,7 +119,8 @@ pub fn run(
     };
     let cohorts: Vec<_> = settings.fleet.peers.iter().map(cohort).collect();
     async move {
-        let shared = Arc::new(Shared { settings, network, started: Instant::now(), joined });
+        let shared =
+            Arc::new(Shared { settings, network, started: Instant::now(), joined, lateness });
         let Settings { fleet, shard, seed, .. } = &shared.settings;
         let mut seeds = SmallRng::seed_from_u64(*seed);
         let peers = fleet
@@ -274,6 +278,9 @@ async fn converse(
             peer.start_lying();
         }
         let now = Instant::now();
+        if let Some(late_by) = now.checked_duration_since(alarm.deadline()) {
+            shared.lateness.record(late_by);
+        }
         while let Some(output) = peer.poll(now.into_std()) {
             match output {
                 Output::Draft(draft) => connection.send(draft).await?,
@@ -285,7 +292,7 @@ async fn converse(
                 Output::HangUp => return Ok(()),
             }
         }
-        alarm.as_mut().reset(peer.wake_at().map_or(now + YEAR, Instant::from_std));
+        alarm.as_mut().reset(peer.wake_at().map_or(now + YEAR, |time| now.max(time.into())));
     }
 }
 
