@@ -112,8 +112,9 @@ pub(crate) mod jobs {
     pub(crate) const EARLIEST_DEADLINE: f32 = 0.5;
     /// Chosen in rehearsals. The anchor's own drafts keep this share of their worth beside such a team.
     pub(crate) const BESIDE_A_HOLDING_TEAM: f32 = 0.25;
-    /// Chosen. A peer whose round trip is longer than a pass sends this many drafts in each pass.
-    pub(crate) const DRAFTS_FROM_AFAR: f32 = 6.0;
+    /// Chosen in rehearsals. A peer whose round trip is longer than a pass sends at most this many drafts in
+    /// each pass. More would gain it little, and would crowd whatever has made it late.
+    pub(crate) const DRAFTS_FROM_AFAR: f32 = 2.0;
     /// Chosen. A peer is quarantined when it has been silent for this many passes, and for at least
     /// [`MIN_TIMEOUT`].
     pub(crate) const TIMEOUT_PASSES: f32 = 4.0;

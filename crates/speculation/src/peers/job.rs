@@ -198,29 +198,36 @@ impl DraftJob {
     }
 
     /// The orders for a peer that drafts alone: draft a tree, and send it in time for the next
-    /// pass. A peer that is too far away for that cannot know which pass it is drafting for, so it
-    /// sends what it has several times a pass.
+    /// pass. A peer that is too far away for that aims at the first pass that it can reach. That aim is
+    /// less sure, so it may send once more before its next orders.
     pub(super) fn orders_alone(
         &self,
         pass_left: Option<Duration>,
         conditions: Conditions,
     ) -> Orders {
-        let round_trip = self.speed.round_trip.duration();
-        let pass_left = pass_left.filter(|_| self.is_ready());
-        let due_in = self.hold(pass_left.unwrap_or_default());
-        let is_far = pass_left.is_some_and(|left| left < round_trip);
-        let interval =
-            if is_far { (conditions.pass / DRAFTS_FROM_AFAR).duration() } else { Duration::ZERO };
+        let (round_trip, pass) = (self.speed.round_trip, conditions.pass.nonzero());
+        let (due_in, interval) = match pass_left.filter(|_| self.is_ready()) {
+            Some(left) if left < round_trip.duration() => {
+                let too_late_by = round_trip - Seconds::from(self.time_to_arrive(left));
+                let due_in = Seconds((-too_late_by.0).rem_euclid(pass.0));
+                (due_in.duration(), (pass / DRAFTS_FROM_AFAR).duration())
+            }
+            left => (self.hold(left.unwrap_or_default()), Duration::ZERO),
+        };
         Orders { branch: Vec::new(), shape: Shape::Tree, steps: STEPS, due_in, interval }
     }
 
-    /// How long the peer may hold its steps, if they are to be in time for the pass after this one.
-    pub(super) fn hold(&self, pass_left: Duration) -> Duration {
-        let time = match self.own {
+    /// How soon a draft must be here, if it is to be in time for the pass after this one.
+    fn time_to_arrive(&self, pass_left: Duration) -> Duration {
+        match self.own {
             Some(_) => pass_left.mul_f32(HOLD_SHARE).saturating_sub(JITTER),
             None => pass_left.mul_f32(self.deadline),
-        };
-        time.saturating_sub(self.speed.round_trip.duration())
+        }
+    }
+
+    /// How long the peer may hold its steps for that.
+    pub(super) fn hold(&self, pass_left: Duration) -> Duration {
+        self.time_to_arrive(pass_left).saturating_sub(self.speed.round_trip.duration())
     }
 
     /// A pass has just ended. A member whose draft has missed it is given less time from now on.
