@@ -26,7 +26,7 @@ use metrics::{Labelled, add};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Draft, Ready, Ticket, ToPeer};
+use protocol::drafting::{Draft, Ready, Session, Ticket, ToPeer};
 use protocol::terminals::Absence;
 use protocol::{JoinTokenId, Privacy};
 use rustix::process::Resource;
@@ -138,6 +138,8 @@ pub enum PeerEvent {
         token: JoinTokenId,
         /// The strictest privacy level whose streams its join token lets it see.
         clearance: Privacy,
+        /// What its connections have in common, if it says.
+        session: Option<Session>,
         /// A ticket that it says another anchor gave it. It has not been checked yet.
         ticket: Option<Ticket>,
         /// What it can draft with.

@@ -10,7 +10,7 @@ use futures::{SinkExt, StreamExt};
 use link::{Io, Network};
 use protocol::Address;
 use protocol::drafting::{
-    ADDRESSES_HEADER, Draft, FromPeer, Hello, Job, Ready, Slot, Ticket, ToPeer,
+    ADDRESSES_HEADER, Draft, FromPeer, Hello, Job, Ready, SESSION_HEADER, Slot, Ticket, ToPeer,
 };
 use protocol::terminals::AGENT_PREFIX;
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -24,6 +24,9 @@ use crate::address_book::AddressBook;
 
 /// An anchor pings every second, so one that is quiet for this long is dead, paused or cut off.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The last part of that wait is timed apart. A process that wakes from a pause finds its timers due before it
+/// sees what has arrived, and must not take its own pause for the anchor's.
+const LAST_LOOK: Duration = Duration::from_millis(250);
 /// How long a peer waits for its welcome. It leaves time for an anchor to let in all the peers of
 /// another that has just died.
 pub(crate) const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -109,6 +112,16 @@ pub(crate) async fn open_socket(
     anchor: &Address,
     path: &str,
 ) -> Result<Socket, Disconnect> {
+    open_socket_in(network, anchor, path, None).await
+}
+
+/// The same, and names the peer's `session` if one is given.
+async fn open_socket_in(
+    network: &dyn Network,
+    anchor: &Address,
+    path: &str,
+    session: Option<u128>,
+) -> Result<Socket, Disconnect> {
     let limits = WebSocketConfig::default()
         .read_buffer_size(BUFFER_BYTES)
         .write_buffer_size(BUFFER_BYTES)
@@ -118,6 +131,9 @@ pub(crate) async fn open_socket(
     let mut request = format!("ws://{anchor}{path}").into_client_request()?;
     request.headers_mut().extend(AGENT.get().map(|agent| (USER_AGENT, agent.clone())));
     request.headers_mut().insert(ADDRESSES_HEADER, HeaderValue::from(1));
+    if let Some(Ok(secret)) = session.map(|secret| format!("{secret:032x}").parse()) {
+        request.headers_mut().insert(SESSION_HEADER, secret);
+    }
     Ok(client_async_with_config(request, io, Some(limits)).await?.0)
 }
 
@@ -147,6 +163,7 @@ pub(crate) async fn ask(
 pub struct Connection {
     socket: Socket,
     silence: Pin<Box<Sleep>>,
+    is_last_look: bool,
     book: Arc<AddressBook>,
     /// The anchor that it leads to.
     pub(crate) anchor: Address,
@@ -166,14 +183,24 @@ impl Connection {
         network: Arc<dyn Network>,
         anchor: Address,
         hello: Hello,
+        session: u128,
         book: Arc<AddressBook>,
     ) -> Result<Self, Disconnect> {
         let joining = async {
-            let socket = open_socket(&*network, &anchor, "/").await?;
-            let silence = Box::pin(sleep(SILENCE_TIMEOUT));
-            let (anchors, standby, working, referable) = Default::default();
-            let mut connection =
-                Self { socket, silence, book, anchor, anchors, standby, working, referable };
+            let socket = open_socket_in(&*network, &anchor, "/", Some(session)).await?;
+            let silence = Box::pin(sleep(SILENCE_TIMEOUT - LAST_LOOK));
+            let (is_last_look, anchors, standby, working, referable) = Default::default();
+            let mut connection = Self {
+                socket,
+                silence,
+                is_last_look,
+                book,
+                anchor,
+                anchors,
+                standby,
+                working,
+                referable,
+            };
             connection.write(&FromPeer::Hello(hello)).await?;
             match connection.read().await? {
                 None => Ok(connection),
@@ -219,9 +246,16 @@ impl Connection {
             let message = tokio::select! {
                 biased;
                 message = self.socket.next() => message.ok_or(Disconnect::Closed)??,
-                () = &mut self.silence => return Err(Disconnect::Silent),
+                () = &mut self.silence => {
+                    if std::mem::replace(&mut self.is_last_look, true) {
+                        return Err(Disconnect::Silent);
+                    }
+                    self.silence.as_mut().reset(Instant::now() + LAST_LOOK);
+                    continue;
+                }
             };
-            self.silence.as_mut().reset(Instant::now() + SILENCE_TIMEOUT);
+            self.is_last_look = false;
+            self.silence.as_mut().reset(Instant::now() + SILENCE_TIMEOUT - LAST_LOOK);
             match message {
                 Message::Binary(bytes) => break bytes,
                 Message::Ping(_) | Message::Pong(_) => {}

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::address_book::AddressBook;
+use crate::session::{Session, prefer};
 use crate::{Connection, Disconnect};
 
 /// After a lost connection, a peer waits a random time of up to this long, so that a dead anchor's
@@ -57,6 +58,7 @@ pub struct Dialer {
     /// Where a Move pointed, or where the peer's stream has gone.
     redirect: Option<Address>,
     ticket: Option<Ticket>,
+    session: Session,
     /// The anchor that failed last. The next choice avoids it, if there is any other.
     failed: Option<Address>,
     /// Whether an anchor has refused this peer's vocabulary since one last welcomed it.
@@ -80,6 +82,7 @@ impl Dialer {
             prefers_learned: false,
             redirect: None,
             ticket: None,
+            session: Session::new(),
             failed: None,
             is_mismatched: watch::Sender::default(),
             last_anchor: watch::Sender::default(),
@@ -126,8 +129,19 @@ impl Dialer {
     /// Tries anchors until one welcomes this peer.
     pub async fn join(&mut self) -> Result<Connection, Refused> {
         let hello = Hello { ticket: self.ticket.take(), ..self.hello.clone() };
-        let book = self.book.clone();
-        let open = |network, anchor| Connection::open(network, anchor, hello.clone(), book.clone());
+        let returning = Hello { ticket: Some(Ticket::BLANK), ..self.hello.clone() };
+        let (book, secret, home) =
+            (self.book.clone(), self.session.secret, self.session.home.take());
+        let open = async |network: Arc<dyn Network>, anchor: Address| {
+            let open = |anchor, hello: &Hello| {
+                Connection::open(network.clone(), anchor, hello.clone(), secret, book.clone())
+            };
+            match home.clone() {
+                Some(home) if home == anchor => open(home, &returning).await,
+                Some(home) => prefer(open(home, &returning), open(anchor, &hello)).await,
+                None => open(anchor, &hello).await,
+            }
+        };
         let connection = self.dial(open).await?;
         self.set_mismatched(false);
         self.last_anchor.send_replace(Some(connection.anchor.clone()));
@@ -176,6 +190,7 @@ impl Dialer {
         self.learned = connection.anchors;
         self.prefers_learned = self.learned.iter().any(|anchor| *anchor != connection.anchor);
         self.jitter = Duration::ZERO;
+        self.session.note_end(&connection.anchor, cause);
         self.recover(connection.anchor, cause);
         let is_wanted =
             !matches!(cause, Disconnect::MachineBusy | Disconnect::Behind | Disconnect::Unloaded);

@@ -25,6 +25,7 @@ mod model_thread;
 mod program;
 mod proxy;
 mod revocations;
+mod session;
 mod small_files;
 mod source;
 mod supply;

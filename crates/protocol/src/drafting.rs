@@ -38,6 +38,20 @@ pub const WINDOW_HEAD: usize = 32;
 /// one to a line, in a text message.
 pub const ADDRESSES_HEADER: &str = "draftmesh-addresses";
 
+/// A peer that joins may put a random secret in this header, which is the same for all its connections.
+pub const SESSION_HEADER: &str = "draftmesh-session";
+
+/// The digest of a peer's [`SESSION_HEADER`], by which an anchor finds the record of its last connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Session([u8; 32]);
+
+impl Session {
+    /// The session of the peer that has this `secret`.
+    pub fn of(secret: &[u8]) -> Self {
+        Self(blake3::hash(secret).into())
+    }
+}
+
 /// A message from a peer to its anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromPeer {
@@ -131,6 +145,11 @@ pub struct Ticket {
     pub body: Vec<u8>,
     /// Proves that the ticket was made by an anchor that has the [`TicketKey`].
     pub signature: [u8; 16],
+}
+
+impl Ticket {
+    /// Vouches for nothing. It only keeps a crowded anchor from sending the peer on.
+    pub const BLANK: Self = Self { stream: [0; 16], body: Vec::new(), signature: [0; 16] };
 }
 
 /// What a peer has drafted since its last draft.

@@ -24,6 +24,7 @@ mod probe;
 mod prober;
 mod reading_limit;
 mod referral;
+mod reports;
 #[cfg(test)]
 pub(crate) mod scene;
 mod shedding;
@@ -37,12 +38,12 @@ use std::time::{Duration, Instant};
 
 use model::Token;
 use protocol::drafting::{Draft, Job, Ready, Slot, Ticket, TicketKey};
-use protocol::report::{JoinTokenUse, PeerStats};
-use protocol::{AnchorId, Epoch, JoinTokenId, PeerShare, PeerSupply, Privacy, StreamId};
+use protocol::{AnchorId, Epoch, PeerShare, PeerSupply, Privacy, StreamId};
 
 pub(crate) use self::assignment::Demand;
 use self::balancing::Balancer;
 pub(crate) use self::cap::{Cap, Effect, Prospect, Supply};
+use self::constants::trials::LEAST_SERVED;
 pub(crate) use self::draft_tree::Node;
 pub use self::draft_tree::StepCounts;
 use self::drafters::Drafters;
@@ -97,6 +98,9 @@ impl Peers {
     pub(crate) fn stream_ended(&mut self, stream: &Stream) {
         self.score_stream(stream.id);
         let mut drafters = self.drafters.remove(&stream.id).expect("every stream has drafters");
+        if stream.text.len() < stream.request.prompt.len() + LEAST_SERVED as usize {
+            drafters.jobs.iter().for_each(|job| self.pool.note_short_reply(job.author.peer));
+        }
         for index in (0..drafters.jobs.len()).rev() {
             drafters.end_job(stream, index, &mut self.pool);
         }
@@ -213,10 +217,28 @@ impl Peers {
 
 /// What peers do.
 impl Peers {
-    /// A peer has connected. If another anchor has sent it here with a valid ticket, it is not
-    /// probed. If it has any other ticket it may be following a stream, so its probe is put off for
-    /// a moment in case that stream arrives.
+    /// A peer has connected. It is not probed if its session has a record here, or if another anchor has sent it
+    /// with a valid ticket. If it has any other ticket it may be following a stream, so its probe is put off for
+    /// a moment in case that stream arrives. Returns the connection that its session had until now.
     pub(crate) fn join(
+        &mut self,
+        id: PeerId,
+        credentials: Credentials,
+        ready: Ready,
+        ticket: Option<Ticket>,
+        now: Instant,
+    ) -> Option<PeerId> {
+        let replaced = self.pool.connection_of(credentials).inspect(|&earlier| self.leave(earlier));
+        let ready = if ready.is_valid() { ready } else { Ready::default() };
+        let ticket = ticket.filter(|ticket| *ticket != Ticket::BLANK);
+        if ticket.is_some() || !self.pool.resume(id, credentials, &ready) {
+            self.join_afresh(id, credentials, ready, ticket, now);
+        }
+        self.prober.begin(&mut self.pool, now);
+        replaced
+    }
+
+    fn join_afresh(
         &mut self,
         id: PeerId,
         credentials: Credentials,
@@ -227,19 +249,17 @@ impl Peers {
         let standing = ticket.as_ref().and_then(|ticket| self.balancer.redeem(ticket));
         let ticket = ticket.filter(|_| standing.is_none());
         let probe_from = ticket.map_or(now, |ticket| self.followers.peer_came(id, ticket, now));
-        let ready = if ready.is_valid() { ready } else { Ready::default() };
         self.pool.join(id, Peer::new(credentials, ready, probe_from));
         if let Some(standing) = standing {
             standing.vouch_for(id, Privacy::Open, &mut self.pool);
         }
-        self.prober.begin(&mut self.pool, now);
     }
 
     /// A peer says that its drafters have changed. It may add to them freely. If it takes anything
     /// back it is a newcomer again, so it cannot drop a drafter's bad record and keep its own good one.
     pub(crate) fn set_ready(&mut self, id: PeerId, ready: Ready, now: Instant) {
         let Some(peer) = self.pool.get(id).filter(|_| ready.is_valid()) else { return };
-        if ready.jobs < peer.max_jobs || peer.models.are_withdrawn_by(&ready.drafters) {
+        if peer.takes_back(&ready) {
             self.prober.cancel(id).inspect(|&slot| self.pool.outbox.send(id, slot, Job::Stop));
             self.pool.start_afresh(id, now);
             self.drop_lost_jobs();
@@ -376,35 +396,5 @@ impl Peers {
                 .max_by_key(|team| team.clone().count())?
                 .next_back()
         })
-    }
-}
-
-/// What the operator is shown.
-impl Peers {
-    pub(crate) fn counts(&self) -> PeerCounts {
-        self.pool.index().counts
-    }
-
-    pub(crate) fn stats(
-        &self,
-        conditions: Conditions,
-    ) -> impl Iterator<Item = (PeerId, PeerStats)> {
-        self.pool.peers().map(move |(id, peer)| (id, peer.stats(conditions)))
-    }
-
-    pub(crate) fn join_tokens(&self) -> &BTreeMap<JoinTokenId, JoinTokenUse> {
-        &self.pool.join_tokens
-    }
-
-    pub(crate) fn take_accepted_tokens(&mut self) -> BTreeMap<PeerId, u64> {
-        std::mem::take(&mut self.pool.new_accepted_tokens)
-    }
-
-    pub(crate) fn take_strikes(&mut self) -> BTreeMap<PeerId, Strike> {
-        std::mem::take(&mut self.pool.new_strikes)
-    }
-
-    pub(crate) fn take_step_counts(&mut self) -> StepCounts {
-        std::mem::take(&mut self.steps)
     }
 }

@@ -103,9 +103,7 @@ impl MainLoop {
             && let Some(peer) = next_peer(&self.engine)
         {
             self.sharing.allowance.0 -= 1.0;
-            // A blank ticket vouches for nothing. It only keeps a crowded anchor from sending the peer on.
-            let ticket = Ticket { stream: [0; 16], body: Vec::new(), signature: [0; 16] };
-            self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket });
+            self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket: Ticket::BLANK });
             self.send(peer, ToPeer::Move { anchor });
             self.hang_up(peer);
         }

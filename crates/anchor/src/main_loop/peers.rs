@@ -62,15 +62,16 @@ impl MainLoop {
 
     pub(super) fn on_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, clearance, name, outbox, token, ticket, ready } => {
+            PeerEvent::Joined { peer, clearance, name, outbox, token, session, ticket, ready } => {
                 let has_room = ticket.is_some() || !self.redirects.is_crowded();
                 let referral = || ToPeer::Welcome { anchors: self.redirects.welcome() };
                 let welcome = if has_room { self.welcome() } else { referral() };
                 if outbox.try_send(welcome).is_ok() && has_room {
                     self.status.peer_joined(peer, name);
                     self.outboxes.insert(peer, outbox);
-                    let credentials = Credentials { clearance, join_token: token };
-                    self.engine.peer_joined(peer, credentials, ready, ticket, now());
+                    let credentials = Credentials { clearance, join_token: token, session };
+                    let replaced = self.engine.peer_joined(peer, credentials, ready, ticket, now());
+                    replaced.into_iter().for_each(|earlier| self.hang_up(earlier));
                 }
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),

@@ -7,7 +7,8 @@ use futures::{SinkExt, StreamExt};
 use link::Io;
 use protocol::download::Answer;
 use protocol::drafting::{
-    ADDRESSES_HEADER, FromPeer, Hello, MAX_MESSAGE_BYTES, OLDEST_VERSION, Ready, ToPeer, VERSION,
+    ADDRESSES_HEADER, FromPeer, Hello, MAX_MESSAGE_BYTES, OLDEST_VERSION, Ready, SESSION_HEADER,
+    Session, ToPeer, VERSION,
 };
 use protocol::terminals::CHECK_IN_PATH;
 use secrets::Grant;
@@ -46,6 +47,7 @@ pub(super) struct Admitted {
     pub(super) unparsed: UnparsedBytes,
     pub(super) terminal: Introduction,
     pub(super) hello: Box<Hello>,
+    pub(super) session: Option<Session>,
     pub(super) grant: Arc<Grant>,
 }
 
@@ -62,9 +64,11 @@ pub(super) async fn admit(
     let unparsed = io.unparsed.clone();
     let io = rules.tls.accept(io).await.map_err(tungstenite::Error::Io)?;
     let (mut path, mut release, mut wants_addresses) = (String::new(), Release::default(), false);
+    let mut session = None;
     let read_request = |request: &Request, response| {
         (path, release) = (request.uri().path().into(), Release::of(request));
         wants_addresses = request.headers().contains_key(ADDRESSES_HEADER);
+        session = request.headers().get(SESSION_HEADER).map(|it| Session::of(it.as_bytes()));
         Ok(response)
     };
     let mut socket = accept_hdr_async_with_config(io, read_request, Some(limits)).await?;
@@ -112,7 +116,7 @@ pub(super) async fn admit(
     match check_token(&mut socket, &hello.join_token).await? {
         Ok(grant) => {
             let terminal = release.introduce(&hello.name, &grant);
-            Ok(Accepted::Peer(Admitted { socket, unparsed, terminal, hello, grant }))
+            Ok(Accepted::Peer(Admitted { socket, unparsed, terminal, hello, session, grant }))
         }
         Err(error) => Err(turn_away(&mut socket, &path, error).await?),
     }

@@ -20,7 +20,7 @@ type Parting = Box<(ToPeer, CloseReason)>;
 
 impl PeerServer {
     pub(super) async fn host(&self, peer: PeerId, admitted: Admitted) {
-        let Admitted { mut socket, unparsed, terminal, hello, grant } = admitted;
+        let Admitted { mut socket, unparsed, terminal, hello, session, grant } = admitted;
         let (mut place, mut slot) = match self.find_place(&hello, &terminal, &grant).await {
             Ok(found) => found,
             Err(parting) => {
@@ -34,7 +34,8 @@ impl PeerServer {
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         let (token, name) = (grant.token_id(), terminal.name.clone());
         let Hello { ticket, ready, .. } = *hello;
-        let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, ready, outbox };
+        let joined =
+            PeerEvent::Joined { peer, name, token, clearance, session, ticket, ready, outbox };
         if self.events.send(joined).await.is_err() {
             return;
         }

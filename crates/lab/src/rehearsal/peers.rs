@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Ticket, ToPeer};
+use protocol::drafting::{Session, Ticket, ToPeer};
 use protocol::{AnchorId, PeerShare};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -25,6 +25,7 @@ const RETRANSMISSION: Duration = Duration::from_secs(2);
 
 struct Member {
     peer: SimulatedPeer,
+    session: Session,
     class: usize,
     anchor: usize,
     wakes: Option<Instant>,
@@ -104,8 +105,9 @@ impl Peers {
                     now,
                 );
                 let anchor = self.rng.random_range(0..self.favoured_anchors);
+                let session = Session::of(&self.connections.to_le_bytes());
                 self.connect(
-                    Member { peer, class, anchor, wakes: None },
+                    Member { peer, session, class, anchor, wakes: None },
                     None,
                     anchors,
                     events,
@@ -183,7 +185,8 @@ impl Peers {
     ) {
         self.connections += 1;
         let id = PeerId(self.connections);
-        let (credentials, ready) = (Credentials::default(), member.peer.ready());
+        let credentials = Credentials { session: Some(member.session), ..Credentials::default() };
+        let ready = member.peer.ready();
         anchors[member.anchor].engine.peer_joined(id, credentials, ready, ticket, now);
         self.members.insert(id, member);
         self.set_alarm(id, events, now);

@@ -3,4 +3,5 @@
 mod availability;
 mod joining;
 mod proxy;
+mod returning;
 mod rig;

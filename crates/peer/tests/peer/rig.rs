@@ -15,7 +15,8 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::{WebSocketStream, accept_async};
+use tokio_tungstenite::tungstenite::handshake::server::Request;
+use tokio_tungstenite::{WebSocketStream, accept_async, accept_hdr_async};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -97,6 +98,21 @@ impl Anchor {
         assert!(matches!(socket.hear().await, FromPeer::Hello(hello) if hello.name == "desk"));
         socket.say(answer).await;
         socket
+    }
+
+    /// Welcomes a peer, and returns the secret by which it names its session too.
+    pub(crate) async fn welcome_session(&self, others: &[&Anchor]) -> (PeerSocket, String) {
+        let (io, _) = timeout(TIMEOUT, self.0.accept()).await.unwrap().unwrap();
+        let mut secret = String::new();
+        let read_request = |request: &Request, response| {
+            secret = request.headers()[SESSION_HEADER].to_str().unwrap().into();
+            Ok(response)
+        };
+        let mut socket = PeerSocket(accept_hdr_async(io, read_request).await.unwrap());
+        socket.hear().await;
+        let anchors = others.iter().map(|anchor| anchor.address()).collect();
+        socket.say(ToPeer::Welcome { anchors }).await;
+        (socket, secret)
     }
 
     pub(crate) async fn welcome(&self, others: &[&Anchor]) -> PeerSocket {

@@ -11,8 +11,8 @@ use super::Engine;
 use crate::peers::{Credentials, PeerCounts, PeerId, StepCounts, Strike};
 
 impl Engine {
-    /// A peer has connected. It is probed first, unless another anchor has vouched for it with a
-    /// ticket, which has not been checked yet.
+    /// A peer has connected. It is probed first, unless its session is known or another anchor has vouched for it
+    /// with a ticket, which has not been checked yet. Returns the session's earlier connection, if that is still to be closed.
     pub fn peer_joined(
         &mut self,
         peer: PeerId,
@@ -20,8 +20,8 @@ impl Engine {
         ready: Ready,
         ticket: Option<Ticket>,
         now: Instant,
-    ) {
-        self.peers.join(peer, credentials, ready, ticket, now);
+    ) -> Option<PeerId> {
+        self.peers.join(peer, credentials, ready, ticket, now)
     }
 
     /// Sets the least privacy of any stream, and ends the jobs that it forbids. A running stream never

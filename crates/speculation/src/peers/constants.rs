@@ -229,6 +229,9 @@ pub(crate) mod trials {
     /// Chosen. For how many rounds of chats an anchor remembers that a peer of some join token read a chat
     /// for nothing and left. A peer that goes from anchor to anchor gains one chat from each in that time.
     pub(crate) const REMEMBERED_ROUNDS: f64 = 32.0;
+    /// Chosen. A peer whose trials were on very short replies gets another while it owes a wait of at most
+    /// this many rounds.
+    pub(crate) const MAX_ROUNDS_OWED: f64 = 3.0;
     /// Bound. The most newcomers on trial on one stream.
     pub(crate) const MAX_ON_A_STREAM: usize = 16;
     /// Bound. The most newcomers on trial on one anchor.

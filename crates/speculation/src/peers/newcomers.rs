@@ -1,6 +1,6 @@
 //! What peers that have yet to prove themselves may read, and how far they are believed.
 //!
-//! A peer has no lasting identity, and hostile peers may share an address and a join token with
+//! A peer can always come back as a stranger, and hostile peers may share an address and a join token with
 //! honest ones. So newcomers are judged as a group. Together they are shown only a share of the
 //! chats equal to their share of the pool, and each is also held to [its own](super::reading_limit).
 //! The more newcomers fail, the longer the next must draft well before it is believed. So a peer

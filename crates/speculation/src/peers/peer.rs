@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Ready, Slot};
+use protocol::drafting::{Ready, Session, Slot};
 use protocol::report::{PeerState, PeerStats};
 use protocol::{JoinTokenId, Privacy, StreamId};
 
@@ -14,13 +14,15 @@ use super::reading_limit::Rounds;
 use super::yields::{Ability, Conditions, Speed};
 use crate::reputation::Conduct;
 
-/// What a peer's join token says of it.
+/// What a peer has shown in order to join.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Credentials {
     /// The strictest privacy level whose streams it may see. A good reputation does not raise this.
     pub clearance: Privacy,
     /// Which token it was.
     pub join_token: JoinTokenId,
+    /// What its connections have in common, if it says.
+    pub session: Option<Session>,
 }
 
 /// What a peer is doing. A new peer moves through these stages in order, and one that fails goes
@@ -70,7 +72,9 @@ pub(super) struct Peer {
     pub(super) chats_read: u32,
     /// When it may next be given a trial.
     pub(super) next_trial: Rounds,
-    /// It has been given a trial, and has drafted no right token since.
+    /// It may have one sooner, since the reply in its last was too short to show anything.
+    pub(super) is_owed_a_trial: bool,
+    /// It has been given a trial or has dropped a job, and has drafted no right token since.
     pub(super) has_read_for_nothing: bool,
     /// How many times it has been quarantined, less those that have been forgiven.
     pub(super) strikes: u32,
@@ -94,6 +98,7 @@ impl Peer {
             cached: Default::default(),
             chats_read: 0,
             next_trial: Rounds::default(),
+            is_owed_a_trial: false,
             has_read_for_nothing: false,
             strikes: 0,
             failure: None,
@@ -102,6 +107,11 @@ impl Peer {
 
     pub(super) fn may_see(&self, privacy: Privacy) -> bool {
         privacy != Privacy::Private && privacy <= self.credentials.clearance
+    }
+
+    /// Whether `ready` offers less than it has before.
+    pub(super) fn takes_back(&self, ready: &Ready) -> bool {
+        ready.jobs < self.max_jobs || self.models.are_withdrawn_by(&ready.drafters)
     }
 
     pub(super) fn has_passed_probe(&self) -> bool {

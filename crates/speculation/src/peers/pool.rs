@@ -1,6 +1,7 @@
 //! Every peer of one anchor, and the rules by which a peer is promoted.
 
 mod quarantine;
+mod sessions;
 mod worth;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,7 @@ use protocol::report::JoinTokenUse;
 use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
 pub use self::quarantine::Strike;
+use self::sessions::Sessions;
 use super::constants::probes::FIRST_RECHECK;
 use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
@@ -31,6 +33,7 @@ pub(super) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
     index: PeerIndex,
     newcomers: Newcomers,
+    sessions: Sessions,
     pub(super) reading_limit: ReadingLimit,
     pub(super) pause: Pause,
     windows: WindowCosts,
@@ -85,6 +88,11 @@ impl Pool {
 impl Pool {
     pub(super) fn join(&mut self, id: PeerId, mut peer: Peer) {
         peer.next_trial = self.reading_limit.first_trial(peer.credentials, self.peers.len() + 1);
+        self.insert(id, peer);
+    }
+
+    fn insert(&mut self, id: PeerId, peer: Peer) {
+        self.sessions.connect(id, peer.credentials);
         self.index.insert(id, &peer);
         self.peers.insert(id, peer);
         self.join_token(id).peers += 1;
@@ -92,13 +100,15 @@ impl Pool {
 
     /// A peer has disconnected.
     pub(super) fn leave(&mut self, id: PeerId) {
-        if self.peers.contains_key(&id) {
-            if self.peer(id).has_read_for_nothing && !self.may_have_trial(id) {
-                self.reading_limit.left_early(self.peer(id).credentials);
-            }
-            self.judge_leaving(id);
-            self.remove(id);
+        let Some(&Peer { has_read_for_nothing, next_trial, credentials, .. }) = self.get(id) else {
+            return;
+        };
+        if has_read_for_nothing && !self.reading_limit.has_come(next_trial, credentials) {
+            self.reading_limit.left_early(credentials);
         }
+        self.judge_leaving(id);
+        let peer = self.remove(id);
+        self.remember(id, peer);
     }
 
     /// Leaving in the middle of a job, or under suspicion, counts as failing.
@@ -168,13 +178,15 @@ impl Pool {
     }
 
     /// Removes a peer without blaming it.
-    pub(super) fn remove(&mut self, id: PeerId) {
+    pub(super) fn remove(&mut self, id: PeerId) -> Peer {
         self.join_token(id).peers -= 1;
         self.new_strikes.remove(&id);
         let peer = self.peers.remove(&id).expect("it was just looked up");
         self.index.remove(id, &peer);
         self.departed.truncate(MAX_DEPARTED - 1);
         self.departed.push_front((id, peer.credentials.join_token));
+        self.sessions.disconnect(peer.credentials);
+        peer
     }
 
     pub(super) fn move_to(&mut self, id: PeerId, stage: Stage) {
@@ -206,7 +218,14 @@ impl Pool {
     /// Whether a trial would keep a peer within its own share of the chats.
     pub(super) fn may_have_trial(&self, id: PeerId) -> bool {
         let peer = self.peer(id);
-        self.reading_limit.has_come(peer.next_trial, peer.credentials)
+        peer.is_owed_a_trial || self.reading_limit.has_come(peer.next_trial, peer.credentials)
+    }
+
+    /// The reply for which a peer was drafting has ended before any trial could have been passed.
+    pub(super) fn note_short_reply(&mut self, id: PeerId) {
+        let &Peer { has_read_for_nothing, next_trial, credentials, .. } = self.peer(id);
+        self.peer_mut(id).is_owed_a_trial =
+            has_read_for_nothing && self.reading_limit.may_put_off(next_trial, credentials);
     }
 
     /// Puts a newcomer at the end of the reserve, or of the queue for trials.
@@ -231,9 +250,11 @@ impl Pool {
             stage => panic!("a peer that is {stage:?} may not be shown a patron's text"),
         };
         if stage == Stage::OnTrial {
-            let next = self.reading_limit.next_trial(self.peer(id).credentials, self.peers.len());
+            let &Peer { next_trial, credentials, .. } = self.peer(id);
+            let next = self.reading_limit.next_trial(next_trial, credentials, self.peers.len());
             let peer = self.peer_mut(id);
-            (peer.next_trial, peer.has_read_for_nothing) = (next, true);
+            (peer.next_trial, peer.is_owed_a_trial, peer.has_read_for_nothing) =
+                (next, false, true);
         }
         if !self.peer(id).drafts_for(stream) {
             self.peer_mut(id).chats_read += u32::from(stage != Stage::OnTrial);
@@ -272,7 +293,7 @@ impl Pool {
                 (peer.stage, peer.cached) =
                     (Stage::AwaitingProbe(peer.named_at), Default::default());
             });
-        } else if self.newcomers.is_proven(peer.conduct.served) {
+        } else if self.newcomers.is_proven(peer.conduct.served) && !peer.has_read_for_nothing {
             self.move_to(id, Stage::Idle(self.rank(id)));
         } else {
             self.enqueue(id, Stage::InReserve);

@@ -3,7 +3,9 @@
 //! Time is counted in *rounds*. A round is as many chats as the anchor has peers, so a peer's share is one
 //! chat in each round. After a trial in which a peer delivers nothing, it waits for one round on average.
 //!
-//! A peer has no lasting identity. If it leaves during that wait, any later connection with its join token
+//! A very short reply gives a peer no chance to deliver, so it may put that wait off until after its next trial.
+//!
+//! A peer can always come back as a stranger. If it leaves during that wait, any later connection with its join token
 //! may be the same peer, so those wait too. The waits are drawn at random, so that a crowd is let in steadily
 //! from the next chat on. They are drawn with a secret key, so that no peer can reconnect for a short one.
 
@@ -12,7 +14,7 @@ use std::collections::BTreeMap;
 use protocol::drafting::TicketKey;
 use protocol::{JoinTokenId, Privacy};
 
-use super::constants::trials::REMEMBERED_ROUNDS;
+use super::constants::trials::{MAX_ROUNDS_OWED, REMEMBERED_ROUNDS};
 use super::peer::Credentials;
 
 /// A time, in rounds since the anchor started.
@@ -46,7 +48,13 @@ impl ReadingLimit {
     }
 
     /// When one of so many `peers` may have another trial, if it delivers nothing in the one that begins now.
-    pub(super) fn next_trial(&mut self, credentials: Credentials, peers: usize) -> Rounds {
+    /// Its last wait lasts `until` some time, and any of that which is left is added.
+    pub(super) fn next_trial(
+        &mut self,
+        until: Rounds,
+        credentials: Credentials,
+        peers: usize,
+    ) -> Rounds {
         self.draws += 1;
         let mut hasher = blake3::Hasher::new_derive_key("draftmesh wait for a trial");
         let digest = hasher.update(&self.key.0).update(&self.draws.to_le_bytes()).finalize();
@@ -54,17 +62,24 @@ impl ReadingLimit {
         let uniform = f64::from(u32::from_le_bytes([a, b, c, d])) / f64::from(u32::MAX);
         // The limit is twice a peer's share, which in a pool of two is every chat.
         let mean = (1.0 - 2.0 / peers as f64).max(0.0);
-        Rounds(self.now(credentials).0 + 2.0 * uniform * mean)
+        Rounds(self.now(credentials).0.max(until.0) + 2.0 * uniform * mean)
+    }
+
+    /// Whether a peer may put off a wait that lasts `until` some time. It may not if it could be one that
+    /// has already escaped a wait by reconnecting.
+    pub(super) fn may_put_off(&self, until: Rounds, credentials: Credentials) -> bool {
+        self.has_come(Rounds(until.0 - MAX_ROUNDS_OWED), credentials) && !self.doubts(credentials)
+    }
+
+    fn doubts(&self, credentials: Credentials) -> bool {
+        let until = self.doubted.get(&credentials.join_token);
+        until.is_some_and(|&until| !self.has_come(until, credentials))
     }
 
     /// When a peer that has just connected may have its first trial.
     pub(super) fn first_trial(&mut self, credentials: Credentials, peers: usize) -> Rounds {
-        let until = self.doubted.get(&credentials.join_token).copied().unwrap_or_default();
-        if self.has_come(until, credentials) {
-            Rounds::default()
-        } else {
-            self.next_trial(credentials, peers)
-        }
+        let start = Rounds::default();
+        if self.doubts(credentials) { self.next_trial(start, credentials, peers) } else { start }
     }
 
     /// A peer has left before the end of its wait for a chat that it read.

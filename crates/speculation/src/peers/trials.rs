@@ -184,6 +184,26 @@ mod tests {
         assert!(chats <= 12, "it paid for the peers that left, and waited for {chats} chats");
     }
 
+    #[test]
+    fn a_very_short_reply_does_not_use_up_a_trial_but_a_longer_one_does() {
+        let gets_another = |reply: &str| {
+            let mut scene = Scene::new(0);
+            (0..100).for_each(|_| _ = scene.add_newcomer(TOO_SLOW));
+            let peer = scene.add_newcomer(FAST);
+            for chat in 0..2 {
+                scene.add_stream(owned(chat, 20));
+                (0..2).for_each(|_| scene.assign(&[0.0]));
+                if chat == 0 {
+                    assert_eq!(scene.drafters(0), [peer]);
+                    scene.pass(0, reply);
+                    scene.end_stream(0);
+                }
+            }
+            scene.drafters(1) == [peer]
+        };
+        assert_eq!(["No.", "It shuts at eight."].map(gets_another), [true, false]);
+    }
+
     /// The share of 3,000 chats that `readers` see, beside `proven` peers and a `crowd` that never ends its
     /// trials. No one delivers anything. The readers may come back on a new connection after each chat.
     fn share_read(readers: usize, proven: usize, crowd: usize, reconnect: bool) -> f32 {

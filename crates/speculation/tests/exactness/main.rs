@@ -111,7 +111,7 @@ impl Anchor {
             Box::new(move |plan: &PassPlan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
         (0..peers).for_each(|peer| {
-            engine.peer_joined(PeerId(peer), Credentials::default(), Default::default(), None, now)
+            engine.peer_joined(PeerId(peer), Credentials::default(), Default::default(), None, now);
         });
         Self {
             engine,

@@ -101,7 +101,10 @@ impl Pool {
                     (peer.next_trial, peer.has_read_for_nothing) = Default::default();
                     self.newcomers.served(peer.conduct.served);
                 }
-                if peer.is_on_trial() && self.newcomers.is_proven(peer.conduct.served) {
+                if peer.is_on_trial()
+                    && !peer.has_read_for_nothing
+                    && self.newcomers.is_proven(peer.conduct.served)
+                {
                     self.move_to(author.peer, Stage::Drafting(self.rank(author.peer)));
                 }
             }
