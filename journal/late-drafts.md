@@ -35,4 +35,5 @@ Such a peer now aims one draft at the first pass that it can reach, and may send
 | **one that is aimed, and at most one more** | 8,000 | 37.9 | 41.9 |
 
 At 50 ms the same change took the messages from 11,300 to 8,700, and the TPOT from 32.2 to 32.7 ms at p50. So it costs distant peers 1 to 3% where messages are free, as they are in these rehearsals.
+On real sockets, with 400 peers 120 ms away and both builds side by side on a busy machine, an anchor read about 5,000 drafts a second before and 2,100 after.
 We had expected aiming to gain speed too. It did not, probably because passes vary too much in length for an aim three passes ahead.
