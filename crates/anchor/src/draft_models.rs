@@ -2,27 +2,30 @@
 
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
-use std::io;
+use std::io::{self, Read};
 use std::num::NonZeroU32;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use link::RateLimiter;
 use model::Fingerprint;
 use protocol::download::{Catalog, ModelFile, Offer, SharedWeights};
 use protocol::drafting::DrafterId;
+use protocol::pieces::{Digest, PIECE_BYTES};
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::branches::Branches;
 use crate::fair_places::FairPlaces;
 
-/// A file is sent in messages of this size.
-pub(crate) const CHUNK_BYTES: u64 = 64 * 1024;
-/// The most downloads of one file at once. It is small so that the first terminals get a whole
+/// The most downloads of one file at once, by terminals that do not ask for pieces. It is small so that the first terminals get a whole
 /// model, and can start drafting, while the rest wait.
 const CONCURRENT_DOWNLOADS: usize = 8;
+/// Downloads may get this far ahead of the rate, since timers are not exact.
+const RATE_BURST: Duration = Duration::from_millis(5);
 /// A file that has changed more lately than this may still be being copied.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
 
@@ -34,8 +37,10 @@ pub struct DraftModels {
     is_writable: bool,
     /// Those that hold the target's own weights. It is unset while they are being prepared.
     shared: OnceLock<Vec<WatchedPath>>,
-    /// One tick for each chunk, of all downloads together.
-    pace: Mutex<Interval>,
+    /// The rate of all downloads together.
+    mbit_per_s: NonZeroU32,
+    limiter: RateLimiter,
+    branches: std::sync::Mutex<Branches>,
 }
 
 struct WatchedPath {
@@ -52,7 +57,8 @@ pub(crate) struct OpenFile {
     path: PathBuf,
     needs: SharedWeights,
     pub(crate) offer: Offer,
-    pub(crate) file: File,
+    pub(crate) piece_digests: Vec<Digest>,
+    file: File,
     /// Each file has a queue of its own, so that a terminal with no model yet does not wait behind
     /// those that are fetching a large one.
     pub(crate) turns: FairPlaces,
@@ -62,6 +68,12 @@ impl OpenFile {
     /// Whether peers may fetch it. If it is not known what is `shared`, nothing of the target is.
     pub(crate) fn is_allowed(&self, shared: Option<SharedWeights>) -> bool {
         shared.unwrap_or(SharedWeights::None) <= self.needs
+    }
+
+    /// At most `length` bytes of it, from `offset`.
+    pub(crate) async fn read(self: Arc<Self>, offset: u64, length: u64) -> io::Result<Vec<u8>> {
+        let mut chunk = vec![0; length.min(self.offer.file.bytes - offset) as usize];
+        spawn_blocking(move || self.file.read_exact_at(&mut chunk, offset).map(|()| chunk)).await?
     }
 }
 
@@ -75,10 +87,15 @@ pub(crate) struct Listing {
 impl DraftModels {
     /// Offers the files at `paths`, at no more than `mbit_per_s` to all peers together.
     pub fn new(paths: Vec<PathBuf>, mbit_per_s: NonZeroU32) -> Self {
-        let mut pace = interval(Duration::from_micros(CHUNK_BYTES * 8) / mbit_per_s.get());
-        pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let given = paths.into_iter().map(|it| WatchedPath::new(it, SharedWeights::None)).collect();
-        Self { given, is_writable: true, shared: Vec::new().into(), pace: Mutex::new(pace) }
+        Self {
+            given,
+            is_writable: true,
+            shared: Vec::new().into(),
+            mbit_per_s,
+            limiter: RateLimiter::new(RATE_BURST),
+            branches: Branches::new(mbit_per_s.get()).into(),
+        }
     }
 
     /// Keeps `draftmesh draft-model` from replacing the files, which other programs may rely on.
@@ -153,9 +170,16 @@ impl DraftModels {
         watched.filter_map(describe).collect()
     }
 
-    /// Waits until the rate allows one more chunk to be sent.
-    pub(crate) async fn pace(&self) {
-        self.pace.lock().await.tick().await;
+    /// Waits until the rate allows so many more bytes to be sent.
+    pub(crate) async fn pace(&self, bytes: usize) {
+        let time = Duration::from_micros(bytes as u64 * 8) / self.mbit_per_s.get();
+        if let Some(allowed) = self.limiter.charge(time, Instant::now()) {
+            sleep_until(allowed).await;
+        }
+    }
+
+    pub(crate) fn branches(&self) -> MutexGuard<'_, Branches> {
+        self.branches.lock().expect("no holder panics")
     }
 }
 
@@ -176,6 +200,15 @@ impl Listing {
             }
         }
         listing
+    }
+
+    /// Those of its files that have any of these digests.
+    pub(crate) fn among(&self, digests: &[Digest]) -> Vec<Arc<OpenFile>> {
+        self.files
+            .iter()
+            .filter(|open| digests.contains(&open.offer.file.digest))
+            .cloned()
+            .collect()
     }
 
     pub(crate) fn catalog(&self, vocabulary: Fingerprint) -> Catalog {
@@ -209,15 +242,33 @@ impl WatchedPath {
             if now.abs_diff(changed) < SETTLING_TIME {
                 return Err(io::ErrorKind::ResourceBusy.into());
             }
-            let digest = blake3::Hasher::new().update_reader(&file)?.finalize().into();
+            let (digest, piece_digests) = digests_of(&file)?;
             let offer = Offer { file: ModelFile { digest, bytes }, installed_ms };
             let turns = FairPlaces::new(CONCURRENT_DOWNLOADS);
-            io::Result::Ok(Some(Arc::new(OpenFile { path, needs, offer, file, turns })))
+            io::Result::Ok(Some(Arc::new(OpenFile {
+                path,
+                needs,
+                offer,
+                piece_digests,
+                file,
+                turns,
+            })))
         })
         .await??;
         self.latest.send_replace(hashed.as_ref().map(|open| open.offer.file));
         Ok(hashed.clone())
     }
+}
+
+/// The digest of the whole file, and those of its pieces.
+fn digests_of(file: &File) -> io::Result<(Digest, Vec<Digest>)> {
+    let (mut whole, mut digests, mut piece) = (blake3::Hasher::new(), Vec::new(), Vec::new());
+    while file.take(PIECE_BYTES).read_to_end(&mut piece)? > 0 {
+        whole.update(&piece);
+        digests.push(blake3::hash(&piece).into());
+        piece.clear();
+    }
+    Ok((whole.finalize().into(), digests))
 }
 
 /// When the file last changed. This is its ctime, which unlike the modification time is not

@@ -5,6 +5,7 @@
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 mod addresses;
+mod branches;
 mod directory_gateways;
 mod draft_models;
 mod error;

@@ -15,6 +15,7 @@ mod processor_share;
 mod terminal_limits;
 mod throttle;
 
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -321,10 +322,10 @@ fn start(
             let accepted = loop {
                 tokio::select! {
                     biased;
-                    Some((peer, outcome)) = handshakes.next() => {
+                    Some((peer, from, outcome)) = handshakes.next() => {
                         while connections.try_join_next().is_some() {}
                         if connections.len() < max_sockets - max_handshakes {
-                            let attending = server.clone().attend(peer, outcome);
+                            let attending = server.clone().attend(peer, from, outcome);
                             connections.spawn(server.meter.clone().measure(attending));
                         }
                     }
@@ -334,7 +335,7 @@ fn start(
             match accepted {
                 Ok((io, from)) => {
                     let handshake = server.handshake(io, pending.enter(from));
-                    handshakes.push(handshake.map(move |outcome| (peer, outcome)));
+                    handshakes.push(handshake.map(move |outcome| (peer, from, outcome)));
                     pending.trim(max_handshakes);
                 }
                 Err(error) => {
@@ -392,12 +393,17 @@ impl PeerServer {
     }
 
     /// Serves a connection from the end of its handshake until it closes.
-    async fn attend(self: Arc<Self>, peer: PeerId, outcome: Result<Accepted, CloseReason>) {
+    async fn attend(
+        self: Arc<Self>,
+        peer: PeerId,
+        from: IpAddr,
+        outcome: Result<Accepted, CloseReason>,
+    ) {
         self.report_sockets();
         match outcome {
             Ok(Accepted::Peer(admitted)) => self.host(peer, admitted).await,
             Ok(Accepted::Download(download, first)) => {
-                if let Err(reason) = download.serve(&first, &self).await {
+                if let Err(reason) = download.serve(&first, from, &self).await {
                     self.count(peer, reason);
                 }
             }

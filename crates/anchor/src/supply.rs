@@ -117,7 +117,10 @@ impl SupplyReporter {
 
     /// Returns whether the pass loop answered.
     async fn sample(&self) -> bool {
-        let Some(sample) = self.status_client.clone().sample_pool().await else { return false };
+        let Some((sample, load)) = self.status_client.clone().sample_pool().await else {
+            return false;
+        };
+        self.offered.iter().for_each(|models| models.branches().note_load(&load, crate::now()));
         self.terminals.take_sample(sample, self.offered.as_deref());
         true
     }

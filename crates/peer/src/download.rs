@@ -1,22 +1,42 @@
 //! Asks the anchors which draft models they offer, and fetches them.
+//!
+//! | module | its part |
+//! |---|---|
+//! | `fetching` | finds the anchor that directs this terminal's branch, and asks it for a file |
+//! | `session` | obeys that anchor, and takes each piece from it, a neighbour or the shared folder |
+//! | `part` | checks each piece, and adds it to the file |
+//! | `neighbours`, `piece_server` | serve pieces to neighbours, from a process of their own |
 
-use std::fs::{self, TryLockError};
-use std::io::{self, SeekFrom};
+mod fetching;
+mod neighbours;
+mod part;
+pub(crate) mod piece_server;
+mod sealing;
+mod session;
+mod shared_folder;
+mod tally;
+mod whole_file;
+
+use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{SinkExt, StreamExt};
 use link::Network;
 use protocol::Address;
 use protocol::download::{Answer, Catalog, Holding, ModelFile, PATH, Source};
 use protocol::drafting::VERSION;
+use protocol::pieces::Purpose;
 use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::Bytes;
 
+use self::neighbours::Serving;
+use self::shared_folder::SharedFolder;
 use crate::connection::{self, JOIN_TIMEOUT, Socket};
 use crate::model_cache::ModelCache;
 use crate::source::FollowedSource;
@@ -25,8 +45,6 @@ use crate::{Dialer, Disconnect, Refused};
 /// An anchor sends something every two seconds to a peer that waits for its turn. It rests for
 /// longer than this between chunks only if the link is choked.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
-/// How often a peer looks whether another that shares its cache has finished a download.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The longest pause between questions, while no anchor with the terminal's model answers.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Allows for a damaged file, a damaged part of one, and then a whole download.
@@ -52,6 +70,16 @@ pub struct Downloader {
     dialer: Dialer,
     pub(crate) cache: ModelCache,
     pub(crate) source: FollowedSource,
+    sharing: Sharing,
+    /// The anchor that directs this terminal's branch, as another last said.
+    home: watch::Sender<Option<Address>>,
+}
+
+/// The ways in which a terminal shares pieces with the others of its branch.
+#[derive(Default)]
+struct Sharing {
+    folder: Option<SharedFolder>,
+    serving: Option<Serving>,
 }
 
 impl Downloader {
@@ -61,13 +89,22 @@ impl Downloader {
             dialer,
             source: FollowedSource::new(cache.join("model")),
             cache: ModelCache::new(cache),
+            sharing: Sharing::default(),
+            home: watch::Sender::default(),
         }
+    }
+
+    /// Shares pieces through a `folder`, by serving neighbours at the address `listen`, or both.
+    pub fn sharing(self, folder: Option<PathBuf>, listen: Option<SocketAddr>) -> Self {
+        let serving =
+            listen.map(|listen| Serving::new(listen, Vec::from_iter(self.dialer.all_anchors())));
+        Self { sharing: Sharing { folder: folder.map(SharedFolder::new), serving }, ..self }
     }
 
     /// What some anchor offers, and any model in the cache that another still offers. So while
     /// anchors differ, a peer does not delete and fetch the same model over and over.
     pub async fn catalog(&self) -> Result<Catalog, Refused> {
-        let (_, mut catalog) = self.ask_source(&mut self.dialer.another()).await?;
+        let mut catalog = self.ask_source(&mut self.dialer.another()).await?;
         let mut unlisted = self.cache.held();
         unlisted.retain(|held| catalog.files.iter().all(|file| file.digest != held.digest));
         if unlisted.is_empty() {
@@ -75,7 +112,7 @@ impl Downloader {
         }
         let ask = |anchor| self.ask(self.dialer.network.clone(), anchor);
         let answers = join_all(self.dialer.all_anchors().into_iter().map(ask)).await;
-        for (_, mut other, _) in answers.into_iter().flatten() {
+        for (mut other, _) in answers.into_iter().flatten() {
             if other.vocabulary == catalog.vocabulary {
                 other.files.retain(|file| unlisted.iter().any(|held| held.digest == file.digest));
                 catalog.add(other.files);
@@ -88,12 +125,26 @@ impl Downloader {
     /// The path of `file`, once it is whole and its digest has been checked. This keeps trying for as
     /// long as no anchor sends it, and cancelling it loses no progress.
     pub async fn fetch(&self, file: ModelFile) -> Result<PathBuf, DownloadError> {
+        loop {
+            if let Some((_, path)) = self.fetch_one_of(&[file], Purpose::Regardless).await? {
+                return Ok(path);
+            }
+        }
+    }
+
+    /// The same for one of `files` that is in the cache, or else the one that the anchors choose. `None` if
+    /// they need none for this `purpose`.
+    pub async fn fetch_one_of(
+        &self,
+        files: &[ModelFile],
+        purpose: Purpose,
+    ) -> Result<Option<(ModelFile, PathBuf)>, DownloadError> {
         for _ in 0..MAX_WRONG_DIGESTS {
-            self.download(file).await?;
+            let Some(file) = self.download(files, purpose).await? else { return Ok(None) };
             let path = self.cache.path(file);
             if describe(&path).await.is_ok_and(|found| found == file) {
                 self.cache.mark_in_use(file);
-                return Ok(path);
+                return Ok(Some((file, path)));
             }
             tracing::warn!("{} has the wrong digest", path.display());
             self.cache.discard(file);
@@ -101,47 +152,17 @@ impl Downloader {
         Err(DownloadError::Damaged)
     }
 
-    async fn download(&self, file: ModelFile) -> Result<(), DownloadError> {
-        let mut dialer = self.dialer.another();
-        while !self.cache.path(file).exists() {
-            self.cache.make_writable()?;
-            let whole = self.cache.path(file);
-            let partial = whole.with_extension("part");
-            let Some(mut part) = open_locked(&partial)? else {
-                sleep(LOOK_EVERY).await;
-                continue;
-            };
-            // Another peer may have finished the file just before it released the lock.
-            if whole.exists() {
-                fs::remove_file(partial).ok();
-                break;
-            }
-            let (socket, _) = self.ask_source(&mut dialer).await?;
-            match receive(socket, &mut part, file).await {
-                Ok(true) => fs::rename(partial, whole)?,
-                Ok(false) => dialer.stagger(),
-                Err(error) => {
-                    // The disk is probably full, and patrons need it more.
-                    fs::remove_file(partial).ok();
-                    return Err(error.into());
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Asks an anchor that has the model for which this terminal is to draft.
-    async fn ask_source(&self, dialer: &mut Dialer) -> Result<(Socket, Catalog), Refused> {
+    async fn ask_source(&self, dialer: &mut Dialer) -> Result<Catalog, Refused> {
         let mut pause = Duration::ZERO;
         loop {
             dialer.try_first(self.source.next_anchor());
-            let (socket, catalog, source) = dialer.dial(|to, at| self.ask(to, at)).await?;
+            let (catalog, source) = dialer.dial(|to, at| self.ask(to, at)).await?;
             let is_here = source.as_ref().is_none_or(|source| source.is_here);
             self.source.follow(source);
             if is_here {
-                return Ok((socket, catalog));
+                return Ok(catalog);
             }
-            drop(socket);
             sleep(pause).await;
             pause = (2 * pause).clamp(Duration::from_secs(1), LONGEST_PAUSE);
         }
@@ -159,50 +180,36 @@ impl Downloader {
         &self,
         network: Arc<dyn Network>,
         anchor: Address,
-    ) -> Result<(Socket, Catalog, Option<Source>), Disconnect> {
+    ) -> Result<(Catalog, Option<Source>), Disconnect> {
+        catalog_in(&self.exchange(network, anchor, &[]).await?.1)
+    }
+
+    /// Asks what is offered, with any `request` after the question, and returns the answer.
+    async fn exchange(
+        &self,
+        network: Arc<dyn Network>,
+        anchor: Address,
+        request: &[u8],
+    ) -> Result<(Socket, Bytes), Disconnect> {
         let asking = async {
             let mut socket = connection::open_socket(&*network, &anchor, PATH).await?;
-            let question =
+            let mut question =
                 protocol::encode(&(&self.dialer.hello.join_token, VERSION, self.holding()));
+            question.extend(request);
             let answer = connection::ask(&mut socket, question, &self.dialer.book).await?;
-            let answer = answer.ok_or(Disconnect::Closed)?;
-            if let Ok(Err(reason)) = protocol::decode::<Answer>(&answer) {
-                return Err(Disconnect::Refused { reason, lasting: true });
-            }
-            let parts = protocol::decode::<(Answer, Catalog)>(&answer);
-            let source = protocol::decode::<(Answer, Catalog, Source)>(&answer).ok().map(|it| it.2);
-            Ok((socket, parts.map_err(|_| Disconnect::ProtocolViolation)?.1, source))
+            Ok((socket, answer.ok_or(Disconnect::Closed)?))
         };
         timeout(JOIN_TIMEOUT, asking).await.map_err(|_| Disconnect::Unanswered)?
     }
 }
 
-/// Opens a partial download, unless another peer that shares the cache is writing it.
-fn open_locked(path: &Path) -> io::Result<Option<File>> {
-    let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
-    match file.try_lock() {
-        Err(TryLockError::WouldBlock) => Ok(None),
-        // On a disk that has no locks, the digest still catches any mishap.
-        Ok(()) | Err(TryLockError::Error(_)) => Ok(Some(file.into())),
+fn catalog_in(answer: &[u8]) -> Result<(Catalog, Option<Source>), Disconnect> {
+    if let Ok(Err(reason)) = protocol::decode::<Answer>(answer) {
+        return Err(Disconnect::Refused { reason, lasting: true });
     }
-}
-
-/// Appends to `part` until it has all of `file` or the connection ends. Returns whether it is whole.
-async fn receive(mut socket: Socket, part: &mut File, file: ModelFile) -> io::Result<bool> {
-    let ModelFile { digest, bytes } = file;
-    let mut offset = part.seek(SeekFrom::End(0)).await?;
-    tracing::info!("fetching a draft model, from byte {offset} of {bytes}");
-    socket.send(Message::binary(protocol::encode(&(offset, digest)))).await.ok();
-    while offset < bytes
-        && let Ok(Some(Ok(message))) = timeout(SILENCE_TIMEOUT, socket.next()).await
-    {
-        if let Message::Binary(chunk) = message {
-            part.write_all(&chunk).await?;
-            offset += chunk.len() as u64;
-        }
-    }
-    part.flush().await?;
-    Ok(offset >= bytes)
+    let parts = protocol::decode::<(Answer, Catalog)>(answer);
+    let source = protocol::decode::<(Answer, Catalog, Source)>(answer).ok().map(|it| it.2);
+    Ok((parts.map_err(|_| Disconnect::ProtocolViolation)?.1, source))
 }
 
 /// The digest and the length of a file. It is read in small parts, so that cancelling this stops

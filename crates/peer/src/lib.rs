@@ -1,6 +1,6 @@
 //! `draftmesh-peer`: drafts tokens on a terminal while it is free.
 //!
-//! A peer dials out, so it needs no open port, and it has no identity to keep. A [`Dialer`] finds it
+//! A peer dials out, so it opens no port unless it is asked to serve its neighbours, and it has no identity to keep. A [`Dialer`] finds it
 //! an anchor, and a [`Downloader`] fetches the draft models. It writes only those models, the anchors'
 //! addresses, and which certificates have been revoked.
 //!

@@ -1,6 +1,6 @@
 //! The folder in which a terminal keeps draft models, each under the name of its digest.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::{fs, io};
@@ -8,6 +8,10 @@ use std::{fs, io};
 use protocol::download::ModelFile;
 use tempfile::TempDir;
 
+/// The extension of a model that is being fetched.
+pub(crate) const PART_EXTENSION: &str = "part";
+/// The extension of the file that the peer which is fetching it keeps locked.
+pub(crate) const LOCK_EXTENSION: &str = "lock";
 /// What models leave free by default, unless that is over a tenth of the disk.
 const KEPT_FREE_BYTES: u64 = 10 << 30;
 
@@ -70,6 +74,11 @@ impl ModelCache {
             .extend(opened.filter(|it| it.try_lock_shared().is_ok()).map(|it| (file, it)));
     }
 
+    /// The models whose digests this peer has checked, and that it still keeps.
+    pub(crate) fn in_use(&self) -> BTreeSet<ModelFile> {
+        lock(&self.in_use).keys().copied().collect()
+    }
+
     /// How many of the first of `offered` there is a folder for. A temporary folder may be in memory,
     /// and is filled anew at every start, so it takes only the smallest.
     pub(crate) fn count_storable(&self, offered: &[ModelFile]) -> usize {
@@ -122,7 +131,8 @@ impl ModelCache {
         lock(&self.in_use).retain(|file, _| kept.contains(file));
         for Held { digest, path, bytes } in self.held() {
             let is_among = |files: &[ModelFile]| files.iter().any(|file| file.digest == digest);
-            if is_among(kept) || is_among(offered) && is_locked(&path) {
+            let is_in_use = || is_locked(&path) || is_locked(&path.with_extension(LOCK_EXTENSION));
+            if is_among(kept) || is_among(offered) && is_in_use() {
                 continue;
             }
             match spare_bytes.checked_sub(bytes) {

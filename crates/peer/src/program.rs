@@ -5,6 +5,7 @@ mod join_flags;
 use std::cell::Cell;
 use std::env;
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -54,6 +55,21 @@ struct Flags {
     /// How often to ask which models they offer
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, value_name = "TIME")]
     check_every: Duration,
+    // A file then crosses a branch's link once, and not once for each terminal. It is off because it needs a
+    // folder that all of them can write. Turn it on if the branch has one. See journal/branch-downloads.md.
+    /// Share encrypted pieces of the models with the branch's other terminals, through this folder
+    #[arg(long, value_name = "DIR", conflicts_with = "model")]
+    shared_folder: Option<PathBuf>,
+    // It gains the same, and needs no server. It is off so that a public desktop opens no port. Turn it on
+    // if terminals are wiped, and the branch has no such folder. See journal/branch-downloads.md.
+    /// Share them by serving the other terminals at this address, such as 0.0.0.0:7402
+    #[arg(long, value_name = "ADDR", conflicts_with = "model")]
+    share_listen: Option<SocketAddr>,
+    // The terminal then has every drafter in advance. It is off because that takes hours of a thin link. Turn
+    // it on to prepare an image or a benchmark. See journal/branch-downloads.md.
+    /// Fetch every model that fits, even if the anchors do not need it on this terminal
+    #[arg(long)]
+    fetch_all: bool,
     #[command(flatten)]
     hardware: DraftHardware,
     /// If no model is given or offered: how often the stand-in agrees with the anchors, from 0 to 1
@@ -111,12 +127,16 @@ enum Command {
         #[arg(long, default_value = "/dev/input", value_name = "DIR")]
         devices: PathBuf,
     },
+    /// Serve pieces of models to other terminals. A peer that has --share-listen starts this
+    #[command(hide = true)]
+    ServePieces { listen: SocketAddr },
 }
 
 /// Drafts until the process is stopped, or every anchor has refused its token or its release.
 pub fn main(commit: &str) -> ExitCode {
     connection::name_release(commit);
     cli::main(commit, cli::PEER_SERVICES, |flags: Flags| match &flags.command {
+        Some(Command::ServePieces { listen }) => crate::download::piece_server::run(*listen),
         #[cfg(unix)]
         Some(Command::WatchInput { activity, devices }) => {
             watch(activity, crate::input_devices::watch(devices))
@@ -177,7 +197,8 @@ impl Flags {
         let (announced, loaded) = watch::channel(None);
         let (obstacle, models) = (Cell::new(Notice::Loading), loaded.clone());
         let supply = Supply::new(&settings, thread.clone(), announced, &obstacle);
-        let downloader = Downloader::new(dialer.another(), self.cache());
+        let downloader = Downloader::new(dialer.another(), self.cache())
+            .sharing(self.shared_folder.clone(), self.share_listen);
         let is_mismatched = dialer.is_mismatched();
         let stand_in =
             || Ok(cli::models::stand_in_drafter(self.joining.weights()?, self.agreement));
@@ -219,6 +240,7 @@ impl Flags {
             memory_bytes: self.memory_mib.map_or_else(|| Memory::measure().total / 2, bytes),
             disk_bytes: self.disk_mib.map(bytes),
             check_every: self.check_every,
+            fetches_all: self.fetch_all,
         }
     }
 

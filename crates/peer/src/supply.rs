@@ -1,5 +1,5 @@
-//! Keeps the right draft models loaded: those on offer that fit this machine, smallest first, and none
-//! while someone is using it.
+//! Keeps the right draft models loaded: those on offer that fit this machine and that the anchors need, and
+//! none while someone is using it.
 
 use std::cell::Cell;
 use std::collections::HashMap;
@@ -13,6 +13,7 @@ use cli::models::DraftHardware;
 use model::{DraftModel, Fingerprint};
 use protocol::download::{Catalog, ModelFile};
 use protocol::drafting::{DrafterId, MAX_DRAFTERS, MAX_JOBS, Ready};
+use protocol::pieces::Purpose;
 use protocol::terminals::Notice;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -43,6 +44,8 @@ pub(crate) struct Settings {
     /// `None` leaves the limit to the room on the disk.
     pub(crate) disk_bytes: Option<u64>,
     pub(crate) check_every: Duration,
+    /// Whether to fetch every model that fits, even if the anchors do not need it.
+    pub(crate) fetches_all: bool,
 }
 
 /// Loads and unloads the models of a [`ModelThread`].
@@ -118,7 +121,8 @@ impl<'a> Supply<'a> {
             sleep(MAX_JITTER.mul_f64(rand::random())).await;
         }
         let mut known = None;
-        self.while_free(async |this| {
+        let availability = &self.settings.availability;
+        let keeping = self.while_free(async |this| {
             loop {
                 known = Some(match &known {
                     None => downloader.catalog().await?,
@@ -128,8 +132,11 @@ impl<'a> Supply<'a> {
                     },
                 });
             }
-        })
-        .await
+        });
+        tokio::select! {
+            failed = keeping => failed,
+            Err(refused) = downloader.serve_neighbours(availability) => Err(refused.into()),
+        }
     }
 
     /// Runs `work` anew each time that the machine is free, and unloads every model in between.
@@ -175,8 +182,8 @@ impl<'a> Supply<'a> {
             if !self.load_next(chosen, catalog.vocabulary, downloader).await {
                 self.unload_all_but(chosen);
                 self.announce();
-                // Memory or disk may have come free by then.
-                sleep(self.settings.check_every).await;
+                // Memory or disk may have come free by then, or the anchors may need more.
+                sleep(self.settings.check_every.mul_f64(rand::random_range(0.7..1.0))).await;
             }
         }
     }
@@ -189,9 +196,7 @@ impl<'a> Supply<'a> {
         let disk_bytes = self.settings.disk_bytes.unwrap_or_else(usual);
         let storable = &catalog.files[..count_within(sizes, disk_bytes)];
         let spare_bytes = disk_bytes - storable.iter().map(|file| file.bytes).sum::<u64>();
-        let awaits_successor =
-            !self.loaded.is_empty() && !storable.iter().any(|file| self.has(file));
-        let is_settled = catalog.is_complete && !awaits_successor;
+        let is_settled = catalog.is_complete && !self.awaits_successor(storable);
         downloader.cache.delete_others(
             storable,
             &catalog.files,
@@ -216,7 +221,7 @@ impl<'a> Supply<'a> {
         self.thread.limits.set_cache_bytes(left / u64::from(MAX_JOBS));
     }
 
-    /// Tries to fetch and load the smallest of `chosen` that is missing. Returns false if there is none
+    /// Tries to load one of `chosen` that is missing, which it may first have to fetch. Returns false if there is none
     /// to try now.
     async fn load_next(
         &mut self,
@@ -230,14 +235,29 @@ impl<'a> Supply<'a> {
             self.unload_all_but(chosen);
         }
         let is_missing = |file: &&ModelFile| !self.has(file) && !self.failed_at.contains_key(file);
-        let Some(&file) = chosen.iter().find(is_missing) else { return false };
-        if !downloader.cache.path(file).exists() {
+        let mut missing = Vec::from_iter(chosen.iter().filter(is_missing).copied());
+        let on_disk = missing.iter().find(|&&file| downloader.cache.path(file).exists()).copied();
+        // If a download fails, the largest is given up first, since the disk is the likeliest cause.
+        let Some(mut file) = on_disk.or(missing.last().copied()) else { return false };
+        if on_disk.is_some() {
+            missing = vec![file];
+        } else {
             self.obstacle.set(Notice::Downloading);
             self.announce();
         }
+        let purpose = match self.loaded.is_empty() {
+            // A model that has been withdrawn is not kept for want of a successor.
+            _ if self.settings.fetches_all || self.awaits_successor(chosen) => Purpose::Regardless,
+            true => Purpose::First,
+            false => Purpose::Further,
+        };
+        let Some(fetched) = downloader.fetch_one_of(&missing, purpose).await.transpose() else {
+            return false;
+        };
         let mut has_room = true;
         let loading = async {
-            let path = downloader.fetch(file).await?;
+            let path;
+            (file, path) = fetched?;
             self.obstacle.set(Notice::Loading);
             self.unload_all_but(chosen);
             has_room = memory_needed(file.bytes) <= Memory::measure().available;
@@ -272,6 +292,11 @@ impl<'a> Supply<'a> {
         tracing::info!("loaded a draft model of {} MB", megabytes(file));
         self.insert(file, model, vocabulary);
         Ok(())
+    }
+
+    /// Whether it is drafting, but with none of `files`.
+    fn awaits_successor(&self, files: &[ModelFile]) -> bool {
+        !self.loaded.is_empty() && !files.iter().any(|file| self.has(file))
     }
 
     fn has(&self, file: &ModelFile) -> bool {

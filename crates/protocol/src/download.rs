@@ -34,7 +34,7 @@ pub struct Offer {
 }
 
 /// A draft model's file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ModelFile {
     /// Its BLAKE3 digest.
     pub digest: [u8; 32],

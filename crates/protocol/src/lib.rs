@@ -19,6 +19,7 @@ pub mod maintenance;
 pub mod operating;
 mod ownership;
 pub mod page;
+pub mod pieces;
 mod privacy;
 pub mod report;
 pub mod serving;

@@ -28,6 +28,8 @@ pub use drafting::{Slots, StepWork};
 pub use engine::{Engine, Progress};
 pub use kv_cache::{BlockStore, CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
 pub use own_drafts::{DraftOutput, DraftPlan};
-pub use peers::{Credentials, PeerCounts, PeerId, ProbeText, StepCounts, Strike};
+pub use peers::{
+    Credentials, DrafterUse, PeerCounts, PeerId, PoolUse, ProbeText, StepCounts, Strike,
+};
 pub use policy::Policy;
 pub use verify::{PassOutput, PassPlan, TokenCounts};

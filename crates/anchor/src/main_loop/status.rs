@@ -13,6 +13,7 @@ use protocol::{Privacy, StreamId};
 use speculation::{Engine, PeerId, Strike};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::branches::Load;
 use crate::terminals::PoolSample;
 
 /// How many rounds of maintenance a report looks back over.
@@ -30,7 +31,7 @@ const GATEWAY_REPORT_LIFE: Duration = Duration::from_secs(60);
 enum Question {
     /// A report. If it is to list peers, their names must contain this text.
     Report(Option<String>, oneshot::Sender<WorkReport>),
-    Pool(oneshot::Sender<PoolSample>),
+    Pool(oneshot::Sender<(PoolSample, Load)>),
 }
 
 /// Asks the pass loop what it is doing, and holds what else goes in a report.
@@ -92,7 +93,7 @@ impl StatusClient {
     }
 
     /// The figures of every peer. `None` if too many requests are waiting.
-    pub(crate) async fn sample_pool(self) -> Option<PoolSample> {
+    pub(crate) async fn sample_pool(self) -> Option<(PoolSample, Load)> {
         let (answer, sample) = oneshot::channel();
         self.questions.try_send(Question::Pool(answer)).ok()?;
         sample.await.ok()
@@ -160,7 +161,8 @@ impl StatusRecorder {
                 Ok(Question::Pool(answer)) => {
                     let peers = engine.peer_stats().collect();
                     let accepted_tokens = engine.take_accepted_tokens();
-                    answer.send(PoolSample { peers, accepted_tokens }).ok();
+                    let load = Load { streams: engine.stream_counts().0, pool: engine.pool_use() };
+                    answer.send((PoolSample { peers, accepted_tokens }, load)).ok();
                 }
                 Err(_) => break,
             }

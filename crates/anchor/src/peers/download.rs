@@ -1,22 +1,31 @@
 //! Sends peers the draft models, at a rate that leaves the anchor's network to streams and a
 //! branch's link to its patrons.
+//!
+//! Our terminals ask for [`pieces`]. This file answers their questions about the catalog, and sends whole
+//! files to terminals of release 0.3 and earlier.
 
-use std::os::unix::fs::FileExt;
+mod pacer;
+mod pieces;
+
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
 use protocol::download::{Answer, Holding};
+use protocol::pieces::Request;
 use secrets::Grant;
 use serde::de::DeserializeOwned;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use super::throttle::UnparsedBytes;
 use super::{CloseReason, PeerServer, Socket};
-use crate::draft_models::{CHUNK_BYTES, DraftModels, Listing, OpenFile};
+use crate::draft_models::{DraftModels, Listing, OpenFile};
+use crate::fair_places::Claim;
 
+/// A file is sent in messages of this size.
+const CHUNK_BYTES: u64 = 64 * 1024;
 /// A download gives up its turn after this long, so that slow readers block no one.
 const TURN: Duration = Duration::from_secs(60);
 /// Each chunk lengthens the turn by this much. So a download that keeps up 4 Mbit/s runs to its end,
@@ -43,6 +52,7 @@ impl Download {
     pub(super) async fn serve(
         mut self,
         first: &[u8],
+        from: IpAddr,
         server: &PeerServer,
     ) -> Result<(), CloseReason> {
         let (rules, (_, version)) = (&server.rules, decode_parts::<String, u32>(first)?);
@@ -52,6 +62,21 @@ impl Download {
             }
             None => (Listing::EMPTY, Listing::EMPTY),
         };
+        let (grant, mut place) =
+            (self.grant.clone(), server.downloads.try_take(self.grant.token_id()));
+        server.report_sockets();
+        if let Ok((.., request)) = protocol::decode::<(String, u32, Holding, Request)>(first)
+            && let Some((models, place)) = rules.draft_models.as_ref().zip(place.as_mut())
+            && let files @ [_, ..] = &all.among(&request.files)[..]
+        {
+            return while_allowed(
+                server,
+                &grant,
+                place,
+                self.direct(server, models, files, request, from),
+            )
+            .await;
+        }
         // A peer of version 2 has no limit on its memory, so it is never offered the target. Nor can
         // it read a converted model, so the operator chooses its file by naming that first.
         let offer = given.files.first().map(|open| open.offer);
@@ -66,8 +91,6 @@ impl Download {
         }
         // The question is answered even if there is no place for a download, since a terminal that has
         // its models needs only the answer.
-        let (grant, place) = (self.grant.clone(), server.downloads.try_take(self.grant.token_id()));
-        server.report_sockets();
         self.write(Message::binary(answer)).await?;
 
         let Some((models, mut place)) = rules.draft_models.as_ref().zip(place) else {
@@ -80,12 +103,7 @@ impl Download {
             let wanted = all.files.into_iter().find(|open| Some(open.offer.file.digest) == digest);
             self.send_in_turn(server, models, wanted.ok_or(CloseReason::Dismissed)?, offset).await
         };
-        tokio::select! {
-            biased;
-            reason = rules.until_invalid(&grant) => Err(reason),
-            () = place.until_lost() => Err(CloseReason::Displaced),
-            sent = sending => sent,
-        }
+        while_allowed(server, &grant, &mut place, sending).await
     }
 
     async fn send_in_turn(
@@ -122,13 +140,8 @@ impl Download {
                 break;
             }
             server.until_admitting().await;
-            models.pace().await;
-            let open = open.clone();
-            let chunk = spawn_blocking(move || {
-                let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
-                open.file.read_exact_at(&mut chunk, offset).map(|()| chunk)
-            });
-            let Ok(Ok(chunk)) = chunk.await else { break };
+            let Ok(chunk) = open.clone().read(offset, CHUNK_BYTES).await else { break };
+            models.pace(chunk.len()).await;
             let round_trip = self.round_trip(Some(chunk)).await?;
             sleep(round_trip.saturating_sub(idle_round_trip) * REST_FACTOR).await;
             turn_ends += TURN_PER_CHUNK;
@@ -160,6 +173,21 @@ impl Download {
     async fn write(&mut self, message: Message) -> Result<(), CloseReason> {
         let sent = timeout(IO_TIMEOUT, self.socket.send(message)).await;
         Ok(sent.map_err(|_| CloseReason::Unresponsive)??)
+    }
+}
+
+/// Does `work` for as long as the join token is good, and the connection keeps its place.
+async fn while_allowed(
+    server: &PeerServer,
+    grant: &Grant,
+    place: &mut Claim<'_>,
+    work: impl Future<Output = Result<(), CloseReason>>,
+) -> Result<(), CloseReason> {
+    tokio::select! {
+        biased;
+        reason = server.rules.until_invalid(grant) => Err(reason),
+        () = place.until_lost() => Err(CloseReason::Displaced),
+        done = work => done,
     }
 }
 

@@ -111,6 +111,12 @@ impl LedgerView {
         ledger.peer_access().map(|access| access.weights)
     }
 
+    /// Where those of the cluster's anchors that are available take peers.
+    pub(super) fn available_addresses(&self) -> Vec<Address> {
+        let available = self.ledger.iter().flat_map(Ledger::members).filter(|it| it.is_available());
+        available.map(|it| it.peer_address).filter(|address| !address.is_empty()).collect()
+    }
+
     /// Where the cluster's anchors take peers, as far as this one knows.
     pub(super) fn addresses(&self) -> Vec<Address> {
         let members = self.ledger.iter().flat_map(Ledger::members).map(|it| it.peer_address);

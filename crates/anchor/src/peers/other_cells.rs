@@ -124,6 +124,14 @@ impl OtherCells {
         self.decide(|map, random| sources::choose(map, holding, random))
     }
 
+    /// The anchors of all cells that have this one's model, and take peers.
+    pub(super) fn with_own_model(&self) -> Vec<Address> {
+        self.decide(|map, _| {
+            let anchors = map.live().filter(|it| it.model == map.model).flat_map(|it| &it.anchors);
+            anchors.map(|anchor| anchor.port.address.clone()).collect()
+        })
+    }
+
     fn decide<T: Default>(&self, rule: impl FnOnce(&ServiceMap, &mut SmallRng) -> T) -> T {
         self.known().map.as_mut().map(|(map, random)| rule(map, random)).unwrap_or_default()
     }

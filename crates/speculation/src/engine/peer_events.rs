@@ -178,6 +178,11 @@ impl Engine {
         self.peers.counts()
     }
 
+    /// How much use is being made of each drafter.
+    pub fn pool_use(&self) -> crate::PoolUse {
+        self.peers.pool_use()
+    }
+
     /// What is known of each peer.
     pub fn peer_stats(&self) -> impl Iterator<Item = (PeerId, PeerStats)> {
         self.peers.stats(self.scheduler.conditions())

@@ -55,6 +55,10 @@ impl Models {
         self.named = drafters;
     }
 
+    pub(super) fn named(&self) -> &[DrafterId] {
+        &self.named
+    }
+
     pub(super) fn first_named(&self) -> Option<DrafterId> {
         self.named.first().copied()
     }

@@ -35,7 +35,9 @@ fn explain_absence(absence: Absence) -> (State, &'static str) {
             Notice::PauseFile => (Paused, "Its --pause-file exists"),
             Notice::OutsideHours => (Paused, "It is outside its --hours, or on its battery"),
             Notice::CannotWatch => (Blocked, "It cannot tell whether someone is using it"),
-            Notice::Downloading => (Starting, "Still downloading a draft model"),
+            Notice::Downloading => {
+                (Starting, "Still downloading a draft model, or waiting until one is needed")
+            }
             Notice::Loading => (Starting, "Getting a draft model ready"),
             Notice::NoMemory => (Blocked, "Too little memory for any draft model"),
             Notice::NoDisk => (Blocked, "It cannot store a draft model on its disk"),

@@ -1,0 +1,126 @@
+//! The pacer against a model of a link, in simulated time.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const SECONDS: f64 = 100.0;
+/// The speed of the line that a shaper's burst leaves at.
+const LINE_BYTES_PER_S: f64 = 1e9 / 8.0;
+
+#[derive(Clone, Copy)]
+struct Link {
+    mbit_per_s: f64,
+    round_trip_ms: f64,
+    /// A plain link has none.
+    burst_bytes: f64,
+    /// The share of the link that patrons take, in packets at random times.
+    patrons: f64,
+    /// The mean time by which the terminal's answers are late.
+    lateness_ms: f64,
+}
+
+const BRANCH: Link = Link {
+    mbit_per_s: 100.0,
+    round_trip_ms: 10.0,
+    burst_bytes: 0.0,
+    patrons: 0.0,
+    lateness_ms: 0.0,
+};
+
+#[derive(Debug)]
+struct Outcome {
+    /// The share of the link that the download took.
+    share: f64,
+    /// The longest that a packet would have waited, for all but one in a hundred of the chunks.
+    queue_ms: f64,
+}
+
+impl Link {
+    fn download(self) -> Outcome {
+        let (began, mut random) = (Instant::now(), SmallRng::seed_from_u64(1));
+        let mut exponential = |mean: f64| -mean * random.random::<f64>().ln();
+        let (rate, at) =
+            (self.mbit_per_s * 1e6 / 8.0, |time| began + Duration::from_secs_f64(time));
+        let (mut pacer, mut answers) = (Pacer::new(began), VecDeque::<(f64, u64)>::new());
+        let (mut now, mut free_at, mut next_packet, mut total) = (0.0_f64, 0.0_f64, 0.0, 0.0);
+        let mut queues = Vec::new();
+        while now < SECONDS {
+            let next =
+                pacer.next().map(|(due, bytes)| ((due - began).as_secs_f64().max(now), bytes));
+            if let Some((time, number)) =
+                answers.pop_front_if(|it| next.is_none_or(|next| it.0 <= next.0))
+            {
+                now = time;
+                pacer.note_answer(number, at(now));
+                continue;
+            }
+            let bytes;
+            (now, bytes) = next.expect("an answer is due otherwise");
+            while self.patrons > 0.0 && next_packet < now {
+                free_at = free_at.max(next_packet) + 1500.0 / rate;
+                next_packet += exponential(1500.0 / rate / self.patrons);
+            }
+            free_at = free_at.max(now) + bytes as f64 / rate;
+            let queue =
+                (free_at - self.burst_bytes / rate - now).max(bytes as f64 / LINE_BYTES_PER_S);
+            let answered = now + queue + (self.round_trip_ms + exponential(self.lateness_ms)) / 1e3;
+            let answered = answers.back().map_or(answered, |last| last.0.max(answered));
+            answers.push_back((answered, pacer.note_sent(bytes, at(now))));
+            queues.push(queue * 1e3);
+            total += bytes as f64;
+        }
+        queues.sort_by(f64::total_cmp);
+        let outcome =
+            Outcome { share: total / rate / SECONDS, queue_ms: queues[queues.len() * 99 / 100] };
+        let Self { mbit_per_s, round_trip_ms, burst_bytes, patrons, lateness_ms } = self;
+        eprintln!(
+            "{mbit_per_s} {round_trip_ms} {burst_bytes} {patrons} {lateness_ms}: {outcome:.3?}"
+        );
+        outcome
+    }
+}
+
+fn assert_takes_nearly_half(link: Link) {
+    let outcome = link.download();
+    assert!((0.4..0.5).contains(&outcome.share) && outcome.queue_ms < 10.0, "{outcome:?}");
+}
+
+#[test]
+fn a_download_takes_nearly_half_of_any_plain_link_however_long_its_round_trip() {
+    for mbit_per_s in [2.0, 20.0, 100.0, 500.0] {
+        for round_trip_ms in [1.0, 10.0, 80.0] {
+            assert_takes_nearly_half(Link { mbit_per_s, round_trip_ms, ..BRANCH });
+        }
+    }
+}
+
+#[test]
+fn a_download_takes_nearly_half_of_a_shaped_link() {
+    for burst_bytes in [32e3, 125e3, 1e6] {
+        for round_trip_ms in [1.0, 20.0] {
+            assert_takes_nearly_half(Link { burst_bytes, round_trip_ms, ..BRANCH });
+        }
+    }
+}
+
+#[test]
+fn a_download_takes_only_what_patrons_leave() {
+    for patrons in [0.5, 0.8, 0.9] {
+        let outcome = Link { patrons, ..BRANCH }.download();
+        let left = 1.0 - patrons;
+        assert!(
+            (left / 3.0..left).contains(&outcome.share) && outcome.queue_ms < 10.0,
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn a_terminal_that_answers_late_does_not_stall_its_download() {
+    for lateness_ms in [1.0, 3.0, 10.0] {
+        let outcome = Link { lateness_ms, ..BRANCH }.download();
+        assert!((0.1..0.5).contains(&outcome.share), "{outcome:?}");
+    }
+}
