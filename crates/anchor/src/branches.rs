@@ -137,7 +137,7 @@ impl Branches {
         self.coming.clear();
         for branch in self.branches.values_mut() {
             branch.find_sources(now);
-            for (need, terminals) in branch.coming(now) {
+            for (need, terminals) in branch.coming() {
                 *self.coming.entry(need).or_default() += terminals;
             }
         }
@@ -157,7 +157,7 @@ impl Branches {
             self.is_needed(purpose, file) && !(is_opening && purpose == Purpose::Further)
         };
         let bids = self.branches.iter().filter_map(|(&id, branch)| {
-            let bid = branch.bid(is_eligible, now)?;
+            let bid = branch.bid(is_eligible)?;
             let held = self.turns().filter(|(other, _)| other.token == id.token).count();
             let rank = (held, bid.purpose, Reverse(bid.terminals), !bid.has_begun, bid.since);
             Some((rank, id, bid))

@@ -26,6 +26,8 @@ const JOINING: Duration = Duration::from_secs(15);
 const ASKS_AGAIN: Duration = Duration::from_secs(50);
 /// A branch counts as at most this many terminals, so that its claims cannot satisfy an anchor's whole demand.
 const MAX_COUNTED: usize = 50;
+/// One that shares counts as at least this many, since its other terminals may have yet to ask.
+const LEAST_COUNTED: usize = 8;
 /// How many terminals with a whole file stay ready to serve it. The others close their ports.
 const SERVERS_A_FILE: usize = 3;
 /// The most neighbours that one terminal chooses from, which bounds the work for a very large branch.
@@ -195,20 +197,22 @@ impl Branch {
     }
 
     /// How many of its terminals will soon meet each need, without any further turn.
-    pub(super) fn coming(&self, now: Instant) -> BTreeMap<Need, u32> {
+    pub(super) fn coming(&self) -> BTreeMap<Need, u32> {
         let mut coming = BTreeMap::<Need, u32>::new();
-        let mut count = |session: &Session, terminals: u32| {
-            if let Some(need) = Need::of(session.purpose, session.file) {
-                let total = coming.entry(need).or_default();
-                *total = (*total + terminals).min(MAX_COUNTED as u32);
-            }
-        };
-        for (&id, session) in &self.sessions {
-            if session.is_whole() || session.is_fetching() && self.is_supplied(id, session) {
-                count(session, 1);
-            }
+        let supplied = self
+            .sessions
+            .iter()
+            .filter(|&(&id, it)| it.is_whole() || it.is_fetching() && self.is_supplied(id, it));
+        for need in supplied.filter_map(|(_, it)| Need::of(it.purpose, it.file)) {
+            let terminals = coming.entry(need).or_default();
+            *terminals = (*terminals + 1).min(MAX_COUNTED as u32);
         }
-        self.downloader().inspect(|it| count(it, self.absent_followers(it, now)));
+        if let Some(downloader) = self.downloader()
+            && let Some(terminals) =
+                Need::of(downloader.purpose, downloader.file).and_then(|it| coming.get_mut(&it))
+        {
+            *terminals = self.supplied_by(downloader, *terminals as usize).max(*terminals);
+        }
         coming
     }
 
@@ -218,20 +222,16 @@ impl Branch {
             || self.downloader().is_some_and(|downloader| session.follows(downloader))
     }
 
-    /// The terminals that have been sent away, and will follow `downloader` when they ask again.
-    fn absent_followers(&self, downloader: &Session, now: Instant) -> u32 {
-        let is_away = |&&(at, purpose): &&(Instant, Purpose)| {
-            downloader.shares && purpose == downloader.purpose && now < at + ASKS_AGAIN
-        };
-        self.unneeded.iter().filter(is_away).count() as u32
+    /// How many terminals a turn for `downloader` supplies, if so many are `present` to follow it. Those that have
+    /// been sent away will follow it too, when they ask again.
+    fn supplied_by(&self, downloader: &Session, present: usize) -> u32 {
+        let away = self.unneeded.iter().filter(|&&(_, purpose)| purpose == downloader.purpose);
+        let terminals = (present + away.count()).clamp(LEAST_COUNTED, MAX_COUNTED);
+        if downloader.shares { terminals as u32 } else { 1 }
     }
 
     /// A terminal bids only once it has said how many pieces it has, since a neighbour may have the rest.
-    pub(super) fn bid(
-        &self,
-        is_eligible: impl Fn(Purpose, ModelFile) -> bool,
-        now: Instant,
-    ) -> Option<Bid> {
+    pub(super) fn bid(&self, is_eligible: impl Fn(Purpose, ModelFile) -> bool) -> Option<Bid> {
         let waiting = self.sessions.iter().filter(|(_, it)| {
             self.turn.is_none()
                 && it.is_fetching()
@@ -246,8 +246,7 @@ impl Branch {
             session,
             purpose: first.purpose,
             file: first.file,
-            terminals: (followers as u32 + self.absent_followers(first, now))
-                .min(MAX_COUNTED as u32),
+            terminals: self.supplied_by(first, followers),
             has_begun: first.pieces() > 0 || self.sessions.values().any(Session::is_whole),
             since: first.waiting_since,
         })

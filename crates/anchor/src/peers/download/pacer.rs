@@ -18,16 +18,16 @@ const LEAST_BYTES: f64 = 1024.0;
 const MOST_BYTES: f64 = 524_288.0;
 /// A busy terminal answers late now and then, so only the promptest of this many chunks counts.
 const FILTER_CHUNKS: usize = 8;
-/// The most that one answer changes the size by.
-const GROWTH: f64 = 1.05;
-const SHRINKAGE: f64 = 0.95;
-/// The growth behind a shaper, where any excess goes unseen until it has used up the shaper's burst.
-const CAUTIOUS_GROWTH: f64 = 1.007;
+/// The most that one answer changes the size by. Once the link's limit has been met, the size grows slowly,
+/// since any excess builds a queue for as long as it takes to notice.
+const FIRST_GROWTH: f64 = 1.05;
+const GROWTH: f64 = 1.012;
+const SHRINKAGE: f64 = 0.9;
+/// This applies while jitter could explain the delay, which would otherwise stall a terminal that is on Wi-Fi.
+const SHRINKAGE_IN_JITTER: f64 = 0.995;
 /// An empty round trip is timed this many times at first, and then once in so many chunks.
 const FIRST_EMPTY_CHUNKS: u64 = 3;
 const EMPTY_EVERY: u64 = 32;
-/// The link is tested for a shaper once this many chunks in a row have had most of the target delay.
-const STEADY_CHUNKS: usize = 12;
 /// The share of the delivered rate that is sent during that test, and after it if there is a shaper.
 const SHAPED_SHARE: f64 = 0.44;
 /// A test lasts this many chunks, so that a queue from before it has time to drain.
@@ -44,7 +44,7 @@ pub(super) struct Pacer {
     sent_chunks: u64,
     due: Instant,
     shaping: Shaping,
-    has_met_shaper: bool,
+    has_met_limit: bool,
 }
 
 struct Sent {
@@ -84,7 +84,7 @@ impl Pacer {
             sent_chunks: 0,
             due: now,
             shaping: Shaping::Unknown,
-            has_met_shaper: false,
+            has_met_limit: false,
         }
     }
 
@@ -121,7 +121,7 @@ impl Pacer {
         if sent.bytes == 0 {
             return;
         }
-        if self.answered.len() == STEADY_CHUNKS {
+        if self.answered.len() == FILTER_CHUNKS {
             self.answered.pop_front();
         }
         let delay = round_trip - base;
@@ -129,11 +129,11 @@ impl Pacer {
         self.shaping = self.review_shaping(now);
 
         let fitting = |it: &Answered| it.bytes * TARGET_DELAY.div_duration_f64(it.delay);
-        let fits = self.latest().map(fitting).fold(0.0, f64::max);
-        let growth = match self.has_met_shaper {
+        let fits = self.answered.iter().map(fitting).fold(0.0, f64::max);
+        let growth = match self.has_met_limit {
             _ if delay > TARGET_DELAY => 1.0,
-            true => CAUTIOUS_GROWTH,
-            false => GROWTH,
+            true => GROWTH,
+            false => FIRST_GROWTH,
         };
         let most = match self.shaping {
             Shaping::Testing { ceiling, .. } | Shaping::Tested { ceiling: Some(ceiling), .. } => {
@@ -141,7 +141,9 @@ impl Pacer {
             }
             _ => MOST_BYTES,
         };
-        let bytes = fits.clamp(self.bytes * SHRINKAGE, self.bytes * growth);
+        let is_queueing = self.least_delay() > TARGET_DELAY + self.jitter();
+        let shrinkage = if is_queueing { SHRINKAGE } else { SHRINKAGE_IN_JITTER };
+        let bytes = fits.clamp(self.bytes * shrinkage, self.bytes * growth);
         self.bytes = bytes.min(most).max(LEAST_BYTES);
     }
 
@@ -149,16 +151,17 @@ impl Pacer {
         let is_delayed = |it: &Answered| it.delay > TARGET_DELAY.mul_f64(0.75);
         match self.shaping {
             Shaping::Unknown
-                if self.answered.iter().filter(|it| is_delayed(it)).count() == STEADY_CHUNKS =>
+                if self.answered.iter().filter(|it| is_delayed(it)).count() == FILTER_CHUNKS =>
             {
                 let bytes: f64 = self.answered.iter().skip(1).map(|it| it.bytes).sum();
                 let delivered = bytes * PERIOD.div_duration_f64(now - self.answered[0].at);
-                let ceiling = SHAPED_SHARE * delivered.min(self.bytes / SHRINKAGE.powi(4));
+                let ceiling = SHAPED_SHARE * delivered.min(self.bytes);
                 Shaping::Testing { ceiling, chunks: TEST_CHUNKS }
             }
             Shaping::Testing { ceiling, chunks: 0 } => {
-                self.has_met_shaper = self.least_delay() < TARGET_DELAY / 5;
-                let ceiling = self.has_met_shaper.then_some(ceiling);
+                let prompt = self.answered.iter().filter(|it| it.delay < TARGET_DELAY / 4).count();
+                let ceiling = (prompt > FILTER_CHUNKS * 3 / 4).then_some(ceiling);
+                self.has_met_limit = true;
                 Shaping::Tested { ceiling, until: now + VERDICT_LIFE }
             }
             Shaping::Testing { ceiling, chunks } => {
@@ -169,12 +172,15 @@ impl Pacer {
         }
     }
 
-    fn latest(&self) -> impl Iterator<Item = &Answered> {
-        self.answered.iter().rev().take(FILTER_CHUNKS)
+    /// The mean change in delay from one chunk to the next.
+    fn jitter(&self) -> Duration {
+        let pairs = self.answered.iter().zip(self.answered.iter().skip(1));
+        pairs.map(|(one, next)| one.delay.abs_diff(next.delay)).sum::<Duration>()
+            / FILTER_CHUNKS as u32
     }
 
     fn least_delay(&self) -> Duration {
-        self.latest().map(|it| it.delay).min().unwrap_or_default()
+        self.answered.iter().map(|it| it.delay).min().unwrap_or_default()
     }
 }
 

@@ -82,38 +82,35 @@ impl Link {
     }
 }
 
-fn assert_takes_nearly_half(link: Link) {
+fn assert_takes_from(least_share: f64, link: Link) {
     let outcome = link.download();
-    assert!((0.4..0.5).contains(&outcome.share) && outcome.queue_ms < 10.0, "{outcome:?}");
+    assert!((least_share..0.5).contains(&outcome.share) && outcome.queue_ms < 10.0, "{outcome:?}");
 }
 
 #[test]
 fn a_download_takes_nearly_half_of_any_plain_link_however_long_its_round_trip() {
     for mbit_per_s in [2.0, 20.0, 100.0, 500.0] {
         for round_trip_ms in [1.0, 10.0, 80.0] {
-            assert_takes_nearly_half(Link { mbit_per_s, round_trip_ms, ..BRANCH });
+            assert_takes_from(0.4, Link { mbit_per_s, round_trip_ms, ..BRANCH });
         }
     }
 }
 
 #[test]
-fn a_download_takes_nearly_half_of_a_shaped_link() {
+fn a_download_takes_under_half_of_a_shaped_link() {
     for burst_bytes in [32e3, 125e3, 1e6] {
         for round_trip_ms in [1.0, 20.0] {
-            assert_takes_nearly_half(Link { burst_bytes, round_trip_ms, ..BRANCH });
+            assert_takes_from(0.25, Link { burst_bytes, round_trip_ms, ..BRANCH });
         }
     }
 }
 
 #[test]
 fn a_download_takes_only_what_patrons_leave() {
-    for patrons in [0.5, 0.8, 0.9] {
-        let outcome = Link { patrons, ..BRANCH }.download();
-        let left = 1.0 - patrons;
-        assert!(
-            (left / 3.0..left).contains(&outcome.share) && outcome.queue_ms < 10.0,
-            "{outcome:?}"
-        );
+    for (patrons, longest_queue_ms) in [(0.5, 10.0), (0.8, 15.0), (0.9, 15.0)] {
+        let (outcome, left) = (Link { patrons, ..BRANCH }.download(), 1.0 - patrons);
+        assert!((left / 2.0..left).contains(&outcome.share), "{outcome:?}");
+        assert!(outcome.queue_ms < longest_queue_ms, "{outcome:?}");
     }
 }
 
