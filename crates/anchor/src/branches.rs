@@ -118,8 +118,8 @@ impl Branches {
     }
 
     /// Counts bytes that the anchor has sent in a turn, which lengthen that turn.
-    pub(crate) fn note_sent(&mut self, id: SessionId, bytes: usize) {
-        self.branches.get_mut(&id.0).expect("it has a session").note_sent(id.1, bytes);
+    pub(crate) fn note_sent(&mut self, id: SessionId, bytes: usize, now: Instant) {
+        self.branches.get_mut(&id.0).expect("it has a session").note_sent(id.1, bytes, now);
     }
 
     pub(crate) fn end(&mut self, id: SessionId, now: Instant) {

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::Need;
 
-/// A turn ends after this long, so that a slow reader blocks no one.
+/// A turn never has more than this left, so that a slow reader blocks no one.
 const TURN: Duration = Duration::from_secs(60);
 /// Each byte lengthens the turn by this much, so a download that keeps up 4 Mbit/s runs to its end.
 const TURN_PER_BYTE: Duration = Duration::from_micros(2);
@@ -137,9 +137,9 @@ impl Branch {
         self.turn = Some(Turn { session, number, ends: now + TURN });
     }
 
-    pub(super) fn note_sent(&mut self, session: u64, bytes: usize) {
+    pub(super) fn note_sent(&mut self, session: u64, bytes: usize, now: Instant) {
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.session == session) {
-            turn.ends += TURN_PER_BYTE * bytes as u32;
+            turn.ends = (turn.ends + TURN_PER_BYTE * bytes as u32).min(now + TURN);
         }
     }
 

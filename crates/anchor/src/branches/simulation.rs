@@ -219,7 +219,7 @@ impl Terminal {
             self.serving.extend(serving.map(|(id, _, orders)| (id, progress, orders)));
         }
         let sent = if matches!(order, Order::Download(_)) { bytes - before } else { 0 };
-        anchor.note_sent(id, sent as usize);
+        anchor.note_sent(id, sent as usize, now);
         if bytes == size || order == Order::Leave {
             anchor.end(id, now);
             (self.session, self.asks_at_s) =

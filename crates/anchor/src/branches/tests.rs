@@ -154,8 +154,9 @@ fn a_turn_passes_on_if_its_holder_leaves_or_reads_slowly() {
     let [leaver, slow, last] = [(); 3].map(|()| scene.first(1, true));
     scene.branches.end(leaver.id, scene.now);
     scene.wait(Duration::ZERO);
-    scene.branches.note_sent(slow.id, 5_000_000);
-    scene.wait(69 * SECOND);
+    scene.wait(10 * SECOND);
+    scene.branches.note_sent(slow.id, 100_000_000, scene.now);
+    scene.wait(59 * SECOND);
     assert!(slow.has_turn() && !last.has_turn());
     scene.wait(2 * SECOND);
     assert!(last.has_turn() && !slow.has_turn());

@@ -75,6 +75,15 @@ impl Library {
         Terminal { log: BufReader::new(process.stderr.take().unwrap()).lines(), process, home }
     }
 
+    /// Restarts the anchor with `--share-model none`.
+    async fn stop_sharing(&self) -> Child {
+        let anchor = self.cluster.manifest().nodes.remove(0);
+        self.cluster.kill(&anchor.name).await.unwrap();
+        let mut private = Command::new(&anchor.command[0]);
+        private.args(anchor.command[1..].iter().filter(|&flag| flag != SHARE_ALL));
+        private.arg("--share-model=none").kill_on_drop(true).spawn().unwrap()
+    }
+
     async fn metric(&self, name: &str, label: &str) -> f64 {
         self.cluster.scrape_all(Role::Anchor).await.sum_where(name, label)
     }
@@ -218,15 +227,23 @@ async fn a_terminal_deletes_the_target_once_the_operator_stops_sharing_it() {
     terminal.until_loaded(&library.target).await;
     let with_both = terminal.resident_mib();
 
-    let anchor = library.cluster.manifest().nodes.remove(0);
-    library.cluster.kill(&anchor.name).await.unwrap();
-    let mut private = Command::new(&anchor.command[0]);
-    private.args(anchor.command[1..].iter().filter(|&flag| flag != SHARE_ALL));
-    private.arg("--share-model=none").kill_on_drop(true);
-    let _anchor = private.spawn().unwrap();
+    let _anchor = library.stop_sharing().await;
     until(async || terminal.holds_only(&[&library.junk, &library.draft])).await;
     until(async || terminal.resident_mib() < with_both - 60).await;
     terminal.until_logged("joined").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shared_folder_gives_no_terminal_the_target_once_the_operator_stops_sharing_it() {
+    let (library, shared) = (Library::open().await, tempfile::tempdir().unwrap());
+    let flag = format!("--shared-folder={}", shared.path().display());
+    library.terminal(&[&flag]).until_loaded(&library.target).await;
+    assert_eq!(shared.path().read_dir().unwrap().count(), 3);
+
+    let _anchor = library.stop_sharing().await;
+    let mut wiped = library.terminal(&[&flag, "--fetch-all"]);
+    wiped.until_logged("joined").await;
+    assert!(wiped.holds_only(&[&library.junk, &library.draft]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

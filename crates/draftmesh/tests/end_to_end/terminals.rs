@@ -1,6 +1,8 @@
 //! Real peers, and the one in `examples/`, as processes that join a real cluster.
 
 mod list;
+#[cfg(target_os = "linux")]
+mod neighbours;
 
 use std::cell::Cell;
 use std::fs;

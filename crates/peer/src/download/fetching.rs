@@ -110,6 +110,7 @@ impl Downloader {
         let Some(serving) = &self.sharing.serving else { return std::future::pending().await };
         loop {
             availability.until_free().await;
+            serving.set_paused(false).await;
             let files = self.cache.in_use();
             let until_changed = async {
                 while self.cache.in_use() == files {
@@ -123,7 +124,7 @@ impl Downloader {
                 () = until_changed => continue,
                 Some(refused) = serving_all => return refused,
             }
-            serving.stop().await;
+            serving.set_paused(true).await;
         }
     }
 
@@ -175,6 +176,7 @@ impl Downloader {
                 Response::Reply(Reply::Referred(home)) if request.may_be_referred => {
                     self.home.send_replace(Some(home.clone()));
                     dialer.try_first(Some(home));
+                    request.may_be_referred = false;
                 }
                 Response::Catalog(catalog)
                     if let Some(&file) = files.iter().find(|it| catalog.files.contains(it)) =>
@@ -182,11 +184,13 @@ impl Downloader {
                     return Ok(Direction::WholeFile(socket, file));
                 }
                 _ => {
+                    self.home.send_replace(None);
+                    request.home = None;
+                    // The service's choice has this terminal's model, but it too may lack the file.
                     dialer.try_first(self.source.next_anchor().filter(|_| rand::random()));
                     dialer.stagger();
                 }
             }
-            request.may_be_referred = false;
         }
     }
 

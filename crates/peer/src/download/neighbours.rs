@@ -39,6 +39,7 @@ pub(crate) struct Serving {
 struct State {
     server: Option<Server>,
     failed_at: Option<Instant>,
+    is_paused: bool,
 }
 
 struct Server {
@@ -64,7 +65,7 @@ impl Serving {
             return Some(offer);
         }
         state.server = None;
-        if state.failed_at.is_some_and(|at| at.elapsed() < RESTART_AFTER) {
+        if state.is_paused || state.failed_at.is_some_and(|at| at.elapsed() < RESTART_AFTER) {
             return None;
         }
         let starting = async { state.server.insert(self.start().await?).permit(&permit).await };
@@ -74,9 +75,11 @@ impl Serving {
         offer.ok()
     }
 
-    /// Closes the port at once.
-    pub(super) async fn stop(&self) {
-        self.state.lock().await.server = None;
+    /// A pause closes the port at once, and no download can open it again meanwhile.
+    pub(super) async fn set_paused(&self, is_paused: bool) {
+        let mut state = self.state.lock().await;
+        state.server.take_if(|_| is_paused);
+        state.is_paused = is_paused;
     }
 
     async fn start(&self) -> io::Result<Server> {
@@ -111,11 +114,18 @@ impl Serving {
 impl Server {
     async fn permit(&mut self, permit: &Permit) -> io::Result<Offer> {
         self.permits.write_all(permit.to_line().as_bytes()).await?;
-        let answer = timeout(PIECE_TIMEOUT, self.addresses.next_line()).await??;
-        let address = answer.and_then(|line| line.parse().ok());
-        let address = address.ok_or(io::Error::other(
-            "its process has ended; check that the port of --share-listen is free",
-        ))?;
+        // The answer to an earlier permit is still there if its sender was cancelled.
+        let own = format!("{} ", u128::from_be_bytes(permit.grant));
+        let address = loop {
+            let Some(line) = timeout(PIECE_TIMEOUT, self.addresses.next_line()).await?? else {
+                return Err(io::Error::other(
+                    "its process has ended; check that the port of --share-listen is free",
+                ));
+            };
+            if let Some(address) = line.strip_prefix(&own) {
+                break address.parse().map_err(io::Error::other)?;
+            }
+        };
         Ok(Offer { address, grant: permit.grant, pieces: permit.pieces })
     }
 }

@@ -1,7 +1,7 @@
 //! `draftmesh-peer serve-pieces`: the process that serves a terminal's neighbours.
 //!
 //! It is the only part of a terminal that opens a port, so it is given no chat and no join token. The peer writes
-//! [`Permit`]s to its standard input, and it answers each with its address. It ends when the last has expired.
+//! [`Permit`]s to its standard input, and it answers each with the grant and its address. It ends when the last has expired.
 //!
 //! A neighbour sends a grant and a piece's index, as four bytes in big-endian order. It gets the
 //! [sealed](super::sealing) piece, or nothing.
@@ -93,11 +93,12 @@ async fn serve(listen: SocketAddr) -> io::Result<()> {
 fn read_permits(address: &str, permits: &watch::Sender<Permits>) -> Option<()> {
     for line in io::stdin().lock().lines() {
         let (permit, now) = (Permit::from_line(&line.ok()?)?, Instant::now());
+        let number = u128::from_be_bytes(permit.grant);
         permits.send_modify(|permits| {
             permits.retain(|_, (_, expires)| now < *expires);
             permits.insert(permit.grant, (permit, now + GRANT_LIFE));
         });
-        writeln!(io::stdout(), "{address}").ok()?;
+        writeln!(io::stdout(), "{number} {address}").ok()?;
     }
     None
 }

@@ -25,6 +25,7 @@ const RENEW_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 /// How often a terminal that waits looks for its next piece in the shared folder.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// The chunks that may wait while a piece is written. The anchor sends about a hundred in a second.
 const WAITING_CHUNKS: usize = 64;
 
@@ -258,6 +259,8 @@ impl<'a> Session<'a> {
             let chunk = tokio::select! {
                 Some(chunk) = chunks.recv() => Some(chunk),
                 _ = order.wait_for(|order| *order != Order::Download(turn)) => None,
+                // No later chunk shows that the last was missed.
+                () = sleep(ASK_AGAIN_AFTER) => None,
             };
             // Chunks that were on their way when the anchor was last asked may begin anywhere.
             let Some((skipped, bytes)) =

@@ -145,6 +145,7 @@ impl Pacer {
         let shrinkage = if is_queueing { SHRINKAGE } else { SHRINKAGE_IN_JITTER };
         let bytes = fits.clamp(self.bytes * shrinkage, self.bytes * growth);
         self.bytes = bytes.min(most).max(LEAST_BYTES);
+        tracing::trace!(?base, ?delay, sent = sent.bytes, "a chunk was answered");
     }
 
     fn review_shaping(&mut self, now: Instant) -> Shaping {

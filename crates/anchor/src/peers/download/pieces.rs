@@ -46,6 +46,7 @@ impl Download {
         let begun = models.branches().begin(branch, offered, &request, now());
         let Some((id, file, orders)) = begun else { return self.reply(Reply::Unneeded).await };
         let _ending = Ending { models, id };
+        models.branches().review(now());
         let open = files.iter().find(|it| it.offer.file == file).expect("it was offered");
         let is_fetching = request.purpose != Purpose::Serve;
         let digests = if is_fetching { open.piece_digests.clone() } else { Vec::new() };
@@ -183,7 +184,7 @@ impl Session<'_> {
         self.pacer.send_modify(|pacer| number = pacer.note_sent(length, now()));
         self.write([Message::binary(chunk), Message::Ping(protocol::encode(&number).into())])
             .await?;
-        self.models.branches().note_sent(self.id, length);
+        self.models.branches().note_sent(self.id, length, now());
         Ok(length as u64)
     }
 

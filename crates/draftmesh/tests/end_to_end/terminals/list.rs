@@ -127,7 +127,7 @@ impl Library {
     }
 
     /// Runs `draftmesh secrets`, and returns what it prints.
-    async fn secrets(&self, verb: &str, arguments: &[&str]) -> String {
+    pub(super) async fn secrets(&self, verb: &str, arguments: &[&str]) -> String {
         let folder = self.cluster.manifest().nodes[0].flag("--secrets").unwrap().to_owned();
         let mut command = self.command(PROGRAM);
         let output =

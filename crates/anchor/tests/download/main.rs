@@ -1,5 +1,7 @@
 //! A real peer fetches the draft models from an anchor's port for peers.
 
+mod pieces;
+
 use std::fs;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
