@@ -110,6 +110,13 @@ impl Session {
         self.progress.as_ref().filter(|&&(_, at)| now < at + OFFER_LIFE)?.0.offer
     }
 
+    /// Whether it would copy from the neighbour that has made `offer`, if that were ahead of it.
+    fn would_take(&self, offer: &Offer) -> bool {
+        let progress = self.progress.as_ref().filter(|_| self.is_fetching());
+        progress
+            .is_some_and(|(it, _)| it.takes_from_neighbours && !it.shunned.contains(&offer.address))
+    }
+
     /// Whether it should get its file from what `downloader` fetches.
     fn follows(&self, downloader: &Self) -> bool {
         self.shares && downloader.shares && self.file == downloader.file
@@ -166,24 +173,31 @@ impl Branch {
     }
 
     /// Gives each terminal the least busy of the neighbours that are ahead of it, and then the furthest ahead.
+    ///
+    /// The terminal that has the turn serves only one of them. Its answers to the anchor would otherwise queue
+    /// behind the pieces that it sends, and the download would slow down as if the branch's link were full.
     pub(super) fn find_sources(&mut self, now: Instant) {
+        let downloader = self.turn.as_ref().map(|turn| turn.session);
+        let relay = self.downloader().and_then(|source| {
+            let offer = source.offer(now)?;
+            let takers = self.sessions.iter().filter(|&(&id, it)| {
+                Some(id) != downloader && it.file == source.file && it.would_take(&offer)
+            });
+            Some((*takers.min_by_key(|(_, it)| Reverse(it.pieces()))?.0, offer))
+        });
         let mut offers = BTreeMap::<ModelFile, Vec<(Offer, u32)>>::new();
-        for session in self.sessions.values() {
+        for (&id, session) in &self.sessions {
             let of_file = offers.entry(session.file).or_default();
-            of_file.extend(
-                session.offer(now).filter(|_| of_file.len() < MAX_OFFERS).map(|it| (it, 0)),
-            );
+            let has_room = Some(id) != downloader && of_file.len() < MAX_OFFERS;
+            of_file.extend(session.offer(now).filter(|_| has_room).map(|it| (it, 0)));
         }
-        for session in self.sessions.values_mut() {
-            session.sources.clear();
-            let progress = session.progress.as_ref().filter(|_| session.is_fetching());
-            let Some((progress, _)) = progress.filter(|it| it.0.takes_from_neighbours) else {
-                continue;
-            };
+        for (&id, session) in &mut self.sessions {
             let offers = offers.get_mut(&session.file).expect("every file has an entry");
-            let mut ahead = Vec::from_iter(offers.iter_mut().filter(|(offer, _)| {
-                offer.pieces > progress.pieces && !progress.shunned.contains(&offer.address)
-            }));
+            let is_ahead =
+                |offer: &Offer| offer.pieces > session.pieces() && session.would_take(offer);
+            let mut ahead = Vec::from_iter(offers.iter_mut().filter(|(offer, _)| is_ahead(offer)));
+            let relayed = relay.filter(|(relay, offer)| *relay == id && is_ahead(offer));
+            session.sources = Vec::from_iter(relayed.map(|(_, offer)| offer));
             let furthest = ahead.iter().map(|it| it.0).max_by_key(|offer| offer.pieces);
             let least_busy =
                 ahead.iter_mut().min_by_key(|(it, copiers)| (*copiers, Reverse(it.pieces)));

@@ -110,11 +110,15 @@ impl Scene {
 #[test]
 fn one_terminal_of_a_branch_downloads_and_the_others_copy_from_it() {
     let mut scene = Scene::new();
-    let [first, second] = [(); 2].map(|()| scene.first(1, true));
+    let [first, second, third] = [(); 3].map(|()| scene.first(1, true));
     assert!(first.file == SMALL && first.has_turn() && second.order() == Order::Wait);
     let progress = serving("10.0.0.1:7402", 5);
     scene.report(&first, progress.clone());
     assert_eq!(second.order(), Order::Copy(vec![progress.offer.unwrap()]));
+    assert_eq!(third.order(), Order::Wait, "the downloader serves only one neighbour");
+    let progress = serving("10.0.0.2:7402", 2);
+    scene.report(&second, progress.clone());
+    assert_eq!(third.order(), Order::Copy(vec![progress.offer.unwrap()]));
     scene.wait(3 * SECOND);
     assert_eq!(second.order(), Order::Wait, "a grant that is about to expire is not handed out");
 }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 const PERIOD: Duration = Duration::from_millis(10);
-const TARGET_DELAY: Duration = Duration::from_micros(4800);
+const TARGET_DELAY: Duration = Duration::from_micros(4600);
 const FIRST_BYTES: f64 = 4096.0;
 const LEAST_BYTES: f64 = 1024.0;
 /// That makes 420 Mbit/s.
