@@ -159,6 +159,7 @@ since changed; [a table below](#old-words) translates them.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
+- [branch-downloads.md](branch-downloads.md): how wiped terminals get their drafters over thin links, from a shared folder or from one another.
 - [terminal-list.md](terminal-list.md): where missing terminals are remembered, how the list is bounded, and what it costs.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.

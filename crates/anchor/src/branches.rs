@@ -41,6 +41,8 @@ pub(crate) struct Branches {
     max_turns: usize,
     /// Numbers the sessions and the turns.
     counter: u64,
+    /// How many sessions are of terminals that only serve.
+    serving: usize,
     /// How many terminals are getting what, as of the last review.
     coming: BTreeMap<Need, u32>,
     /// When that review was, unless something has happened since which calls for another.
@@ -72,7 +74,7 @@ impl Branches {
     pub(crate) fn new(mbit_per_s: u32) -> Self {
         let (branches, demand, coming) = Default::default();
         let max_turns = LEAST_TURNS.max((mbit_per_s / TURN_MBIT_PER_S) as usize);
-        Self { branches, demand, max_turns, counter: 0, coming, reviewed_at: None }
+        Self { branches, demand, max_turns, counter: 0, serving: 0, coming, reviewed_at: None }
     }
 
     /// This is to be called about once a second.
@@ -106,6 +108,7 @@ impl Branches {
         };
         let session = Session::new(file, request, now);
         let orders = session.orders();
+        self.serving += usize::from(session.purpose == Purpose::Serve);
         self.counter += 1;
         branch.sessions.insert(self.counter, session);
         self.reviewed_at = None;
@@ -124,7 +127,13 @@ impl Branches {
 
     pub(crate) fn end(&mut self, id: SessionId, now: Instant) {
         self.session(id).end(now);
+        self.serving -= usize::from(self.session(id).purpose == Purpose::Serve);
         self.reviewed_at = None;
+    }
+
+    /// How many terminals are connected only to serve their neighbours.
+    pub(crate) fn serving(&self) -> usize {
+        self.serving
     }
 
     /// Brings every terminal's order up to date, if that is due.

@@ -414,7 +414,7 @@ impl PeerServer {
     }
 
     fn report_sockets(&self) {
-        self.rules.other_cells.note_sockets(self.slots.is_full(), self.downloads.in_use());
+        self.rules.other_cells.note_sockets(self.slots.is_full(), download::count(self));
     }
 
     fn count(&self, peer: PeerId, reason: CloseReason) {

@@ -258,7 +258,7 @@ fn terminals_that_share_nothing_still_fetch_little_that_is_not_used() {
 }
 
 #[test]
-#[ignore = "it only shows the figures of docs/capacity.md"]
+#[ignore = "it only shows the figures of docs/downloads.md"]
 fn every_morning() {
     for size in [TALLWATER, STATE] {
         for megabytes in [&[600], USUAL_OFFER] {

@@ -232,6 +232,7 @@ fn only_three_terminals_of_a_branch_stay_to_serve_a_file() {
         scene.report(server, serving(&format!("10.0.0.{host}:7402"), 100));
     }
     assert_eq!(servers.map(|it| it.order()), [Order::Wait, Order::Wait, Order::Wait, Order::Leave]);
+    assert_eq!(scene.branches.serving(), 4);
 }
 
 #[test]

@@ -176,6 +176,12 @@ impl Download {
     }
 }
 
+/// How many terminals are fetching a file from this anchor, or waiting to.
+pub(super) fn count(server: &PeerServer) -> usize {
+    let serving = server.rules.draft_models.as_ref().map_or(0, |it| it.branches().serving());
+    server.downloads.in_use().saturating_sub(serving)
+}
+
 /// Does `work` for as long as the join token is good, and the connection keeps its place.
 async fn while_allowed(
     server: &PeerServer,

@@ -20,7 +20,7 @@ use protocol::pieces::{GRANT_LIFE, Grant, PIECE_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::sealing;
 use crate::model_cache::PART_EXTENSION;
@@ -83,9 +83,8 @@ async fn serve(listen: SocketAddr) -> io::Result<()> {
         }
     };
     let mut latest = permits.clone();
-    let until_expired = async {
-        while let Ok(Ok(())) = timeout_at(Instant::now() + GRANT_LIFE, latest.changed()).await {}
-    };
+    let until_expired =
+        async { while let Ok(Ok(())) = timeout(GRANT_LIFE, latest.changed()).await {} };
     tokio::select! { () = until_expired => Ok(()), never = accepting => never }
 }
 

@@ -5,6 +5,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+#[cfg(unix)]
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -56,7 +58,8 @@ impl SharedFolder {
                 fs::create_dir(&subfolder)
                     .or_else(|error| subfolder.exists().then_some(()).ok_or(error))?;
                 // Other terminals may have other accounts, so they get what the operator gave them on the folder.
-                fs::set_permissions(&subfolder, folder.metadata()?.permissions()).ok();
+                #[cfg(unix)]
+                set_mode(&subfolder, folder.metadata()?.mode() & 0o777);
             }
             write_whole(&subfolder.join(LAST_USE), &[])?;
             // Both times are by the drive's clock, so a terminal whose own is wrong deletes nothing.
@@ -138,11 +141,17 @@ impl SharedFolder {
     }
 }
 
+/// A network drive may have no such permissions.
+#[cfg(unix)]
+fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, fs::Permissions::from_mode(mode)).ok();
+}
+
 /// Writes a file that any terminal can read, and that none sees until it is whole.
 fn write_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut new = tempfile::NamedTempFile::new_in(path.parent().expect("it is in a subfolder"))?;
     #[cfg(unix)]
-    new.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644)).ok();
+    set_mode(new.path(), 0o644);
     new.write_all(bytes)?;
     Ok(new.persist(path).map(drop)?)
 }

@@ -33,7 +33,7 @@ impl Download {
         server: &PeerServer,
         models: &DraftModels,
         files: &[Arc<OpenFile>],
-        request: Request,
+        mut request: Request,
         from: IpAddr,
     ) -> Result<(), CloseReason> {
         let branch = BranchId::new(self.grant.token_id(), from);
@@ -41,6 +41,10 @@ impl Download {
         if let Some(home) = home.clone().filter(|_| request.may_be_referred && home != request.home)
         {
             return self.reply(Reply::Referred(home)).await;
+        }
+        // However many other peers there are, none of them may draft for the chats that this one may.
+        if self.grant.limits.trusted && request.purpose == Purpose::First {
+            request.purpose = Purpose::Regardless;
         }
         let offered = files.iter().map(|open| open.offer.file).collect();
         let begun = models.branches().begin(branch, offered, &request, now());
