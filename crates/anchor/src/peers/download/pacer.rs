@@ -32,6 +32,10 @@ const EMPTY_EVERY: u64 = 32;
 const SHAPED_SHARE: f64 = 0.44;
 /// A test lasts this many chunks, so that a queue from before it has time to drain.
 const TEST_CHUNKS: u32 = 24;
+/// There is a shaper if this many of them have under a quarter of the target delay, which no plain link allows.
+const PROMPT_CHUNKS: u32 = 3;
+/// The first test is soon repeated, since a terminal that is busy starting can set it off at far too low a rate.
+const FIRST_VERDICT_LIFE: Duration = Duration::from_secs(4);
 const VERDICT_LIFE: Duration = Duration::from_secs(30);
 
 pub(super) struct Pacer {
@@ -62,10 +66,11 @@ struct Answered {
 #[derive(Clone, Copy)]
 enum Shaping {
     Unknown,
-    /// The size is held down until this many more chunks have been answered.
+    /// The size is held down until so many more `chunks` have been answered. So far, some were `prompt`.
     Testing {
         ceiling: f64,
         chunks: u32,
+        prompt: u32,
     },
     /// There is a ceiling if the test found a shaper.
     Tested {
@@ -126,7 +131,7 @@ impl Pacer {
         }
         let delay = round_trip - base;
         self.answered.push_back(Answered { bytes: sent.bytes as f64, delay, at: now });
-        self.shaping = self.review_shaping(now);
+        self.shaping = self.review_shaping(delay, now);
 
         let fitting = |it: &Answered| it.bytes * TARGET_DELAY.div_duration_f64(it.delay);
         let fits = self.answered.iter().map(fitting).fold(0.0, f64::max);
@@ -148,7 +153,7 @@ impl Pacer {
         tracing::trace!(?base, ?delay, sent = sent.bytes, "a chunk was answered");
     }
 
-    fn review_shaping(&mut self, now: Instant) -> Shaping {
+    fn review_shaping(&mut self, delay: Duration, now: Instant) -> Shaping {
         let is_delayed = |it: &Answered| it.delay > TARGET_DELAY.mul_f64(0.75);
         match self.shaping {
             Shaping::Unknown
@@ -157,16 +162,16 @@ impl Pacer {
                 let bytes: f64 = self.answered.iter().skip(1).map(|it| it.bytes).sum();
                 let delivered = bytes * PERIOD.div_duration_f64(now - self.answered[0].at);
                 let ceiling = SHAPED_SHARE * delivered.min(self.bytes);
-                Shaping::Testing { ceiling, chunks: TEST_CHUNKS }
+                Shaping::Testing { ceiling, chunks: TEST_CHUNKS, prompt: 0 }
             }
-            Shaping::Testing { ceiling, chunks: 0 } => {
-                let prompt = self.answered.iter().filter(|it| it.delay < TARGET_DELAY / 4).count();
-                let ceiling = (prompt > FILTER_CHUNKS * 3 / 4).then_some(ceiling);
-                self.has_met_limit = true;
-                Shaping::Tested { ceiling, until: now + VERDICT_LIFE }
+            Shaping::Testing { ceiling, chunks: 0, prompt } => {
+                let is_first = !std::mem::replace(&mut self.has_met_limit, true);
+                let until = now + if is_first { FIRST_VERDICT_LIFE } else { VERDICT_LIFE };
+                Shaping::Tested { ceiling: (prompt >= PROMPT_CHUNKS).then_some(ceiling), until }
             }
-            Shaping::Testing { ceiling, chunks } => {
-                Shaping::Testing { ceiling, chunks: chunks - 1 }
+            Shaping::Testing { ceiling, chunks, prompt } => {
+                let prompt = prompt + u32::from(delay < TARGET_DELAY / 4);
+                Shaping::Testing { ceiling, chunks: chunks - 1, prompt }
             }
             Shaping::Tested { until, .. } if now > until => Shaping::Unknown,
             unchanged => unchanged,

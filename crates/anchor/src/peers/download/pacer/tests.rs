@@ -102,6 +102,7 @@ fn a_download_takes_under_half_of_a_shaped_link() {
         for round_trip_ms in [1.0, 20.0] {
             assert_takes_from(0.25, Link { burst_bytes, round_trip_ms, ..BRANCH });
         }
+        assert_takes_from(0.25, Link { burst_bytes, lateness_ms: 1.0, ..BRANCH });
     }
 }
 
