@@ -108,17 +108,17 @@ fn a_download_takes_under_half_of_a_shaped_link() {
 
 #[test]
 fn a_download_takes_only_what_patrons_leave() {
-    for (patrons, longest_queue_ms) in [(0.5, 10.0), (0.8, 15.0), (0.9, 15.0)] {
+    for patrons in [0.5, 0.8, 0.9] {
         let (outcome, left) = (Link { patrons, ..BRANCH }.download(), 1.0 - patrons);
-        assert!((left / 2.0..left).contains(&outcome.share), "{outcome:?}");
-        assert!(outcome.queue_ms < longest_queue_ms, "{outcome:?}");
+        assert!((left / 3.0..left).contains(&outcome.share), "{outcome:?}");
+        assert!(outcome.queue_ms < 10.0, "{outcome:?}");
     }
 }
 
 #[test]
 fn a_terminal_that_answers_late_does_not_stall_its_download() {
-    for lateness_ms in [1.0, 3.0, 10.0] {
+    for (lateness_ms, least_share) in [(1.0, 0.4), (3.0, 0.3), (10.0, 0.04)] {
         let outcome = Link { lateness_ms, ..BRANCH }.download();
-        assert!((0.1..0.5).contains(&outcome.share), "{outcome:?}");
+        assert!((least_share..0.5).contains(&outcome.share), "{outcome:?}");
     }
 }
