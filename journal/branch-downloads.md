@@ -48,11 +48,13 @@ The gap to 95 s is the packets' headers, which add 5%, and the margin that the p
 
 **The last were last by 0.1 s with a folder, and by 0.9 s with neighbours.** With a folder, a terminal looks for its next piece four times a second, so the order is that of their timers. With neighbours, the last pieces must first be reported to the anchor, and then 18 terminals take them over a few ports. No terminal was slow for a reason of its own.
 
+The first two of these runs, and the manual's run with no sharing, came before the last change to the test for a shaper.
+
 | further run | result |
 |---|---|
 | Ten terminals serve one another. The branch's anchor is killed after 25 s, the downloader after 50 s, and the next downloader is frozen from 75 s to 105 s | The nine survivors had the file at 124 s, and 1.07 copies crossed the link |
 | Each terminal's port has only 100 Mbit/s | The first had the file at 140 s, half at 215 s and the last at 235 s. Most of them copy from the same neighbour at once. Limiting each to two would help, but a liar could then hold both places |
-| Four terminals behind a shaper with a burst of 256 kB, twice | They had the file at 110 s, with 44 Mbit/s in the median second and 81 in the busiest, and a queue of 0.1 ms at p99 and 19 at most. They had the file at 110 s, with 44 Mbit/s in the median second and 77 in the busiest, and a queue of 0.1 ms at p99 and 19 at most. |
+| Four terminals behind a shaper with a burst of 256 kB, twice | Both runs took 110 s, at 44 Mbit/s in the median second and up to 81 in the busiest. The queue was 0.1 ms at p99, and 19 ms at most |
 
 ## Pacing
 The earlier rule sent 64 KiB, waited for its answer and rested. That took a quarter of a link for one download, and all of it for twenty. LEDBAT alone would fill an idle link, and a rate from the operator would be wrong for most branches.
