@@ -18,3 +18,11 @@ It verifies those above the one chance that gives the best result, and charges e
 
 The second VM's speed drifted while a draft token was being priced, so that one seemed to cost 1.36 decoded tokens. At 0.9, its ceilings are 1.38 and 1.26.
 **The aim of 1.5 is above the ceiling.** Nine tenths of the ceiling's gain would be 1.35 at 16 streams and 1.26 at 32.
+
+**Those passes were timed on the wrong text.** The first real run took 286 ms a token with no drafts, where `predict` had said 187. It gave every stream the same context and a few made-up tokens, which chose too few experts.
+It now times the replies that it has recorded, each in its own context. These are the same two VMs, and the ceilings against which the runs below are judged.
+
+| VM | plain reads, GB/s | a pass of 16 streams, ms | ceiling at 16 streams | at 32 |
+|---|---|---|---|---|
+| the first | 20 to 42 | 277 | 1.51 | 1.49 |
+| the second | 40 to 56 | 163 | 1.43 | 1.44 |
