@@ -1,8 +1,5 @@
 //! Which draft tokens a pass verifies: best first, while each raises the pass's weighted tokens a
 //! second. Prefill is left out of that rate, since the streams' weights have already paid for it.
-//!
-//! A mixture's tokens grow cheaper as a pass grows. So a token that does not pay by itself is taken on trial,
-//! and kept if those after it make up for its loss.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -53,21 +50,6 @@ pub(super) struct Purchase {
     pub(super) left: Limits,
 }
 
-/// A purchase as it stood with its first so many tokens.
-#[derive(Clone, Copy)]
-struct Mark {
-    tokens: usize,
-    value: f32,
-    time: Seconds,
-    left: Limits,
-}
-
-impl Mark {
-    fn rate(self) -> f32 {
-        self.value / self.time.nonzero().0
-    }
-}
-
 impl DraftBudget<'_> {
     /// Chooses among the offers, and marks those that would pay but are beyond a limit.
     pub(super) fn spend(&self, entrants: &mut [Entrant]) -> Purchase {
@@ -84,12 +66,9 @@ impl DraftBudget<'_> {
             candidates.extend(Candidate::root(index).children(entrant, None, doubt, least_value));
         }
         let mut counts = vec![0; entrants.len()];
-        let (mut kept, mut surplus) = (purchase.mark(), 0.0);
         while let Some(best) = candidates.pop() {
             let price = self.price_after(&purchase);
-            let gain = best.value - price.0 * kept.rate();
-            let cheapest = || cost.cheapest_further_token(shape.tokens + purchase.tokens.len());
-            if gain <= 0.0 && best.value <= cheapest().0 * kept.rate() {
+            if best.value <= price.0 * purchase.rate() {
                 break;
             }
             let entrant = &mut entrants[best.entrant];
@@ -100,7 +79,7 @@ impl DraftBudget<'_> {
                 self.prefill_a_token * best.chance,
                 offer.is_own,
             ) {
-                offer.is_barred = surplus + gain > 0.0;
+                offer.is_barred = true;
                 continue;
             }
             purchase.value += best.chance * entrant.weight;
@@ -112,12 +91,8 @@ impl DraftBudget<'_> {
                 least_value,
             ));
             counts[best.entrant] += 1;
-            surplus += gain;
-            if surplus > 0.0 {
-                (kept, surplus) = (purchase.mark(), 0.0);
-            }
         }
-        purchase.back_to(kept)
+        purchase
     }
 
     /// What it takes to verify one more token than those of `purchase`.
@@ -129,16 +104,7 @@ impl DraftBudget<'_> {
 impl Purchase {
     /// The weighted tokens that the pass yields in a second.
     pub(super) fn rate(&self) -> f32 {
-        self.mark().rate()
-    }
-
-    fn mark(&self) -> Mark {
-        Mark { tokens: self.tokens.len(), value: self.value, time: self.time, left: self.left }
-    }
-
-    fn back_to(mut self, Mark { tokens, value, time, left }: Mark) -> Self {
-        self.tokens.truncate(tokens);
-        Self { tokens: self.tokens, value, time, left }
+        self.value / self.time.nonzero().0
     }
 
     /// Pays for a token that takes `verifying`, puts some time `at_risk` and brings `prefill`, if the limits allow that.

@@ -1,7 +1,7 @@
 //! A pass here costs 19 ms, and 1 ms for each token.
 
 use std::iter::successors;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::*;
 use crate::fixtures::{decoding, ms, owned, spell};
@@ -166,18 +166,4 @@ fn peers_keep_to_their_own_limit_and_to_what_the_anchors_drafts_leave_of_the_who
     let own = &mut pass.trees[1];
     Vec::from_iter(own.nodes()).into_iter().for_each(|node| own[node].is_own = true);
     assert_eq!(Vec::from_iter(pass.bought().iter().map(Vec::len)), [0, 3]);
-}
-
-/// As in a mixture of experts, a pass costs 40 ms, 20 for each of its first four tokens, and 1 for each further one.
-#[test]
-fn dear_tokens_are_bought_only_if_enough_cheap_ones_follow_them() {
-    let time = |tokens: u64| Duration::from_millis(40 + 19 * tokens.min(4) + tokens);
-    let bought = |paths| {
-        let mut pass = Pass { cost: CostModel::default(), ..Pass::new() };
-        pass.cost.calibrate(&[1, 2, 4, 8, 16, 32, 64, 128, 256].map(|it| (it, time(it as u64))));
-        pass.decoding(1.0, paths).bought()[0].len()
-    };
-    let chain = Vec::from_iter((1..=12).map(|depth| (&"abcdefghijkl"[..depth], 1.0)));
-    let doubtful = [&[("a", 0.25)], &chain[1..]].concat();
-    assert_eq!([bought(&doubtful[..4]), bought(&doubtful)], [0, 12]);
 }
