@@ -50,6 +50,8 @@ const GREATEST_CHANGE: f32 = 20.0;
 const NOISE_SMOOTHING: f32 = 0.01;
 /// Noise reaches this many times the mean shortfall, which is two standard deviations if it is normal.
 const NOISE_SHORTFALLS: f32 = 5.0;
+/// The share of a pass's error that is put down to a drift in the machine's speed, as far as it is within the noise.
+const DRIFT_SMOOTHING: f32 = 0.2;
 /// Until drafts show otherwise, a draft token costs at most this share of a decoded one. It needs the same
 /// arithmetic, but no further read of the weights or of a KV cache. On a busy CPU the share is about 0.65.
 const DEAREST_DRAFT: f64 = 0.75;
@@ -206,6 +208,7 @@ impl CostModel {
             let rate = NOISE_SMOOTHING.max(1.0 / self.passes as f32);
             self.shortfall += rate * ((1.0 - ratio).max(0.0) - self.shortfall);
             self.follow_change_of_speed(ratio);
+            self.follow_drift(ratio);
             time = self.believed(time, self.time(shape));
         }
         self.passes = self.passes.saturating_add(1);
@@ -265,9 +268,20 @@ impl CostModel {
         if !(GREATEST_CHANGE.recip()..=GREATEST_CHANGE).contains(&median) {
             return;
         }
-        // The prior is not scaled, since a gradual recovery would never scale it back.
+        self.scale(median);
+    }
+
+    /// Follows the lesser changes of speed that a shared machine has from one minute to the next. The regression
+    /// would put them down to whatever the passes held meanwhile, and could then price drafts out of the passes
+    /// that would correct it. An overrun counts only up to the noise, so that it is still blamed on its drafts.
+    fn follow_drift(&mut self, ratio: f32) {
+        self.scale(1.0 + DRIFT_SMOOTHING * (ratio - 1.0).clamp(-self.noise(), self.noise()));
+    }
+
+    /// The prior is not scaled, since errors in these factors would add up in it for ever.
+    fn scale(&mut self, factor: f32) {
         for value in self.targets.iter_mut().chain(&mut self.terms) {
-            *value *= f64::from(median);
+            *value *= f64::from(factor);
         }
     }
 
