@@ -159,3 +159,18 @@ fn a_prompts_tokens_are_priced_like_others_again_after_a_long_time_with_no_promp
     (0..6_000).map(shape).for_each(|it| cost.observe(it, Seconds(truth(it))));
     assert_near(cost.prefill_token().0, 3e-4);
 }
+
+#[test]
+fn a_machine_that_slows_while_passes_have_more_drafts_does_not_make_drafts_seem_dear() {
+    let mut cost = CostModel::default();
+    for pass in 0..1_000 {
+        let wave = (pass as f32 / 40.0).sin();
+        let tokens = (60.0 + 15.0 * wave) as usize + pass * 37 % 23;
+        let speed = (1.0 + 0.25 * wave) * (0.95 + 0.01 * (pass * 7 % 11) as f32);
+        let time = Seconds((0.3 + 2e-3 * tokens as f32) * speed);
+        cost.observe(PassShape { tokens, ..PassShape::ONE_TOKEN }, time);
+    }
+    let time = |tokens| cost.time(PassShape { tokens, ..PassShape::ONE_TOKEN });
+    let (found, truth) = (time(90) / time(50), 0.48 / 0.4);
+    assert!((found - truth).abs() < 0.05, "{found}");
+}
