@@ -48,6 +48,7 @@ since changed; [a table below](#old-words) translates them.
 - [trust.md](trust.md): probing and quarantining peers, and what it costs to turn each defence off.
 - [opening-and-closing.md](opening-and-closing.md): what it costs when all peers come, go or lose their network, and how a peer keeps its reputation.
 - [late-drafts.md](late-drafts.md): the likeliest reason that peers gained little at 120 anchors, and why distant peers send fewer drafts.
+- [arms-compared.md](arms-compared.md): the default beside the other three arms, in rehearsals of each scenario.
 - [attacks.md](attacks.md): what the lab's hostile peers and callers did to the first scheduler.
 - [attacks-again.md](attacks-again.md): every attack on the present scheduler, two that were mended, and those that still do harm.
 - [peer-sockets.md](peer-sockets.md): the most that a hostile peer can cost an anchor.
