@@ -153,3 +153,19 @@ fn pending_streams_are_placed_by_the_level_that_they_are_expected_to_get() {
     let owned = &cell.state.streams().totals().owners[&AnchorId(cell.owner(1))];
     assert!(owned.by_privacy.keys().eq([&Privacy::Open]));
 }
+
+#[test]
+fn only_a_request_that_is_private_for_want_of_an_answer_is_counted() {
+    let mut cell = Cluster::cell();
+    let count = |cell: &Cluster| cell.events.iter().filter(|it| **it == Event::NoLevel).count();
+    cell.start_early(&opening(1));
+    cell.settle(&opening(1), answer(Privacy::Private));
+    let routing = Some(Routing::default());
+    cell.open(&OpenStream { privacy: Privacy::Private, routing, ..opening(2) }).unwrap();
+    assert_eq!(count(&cell), 0);
+
+    cell.open_routed(3, routing).unwrap();
+    cell.start_early(&OpenStream { choices: 2, ..opening(4) });
+    cell.run(Routing::LEVEL_TIMEOUT, ALL);
+    assert_eq!(count(&cell), 2);
+}
