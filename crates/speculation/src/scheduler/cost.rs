@@ -52,6 +52,8 @@ const NOISE_SMOOTHING: f32 = 0.01;
 const NOISE_SHORTFALLS: f32 = 5.0;
 /// The share of a pass's error that is put down to a drift in the machine's speed, as far as it is within the noise.
 const DRIFT_SMOOTHING: f32 = 0.2;
+/// Until this many passes have been timed, an error is more likely the fit's than the machine's.
+const DRIFT_AFTER: u32 = 64;
 /// Until drafts show otherwise, a draft token costs at most this share of a decoded one. It needs the same
 /// arithmetic, but no further read of the weights or of a KV cache. On a busy CPU the share is about 0.65.
 const DEAREST_DRAFT: f64 = 0.75;
@@ -275,7 +277,9 @@ impl CostModel {
     /// would put them down to whatever the passes held meanwhile, and could then price drafts out of the passes
     /// that would correct it. An overrun counts only up to the noise, so that it is still blamed on its drafts.
     fn follow_drift(&mut self, ratio: f32) {
-        self.scale(1.0 + DRIFT_SMOOTHING * (ratio - 1.0).clamp(-self.noise(), self.noise()));
+        if self.passes >= DRIFT_AFTER && (OUTLIER.recip()..=OUTLIER).contains(&ratio) {
+            self.scale(1.0 + DRIFT_SMOOTHING * (ratio - 1.0).clamp(-self.noise(), self.noise()));
+        }
     }
 
     /// The prior is not scaled, since errors in these factors would add up in it for ever.
