@@ -109,14 +109,17 @@ impl Enrolment {
         CopyStatus { cell, generation, layout: self.layout.revision, export }
     }
 
+    /// Whether `routing` is the answer of this cell's present directory, or of none.
+    pub(super) fn is_from_its_directory(&self, routing: Routing) -> bool {
+        routing.generation.is_none_or(|it| it == self.generation)
+    }
+
     /// Whether a request may leave a new record of a stream here. [`Refusal::Fenced`] is final for its claim.
     pub(super) fn admits(&self, routing: Routing) -> Result<(), Refusal> {
         let is_ours = |claim: Claim| (claim.generation, claim.cell) == (self.generation, self.cell);
         let is_fenced = |it: Claim| it.number < self.floor || self.fences.get(&it.number).is_some();
         match routing.claim {
-            _ if routing.generation.is_some_and(|it| it != self.generation) => {
-                Err(Refusal::Unavailable)
-            }
+            _ if !self.is_from_its_directory(routing) => Err(Refusal::Unavailable),
             Some(claim) if !is_ours(claim) => Err(Refusal::Unavailable),
             Some(claim) if is_fenced(claim) => Err(Refusal::Fenced),
             _ if self.is_listed_as(&self.layout, |it| it.stage == Stage::Leaving) => {

@@ -89,7 +89,7 @@ impl Parts {
         let body = self.pending_levels.get(&answer.stream).map(|it| it.body).or(queued);
         body.is_some_and(|body| body.matches(answer.body))
             && !answer.routing.is_pending()
-            && self.check_routing(Some(answer.routing)).is_ok()
+            && self.enrolment().is_some_and(|it| it.is_from_its_directory(answer.routing))
     }
 
     pub(super) fn settle_level(&mut self, answer: LevelAnswer, events: &mut Vec<Event>) {

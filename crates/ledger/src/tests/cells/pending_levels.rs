@@ -169,3 +169,14 @@ fn only_a_request_that_is_private_for_want_of_an_answer_is_counted() {
     cell.run(Routing::LEVEL_TIMEOUT, ALL);
     assert_eq!(count(&cell), 2);
 }
+
+#[test]
+fn a_cell_that_has_begun_to_leave_still_takes_the_answer_for_a_stream_that_it_has_started() {
+    let (mut cell, turn) = (Cluster::cell(), opening(1));
+    cell.start_early(&turn);
+    let own = Cell { description: description(FIRST, ""), stage: Stage::Leaving, is_default: true };
+    let layout = Layout { revision: 1, cells: [(FIRST, own)].into(), ..cell.layout() };
+    cell.apply(Command::UpdateCell(GENERATION, CellUpdate::Copy(layout, Box::default())));
+    cell.settle(&turn, answer(Privacy::Open));
+    assert_eq!(cell.told(&turn), Ok(vec![Privacy::Open]));
+}
