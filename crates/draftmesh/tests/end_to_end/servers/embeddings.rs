@@ -27,7 +27,7 @@ async fn doctor_says_whether_a_gateways_embedding_model_is_ready() {
         String::from_utf8_lossy(&output.stdout).contains(finding)
             && output.status.success() == passes
     };
-    until(async || says("the embedding model cannot be loaded", false).await).await;
+    until(async || says("the model `mini` cannot be loaded", false).await).await;
     std::os::unix::fs::symlink(files, folder).unwrap();
     until(async || says("has its model ready", true).await).await;
 }
