@@ -65,6 +65,8 @@ pub(crate) struct Sender<'a> {
     pub(crate) reputation: &'a Reputation,
     /// How many more of this peer's steps the anchor will look at.
     pub(crate) allowance: &'a mut usize,
+    /// How many of each step's choices it will take.
+    pub(crate) choices: usize,
     pub(crate) vocabulary_size: u32,
     pub(crate) now: Instant,
 }
@@ -130,7 +132,7 @@ impl DraftTree {
             return false;
         }
         let (mut unclaimed, has_window) = (1.0_f32, sender.author.window.0.is_some());
-        for (rank, choice) in step.choices.iter().enumerate() {
+        for (rank, choice) in step.choices.iter().take(sender.choices).enumerate() {
             let node = self.tree.grow(place, choice.token);
             if self.tree[node].by.is_none() {
                 let claim = Claim::new(rank, choice.confidence).with_window(has_window);
@@ -269,6 +271,7 @@ mod tests {
             reputation: &Reputation::referred(0.8),
             now: Instant::now(),
             allowance: &mut 8,
+            choices: MAX_CHOICES,
             vocabulary_size: 123,
         };
         drafts.merge(&tokens(text), &draft, sender)

@@ -250,9 +250,9 @@ impl Drafters {
         else {
             return StepCounts { unwanted: draft.steps.len() as u64, ..StepCounts::default() };
         };
-        let (author, allowance) = (job.author, &mut job.allowance);
+        let (author, choices, allowance) = (job.author, job.choices(), &mut job.allowance);
         let reputation = &pool.peer(peer).model(author.slot).reputation;
-        let sender = Sender { author, reputation, allowance, vocabulary_size, now };
+        let sender = Sender { author, reputation, allowance, choices, vocabulary_size, now };
         let counts = job.own.as_mut().unwrap_or(team).merge(&stream.text, draft, sender);
         job.has_lost_steps = counts.merged == 0
             && job.own.as_ref().is_some_and(|own| own.lacks_a_path_of(&stream.text, draft));

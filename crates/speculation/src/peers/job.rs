@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use model::{LogitProcessors, Request, Token};
-use protocol::drafting::{Branch, Breadth, Job, MAX_CHOICES, Orders, Processing, Shape};
+use protocol::drafting::{
+    Branch, Breadth, Job, MAX_CHOICES, Orders, Processing, Shape, USUAL_CHOICES,
+};
 use protocol::{AnchorId, JobId, Position};
 
 use super::draft_tree::DraftTree;
@@ -185,8 +187,14 @@ impl DraftJob {
         // Keep some of the old allowance, since steps made under the last orders may still be on
         // their way.
         self.allowance = (self.allowance + usize::from(orders.steps)).min(2 * usize::from(STEPS));
-        let breadth = Breadth { choices: MAX_CHOICES as u8, branches };
+        let breadth = Breadth { choices: self.choices() as u8, branches };
         Job::Renew { version: Position::after(text), tokens, orders, breadth }
+    }
+
+    /// How many of a step's choices are taken. Only a team has time for the unlikely ones, and a lone liar
+    /// could use them to make its tree look more promising than an honest peer's.
+    pub(super) fn choices(&self) -> usize {
+        if self.own.is_some() { USUAL_CHOICES } else { MAX_CHOICES }
     }
 
     /// The orders for a peer that drafts alone: draft a tree, and send it in time for the next

@@ -158,7 +158,7 @@ fn the_best_member_of_a_team_gets_the_likeliest_leaf() {
 }
 
 #[test]
-fn all_of_a_steps_choices_are_taken_from_a_lone_peer_and_from_a_member_of_a_team() {
+fn only_a_member_of_a_team_has_more_than_four_of_its_choices_taken() {
     let taken = |peers: usize| {
         let mut scene = Scene::new(1);
         let hired = Vec::from_iter((0..peers).map(|_| scene.hire(0)));
@@ -174,5 +174,5 @@ fn all_of_a_steps_choices_are_taken_from_a_lone_peer_and_from_a_member_of_a_team
         scene.peers.hear(&scene.streams, hired[0], &draft, 1_000, scene.now);
         drafters(&mut scene).best_tree().unwrap().0.len() - 2
     };
-    assert_eq!([1, 3].map(taken), [6, 6]);
+    assert_eq!([1, 3].map(taken), [4, 6]);
 }
