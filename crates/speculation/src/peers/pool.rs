@@ -87,11 +87,11 @@ impl Pool {
 /// Moving peers from one [`Stage`] to another.
 impl Pool {
     pub(super) fn join(&mut self, id: PeerId, mut peer: Peer) {
-        peer.next_trial = self.reading_limit.first_trial(peer.credentials, self.peers.len() + 1);
-        self.insert(id, peer);
-    }
-
-    fn insert(&mut self, id: PeerId, peer: Peer) {
+        if !self.newcomers.is_proven(peer.conduct.served) {
+            let peers = self.peers.len() + 1;
+            peer.next_trial =
+                self.reading_limit.first_trial(peer.next_trial, peer.credentials, peers);
+        }
         self.sessions.connect(id, peer.credentials);
         self.index.insert(id, &peer);
         self.peers.insert(id, peer);

@@ -21,6 +21,10 @@ use super::peer::Credentials;
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub(super) struct Rounds(f64);
 
+/// A length of time, in rounds.
+#[derive(Clone, Copy)]
+pub(super) struct Wait(f64);
+
 #[derive(Default)]
 pub(super) struct ReadingLimit {
     /// The present time for ordinary peers, and for trusted ones. Each counts the chats that they may see.
@@ -76,10 +80,26 @@ impl ReadingLimit {
         until.is_some_and(|&until| !self.has_come(until, credentials))
     }
 
-    /// When a peer that has just connected may have its first trial.
-    pub(super) fn first_trial(&mut self, credentials: Credentials, peers: usize) -> Rounds {
-        let start = Rounds::default();
-        if self.doubts(credentials) { self.next_trial(start, credentials, peers) } else { start }
+    /// When a newcomer that has just connected may have a trial, if its own record makes it wait `until` some time.
+    pub(super) fn first_trial(
+        &mut self,
+        until: Rounds,
+        credentials: Credentials,
+        peers: usize,
+    ) -> Rounds {
+        let must_draw = self.doubts(credentials) && self.has_come(until, credentials);
+        if must_draw { self.next_trial(until, credentials, peers) } else { until }
+    }
+
+    /// What is left of a wait that lasts `until` some time.
+    pub(super) fn wait_left(&self, until: Rounds, credentials: Credentials) -> Wait {
+        Wait((until.0 - self.now(credentials).0).max(0.0))
+    }
+
+    /// When a wait ends that a peer takes up again now. Time away does not count, since it may have spent
+    /// that reading in another session.
+    pub(super) fn end_of(&self, wait: Wait, credentials: Credentials) -> Rounds {
+        Rounds(self.now(credentials).0 + wait.0)
     }
 
     /// A peer has left before the end of its wait for a chat that it read.

@@ -2,7 +2,8 @@
 //!
 //! A peer names itself with a [`Session`], which is a secret of its own choosing. The record stays on the anchor
 //! and has at most one connection at a time. So a copy of the secret makes no second proven peer, and
-//! reconnecting clears no evidence against the first.
+//! reconnecting clears no evidence against the first. One peer may have many secrets, so no record waits out
+//! its turn while it is away.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,14 +13,16 @@ use protocol::drafting::{Ready, Session};
 use super::{MAX_DEPARTED, Pool};
 use crate::peers::id::PeerId;
 use crate::peers::peer::{Credentials, Peer};
+use crate::peers::reading_limit::Wait;
 
 type Key = (JoinTokenId, Session);
 
 #[derive(Default)]
 pub(super) struct Sessions {
     connected: BTreeMap<Key, PeerId>,
-    /// The records of peers that have left, each with the connection that it last had.
-    absent: BTreeMap<Key, (PeerId, Peer)>,
+    /// The records of peers that have left, each with the connection that it last had, and what was
+    /// left of its wait for a trial.
+    absent: BTreeMap<Key, (PeerId, Peer, Wait)>,
     /// The latest departures, oldest first.
     departures: VecDeque<(Key, PeerId)>,
 }
@@ -55,12 +58,14 @@ impl Pool {
         // a stranger would, unless all the peers have fallen silent together.
         peer.has_read_for_nothing |= !peer.busy.is_empty() && !self.pause.excuses_lateness();
         (peer.busy, peer.cached) = Default::default();
+        peer.is_owed_a_trial = false;
+        let wait = self.reading_limit.wait_left(peer.next_trial, peer.credentials);
         let Sessions { absent, departures, .. } = &mut self.sessions;
-        absent.insert(key, (id, peer));
+        absent.insert(key, (id, peer, wait));
         departures.push_back((key, id));
         if departures.len() > MAX_DEPARTED
             && let Some((oldest, id)) = departures.pop_front()
-            && absent.get(&oldest).is_some_and(|&(last, _)| last == id)
+            && absent.get(&oldest).is_some_and(|&(last, ..)| last == id)
         {
             absent.remove(&oldest);
         }
@@ -75,12 +80,13 @@ impl Pool {
         ready: &Ready,
     ) -> bool {
         let record = key(credentials).and_then(|key| self.sessions.absent.remove(&key));
-        let Some((_, mut peer)) = record.filter(|(_, it)| !it.takes_back(ready)) else {
+        let Some((_, mut peer, wait)) = record.filter(|(_, it, _)| !it.takes_back(ready)) else {
             return false;
         };
         peer.models.name(ready.drafters.clone());
         (peer.credentials, peer.max_jobs) = (credentials, ready.jobs);
-        self.insert(id, peer);
+        peer.next_trial = self.reading_limit.end_of(wait, credentials);
+        self.join(id, peer);
         self.make_available(id);
         true
     }

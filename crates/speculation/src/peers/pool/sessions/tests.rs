@@ -112,6 +112,51 @@ fn a_proven_peer_that_reconnects_as_soon_as_it_has_a_chat_reads_under_twice_its_
     assert!((1..200).contains(&read), "it read {read} chats");
 }
 
+/// How many times its share of 3,000 chats a reader sees, if it delivers nothing and has one connection. After each
+/// chat it comes back with the next of so many `sessions`, which it has prepared with `add`.
+fn shares_read_by_turns(sessions: u32, add: fn(&mut Scene, u32) -> PeerId) -> f32 {
+    let mut scene = Scene::new(0);
+    (0..60).for_each(|_| _ = scene.add_proven(FAST));
+    (0..39).for_each(|_| _ = scene.add_newcomer(FAST));
+    for secret in 0..sessions {
+        let peer = add(&mut scene, secret);
+        scene.peers.leave(peer);
+    }
+    let (mut reader, mut read) = (connect(&mut scene, credentials(0)), 0);
+    for chat in 0..3_000 {
+        scene.add_stream(owned(chat, 20));
+        scene.assign(&[0.0]);
+        if scene.drafters(chat).contains(&reader) {
+            read += 1;
+            scene.peers.leave(reader);
+            reader = connect(&mut scene, credentials(read % sessions));
+        }
+        scene.end_stream(chat);
+        while scene.peers.poll_job().is_some() {}
+    }
+    read as f32 / 30.0
+}
+
+/// Bug 1480.
+#[test]
+fn a_reader_gains_nothing_by_taking_turns_with_many_sessions() {
+    let add_newcomer = |scene: &mut Scene, secret| {
+        let id = scene.add_newcomer(FAST);
+        name(scene, id, secret)
+    };
+    let shares = [1, 20, 2_000].map(|sessions| shares_read_by_turns(sessions, add_newcomer));
+    assert!(shares.iter().all(|it| (0.1..2.0).contains(it)), "{shares:?}");
+
+    // Each of these has drafted well before, which earns it one more chat.
+    let after_dropping_a_job = |scene: &mut Scene, secret| {
+        let id = add_proven(scene, secret);
+        scene.peers.pool.peer_mut(id).has_read_for_nothing = true;
+        id
+    };
+    let shares = shares_read_by_turns(20, after_dropping_a_job);
+    assert!((0.1..2.0).contains(&shares), "{shares}");
+}
+
 #[test]
 fn only_the_latest_departures_are_remembered() {
     let mut scene = Scene::new(0);
