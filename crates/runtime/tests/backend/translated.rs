@@ -1,5 +1,6 @@
 //! SmolLM2-135M-Instruct, drafting for targets that have other vocabularies.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use draftmesh_runtime::{CpuDraft, Drafter, Error, load_drafter};
@@ -19,6 +20,8 @@ const CONTROLS: [&str; 3] = ["<header>", "<|im_start|>", "<stop>"];
 const WORDS: [&str; 10] =
     ["▁Tokyo", "▁Kyoto", "12", "123", "▁the", ".\n", ".\n\n", "Japan", "\n▁▁▁", "\n▁▁▁▁"];
 const END: Token = Token(2);
+/// How many candidates a drafter gives for a position, if it gives any.
+const CANDIDATES: RangeInclusive<usize> = 4..=16;
 
 /// A target with no weights. Its tokens are the [`CONTROLS`], the bytes, and the [`WORDS`].
 fn tiny_target() -> Gguf {
@@ -163,7 +166,9 @@ fn a_text_of_many_pieces_to_a_token_is_given_less_room_and_no_text_makes_it_fail
     limits.set_cache_bytes(128 * load(&small_model::FILE).bytes_per_token() as u64);
     let drafts = |model: &mut dyn Drafter, text: &[Token], path: &[Token]| {
         model.prefill(0, text);
-        !model.draft(&[path.to_vec()], &mut GREEDY.into())[0].is_empty()
+        let count = model.draft(&[path.to_vec()], &mut GREEDY.into())[0].len();
+        assert!(count == 0 || CANDIDATES.contains(&count), "{count} candidates");
+        count > 0
     };
     let digits = [word("123"); 100];
     assert!(!drafts(&mut *model, &digits, &[]));
@@ -200,7 +205,8 @@ fn a_damaged_or_hostile_copy_of_the_targets_vocabulary_is_refused() {
         let metadata = Translation::metadata(&plain, &tiny_target()).unwrap().unwrap();
         recipe.metadata = metadata.data.into_iter().collect();
         let (mut sound, _) = try_load(&recipe.write()).unwrap();
-        assert!(!afresh(&mut *sound, &spell("the é\n"), &[spell([0xc3])])[0].is_empty());
+        let count = afresh(&mut *sound, &spell("the é\n"), &[spell([0xc3])])[0].len();
+        assert!(CANDIDATES.contains(&count), "{count} candidates");
         let key = format!("draftmesh.target.tokenizer.ggml.{key}");
         recipe.metadata.remove(&key);
         recipe.metadata.extend(value.map(|value| (key.clone(), value)));

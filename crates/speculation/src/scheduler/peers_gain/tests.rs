@@ -1,4 +1,4 @@
-//! A pass here costs 20 ms, and 0.5 ms for each token. The anchor has no draft model.
+//! A pass here costs 20 ms, and 0.5 ms for each token. The anchor has no draft model, unless a test gives it one.
 
 use super::*;
 use crate::fixtures::ms;
@@ -9,6 +9,10 @@ use crate::scheduler::tests::costs;
 struct Anchor {
     meter: GainMeter,
     cost: CostModel,
+    /// Its cost and its accuracy.
+    draft_model: Option<(CostModel, f32)>,
+    /// What the anchor's own drafts really gain.
+    own_gain: f32,
     effect: Effect,
     streams: usize,
     prospect: Prospect,
@@ -26,6 +30,8 @@ impl Anchor {
         let mut anchor = Self {
             meter: GainMeter::default(),
             cost: costs(ms(20.0), ms(0.5), ms(0.0)),
+            draft_model: None,
+            own_gain: 1.0,
             effect: Effect::TooLittle,
             streams: 1,
             prospect: Prospect { supply, oldest: PeerId(0), newest: PeerId(0) },
@@ -37,13 +43,25 @@ impl Anchor {
         anchor
     }
 
+    /// Its own drafts and its peers gain just what they promise.
+    fn with_draft_model(accuracy: f32, streams: usize) -> Self {
+        let draft_model = Some((costs(ms(0.5), ms(0.01), ms(0.0)), accuracy));
+        let meter = GainMeter::default();
+        let anchor = Self { meter, draft_model, streams, ..Self::new(1.0, 1.0) };
+        let outlook = outlook(&anchor.cost, &anchor.draft_model, anchor.shape());
+        let supplies = [Supply::default(), anchor.prospect.supply];
+        let [own_gain, gain] = supplies.map(|it| outlook.speed_up(it));
+        Self { own_gain, gain, ..anchor }
+    }
+
     fn shape(&self) -> PassShape {
         PassShape { tokens: self.streams, prefill: 0, streams: self.streams, context: 0 }
     }
 
     fn pass(&mut self, number: usize) {
         let has_jobs = self.effect == Effect::Gain;
-        let (gain, slowdown) = if has_jobs { (self.gain, self.slowdown) } else { (1.0, 1.0) };
+        let (gain, slowdown) =
+            if has_jobs { (self.gain, self.slowdown) } else { (self.own_gain, 1.0) };
         let noise = 0.9 + 0.02 * (number * 7 % 11) as f32;
         let (shape, factor) = (self.shape(), slowdown * self.drift * noise);
         let elapsed = self.cost.time(shape) * factor;
@@ -61,13 +79,22 @@ impl Anchor {
     fn run(&mut self, passes: usize) -> usize {
         let worked = (0..passes).filter(|&number| {
             let (shape, served) = (self.shape(), f32::from(self.effect == Effect::Gain));
-            let outlook = Outlook { cost: &self.cost, draft_model: None, shape, prefill: ms(0.0) };
+            let outlook = outlook(&self.cost, &self.draft_model, shape);
             self.effect = self.meter.review(outlook, served, Some(self.prospect));
             self.pass(number);
             self.effect == Effect::Gain
         });
         worked.count()
     }
+}
+
+fn outlook<'a>(
+    cost: &'a CostModel,
+    draft_model: &'a Option<(CostModel, f32)>,
+    shape: PassShape,
+) -> Outlook<'a> {
+    let draft_model = draft_model.as_ref().map(|(cost, accuracy)| (cost, *accuracy));
+    Outlook { cost, draft_model, shape, prefill: ms(0.0) }
 }
 
 #[test]
@@ -121,4 +148,16 @@ fn peers_get_no_work_while_draft_tokens_are_dear_and_get_it_soon_after_they_are_
     assert_eq!(anchor.meter.verdict, PeersVerdict::DraftsTooDear);
     anchor.cost = cheap;
     assert!(anchor.run(100) > 95);
+}
+
+#[test]
+fn peers_are_soon_rested_while_they_add_nothing_to_the_anchors_own_drafts() {
+    for streams in [1, 20] {
+        let [needed, needless] = [0.2, 0.8].map(|accuracy| {
+            let mut anchor = Anchor::with_draft_model(accuracy, streams);
+            (anchor.run(3_000), anchor.meter.verdict)
+        });
+        assert_eq!(needed, (3_000, PeersVerdict::Useful));
+        assert!(needless.0 < 300 && needless.1 == PeersVerdict::OwnDraftsSuffice, "{needless:?}");
+    }
 }

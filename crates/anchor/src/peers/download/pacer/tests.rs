@@ -98,11 +98,12 @@ fn a_download_takes_nearly_half_of_any_plain_link_however_long_its_round_trip() 
 
 #[test]
 fn a_download_takes_under_half_of_a_shaped_link() {
-    for burst_bytes in [32e3, 125e3, 1e6] {
+    // A small burst costs a download part of its share, which is bug 1410.
+    for (burst_bytes, least_share) in [(32e3, 0.25), (125e3, 0.4), (1e6, 0.4)] {
         for round_trip_ms in [1.0, 20.0] {
-            assert_takes_from(0.25, Link { burst_bytes, round_trip_ms, ..BRANCH });
+            assert_takes_from(least_share, Link { burst_bytes, round_trip_ms, ..BRANCH });
         }
-        assert_takes_from(0.25, Link { burst_bytes, lateness_ms: 1.0, ..BRANCH });
+        assert_takes_from(least_share, Link { burst_bytes, lateness_ms: 1.0, ..BRANCH });
     }
 }
 
@@ -117,6 +118,7 @@ fn a_download_takes_only_what_patrons_leave() {
 
 #[test]
 fn a_terminal_that_answers_late_does_not_stall_its_download() {
+    // The last share is bug 1411, and shows only that the download goes on.
     for (lateness_ms, least_share) in [(1.0, 0.4), (3.0, 0.3), (10.0, 0.04)] {
         let outcome = Link { lateness_ms, ..BRANCH }.download();
         assert!((least_share..0.5).contains(&outcome.share), "{outcome:?}");
