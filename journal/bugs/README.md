@@ -714,3 +714,4 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1403 and 1404](bug-1403-requests-keep-a-replaced-directorys-answer.md): requests that a replaced directory had answered got 503.
 - [1460](bug-1460-top-logprobs-have-other-digits.md): a completion printed one log probability in two ways.
 - [1480](bug-1480-a-reader-took-turns-with-many-sessions.md): a peer that took turns with many sessions read up to 50 times its share of the chats.
+- [1483](bug-1483-terms-were-saved-beside-a-cell-of-0.3.md): terms of use were saved although a cell still ran release 0.3.

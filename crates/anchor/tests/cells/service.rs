@@ -55,9 +55,9 @@ pub(crate) struct Setup {
     pub has_sites: bool,
     /// An anchor that is restarted has that other model, under the name of its first.
     pub restarts_with_other_weights: bool,
-    /// The directory is founded at ledger version 20. A restart upgrades its first two nodes. The third
-    /// then stays down, and so holds the version at 21.
-    pub has_old_directory: bool,
+    /// This cell, or the directory, is founded at ledger version 20. A restart upgrades its first two nodes.
+    /// The third then stays down, and so holds the version at 21.
+    pub old_group: Option<u16>,
     /// The record of a private chat lasts this long, in place of a day.
     pub privacy_memory: Option<Duration>,
     pub adjust: Option<Adjust>,
@@ -68,7 +68,7 @@ impl Setup {
         has_two_models: true,
         has_sites: false,
         restarts_with_other_weights: false,
-        has_old_directory: false,
+        old_group: None,
         privacy_memory: None,
         adjust: None,
     };
@@ -119,15 +119,15 @@ impl Service {
 
     /// As `apart`, but the directory is in mid-upgrade, and was founded at ledger version 20.
     pub(crate) fn apart_in_mid_upgrade() -> Self {
-        Self::apart_in_mid_upgrade_with(|_, _| {})
+        Self::apart_in_mid_upgrade_with(DIRECTORY, |_, _| {})
     }
 
-    /// The same, once `adjust` has seen each anchor's settings.
-    pub(crate) fn apart_in_mid_upgrade_with(adjust: Adjust) -> Self {
-        let setup = Setup { has_old_directory: true, adjust: Some(adjust), ..Setup::default() };
+    /// The same for any `group`, once `adjust` has seen each anchor's settings.
+    pub(crate) fn apart_in_mid_upgrade_with(group: u16, adjust: Adjust) -> Self {
+        let setup = Setup { old_group: Some(group), adjust: Some(adjust), ..Setup::default() };
         let mut service = Self::with(setup);
         service.run(async { sleep(FOUNDING).await });
-        service.restart(nodes(DIRECTORY));
+        service.restart(nodes(group));
         service
     }
 
@@ -219,10 +219,14 @@ async fn node(
     secrets: Option<Folder>,
 ) -> turmoil::Result {
     let (group, cost) = ((id / 3) as u16, Cost::reference());
-    let is_in_old_directory = setup.has_old_directory && group == DIRECTORY;
-    if is_in_old_directory && start > 0 && id + 1 == nodes(DIRECTORY).end {
+    let is_old = setup.old_group == Some(group);
+    if is_old && start > 0 && id + 1 == nodes(group).end {
         return std::future::pending().await;
     }
+    let model = || match group {
+        DIRECTORY => NO_MODEL,
+        cell => model::model_id(&mut Target::new(setup.weights(cell))),
+    };
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
         let mut ledger = ledger::Settings {
@@ -237,14 +241,14 @@ async fn node(
             seed: SEEDS_PER_START * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
             // Two nodes that start together would otherwise wait for the third.
-            trust_disk: is_in_old_directory,
+            trust_disk: is_old,
             export: Export::of(grants().into_iter().filter(|_| group == 0)),
             peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
         ledger.privacy_memory = setup.privacy_memory.unwrap_or(ledger.privacy_memory);
-        let ended = match is_in_old_directory && start == 0 {
-            true => earlier_release::run::<20>(ledger, NO_MODEL, links(), disk.clone())
+        let ended = match is_old && start == 0 {
+            true => earlier_release::run::<20>(ledger, model(), links(), disk.clone())
                 .await
                 .map_err(Error::Ledger),
             false => run(ledger, cost, Arc::new(disk.clone()), setup, secrets.clone()).await,
