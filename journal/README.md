@@ -176,6 +176,7 @@ since changed; [a table below](#old-words) translates them.
 - [release-check.md](release-check.md): the independent check before 0.2, and why a reply must have the same events in every release.
 - [check-of-the-fixes-in-0.4.md](check-of-the-fixes-in-0.4.md): what an independent check of the fixes for lost data and wrong answers found, and what it left out.
 - [check-of-the-new-families-and-teams.md](check-of-the-new-families-and-teams.md): an independent check of upgrades, recurrent state, 4-bit weights and the tests that changed with them.
+- [check-of-documents-downloads-and-levels.md](check-of-documents-downloads-and-levels.md): an independent check of pending levels, truncation, documents, `echo`, downloads and sessions.
 - [chaos.md](chaos.md): faults injected into real processes, and what their clients saw.
 - [simulation.md](simulation.md): simulating a whole cluster on one thread, so that a seed replays any failure.
 - [fault-coverage.md](fault-coverage.md): partial failures, dead anchors, retired machines and mixed versions.
