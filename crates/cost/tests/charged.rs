@@ -95,3 +95,15 @@ fn calibration_gives_every_size_its_cost_without_running_those_that_only_arithme
         assert!(took.as_secs_f64() < most_seconds, "{took:?}");
     }
 }
+
+#[test]
+fn calibration_does_not_take_one_slow_size_of_a_mixtures_for_the_limit_of_arithmetic() {
+    let passes = [(1, 40), (8, 120), (16, 160), (32, 300), (64, 310), (256, 800)];
+    let curve = cost::Curve::new(passes.map(|(size, ms)| (size, Duration::from_millis(ms))));
+    let (model, clock) = simulated(COST);
+    let times = model::time_passes(&mut model.following(Some(curve)), &clock);
+    assert!(
+        times[8].1.abs_diff(Duration::from_millis(800)) < Duration::from_millis(1),
+        "{times:?}"
+    );
+}

@@ -8,7 +8,8 @@ use crate::{Clock, DraftNode, Model, Segment, Token, block_table, noise};
 /// cost turns upwards, and where that of a mixture of experts flattens.
 const SIZES: [usize; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
 /// If twice the tokens take this many times as long, arithmetic is the limit. The larger passes then lie on
-/// the same line, and timing them would only delay the start.
+/// the same line, and timing them would only delay the start. That must show twice in a row: after one disturbed
+/// pass, a mixture's anchor would take large passes to be dear, and so never run one and learn better.
 const PROPORTIONAL_GROWTH: f64 = 1.8;
 /// A mixture's cost also grows like that at first, while each token brings new experts to be read.
 const LEAST_PROPORTIONAL: usize = 32;
@@ -28,11 +29,14 @@ pub fn time_passes(model: &mut dyn Model, clock: &Clock) -> Vec<(usize, Duration
         model.forward(&[Segment { blocks, cached: 0, tokens, drafts, samples: true }]);
         clock.now() - began
     };
+    let is_proportional = |half: Duration, whole| whole >= half.mul_f64(PROPORTIONAL_GROWTH);
     let mut times: Vec<(usize, Duration)> = Vec::new();
     for size in SIZES {
         let time = match times[..] {
-            [.., (_, earlier), (tokens, last)]
-                if tokens >= LEAST_PROPORTIONAL && last >= earlier.mul_f64(PROPORTIONAL_GROWTH) =>
+            [.., (_, earliest), (_, earlier), (tokens, last)]
+                if tokens >= LEAST_PROPORTIONAL
+                    && is_proportional(earliest, earlier)
+                    && is_proportional(earlier, last) =>
             {
                 last + (last - earlier) * 2
             }

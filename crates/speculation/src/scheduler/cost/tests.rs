@@ -174,3 +174,23 @@ fn a_machine_that_slows_while_passes_have_more_drafts_does_not_make_drafts_seem_
     let (found, truth) = (time(90) / time(50), 0.48 / 0.4);
     assert!((found - truth).abs() < 0.15, "{found}");
 }
+
+#[test]
+fn a_noisy_machine_does_not_lead_a_fit_astray_that_began_with_the_wrong_shape() {
+    let mut cost = CostModel::default();
+    let sizes = [1, 2, 4, 8, 16, 32, 64, 128, 256];
+    cost.calibrate(&sizes.map(|it| (it, Duration::from_millis(30 + 9 * it as u64))));
+    let truth = |it: PassShape| 0.03 + 0.045 * (it.tokens as f32).sqrt();
+    let shape = |pass: usize| {
+        let streams = (pass / 12).min(16);
+        let prefill = if pass < 400 || pass % 40 < 4 { 40 - 2 * streams + pass % 7 } else { 0 };
+        PassShape { tokens: streams + prefill, prefill, streams, context: 450 * streams }
+    };
+    for pass in 0..5_000 {
+        let speed =
+            (1.0 + 0.2 * (pass as f32 / 30.0).sin()) * (0.8 + 0.04 * (pass * 7 % 11) as f32);
+        cost.observe(shape(pass), Seconds(truth(shape(pass)) * speed));
+        let error = cost.time(shape(pass)).0 / truth(shape(pass));
+        assert!(pass < 64 || (0.6..1.5).contains(&error), "{error} after {pass} passes");
+    }
+}
