@@ -9,6 +9,7 @@ since changed; [a table below](#old-words) translates them.
 - [benchmark.md](benchmark.md): what the benchmark measures, why its headline is a p99, and the rules that keep it fair.
 - [baseline.md](baseline.md): the speed of the first complete version, which later ones are compared with.
 - [release-runs.md](release-runs.md): every run behind the stand-in's current figures, and each target.
+- [where-the-time-goes.md](where-the-time-goes.md): the main job at full size beside its limit, what the anchors spend their time on, and why the slowest streams are slowest.
 - [results.md](results.md): the benchmark's results for earlier versions.
 - [stand-in.md](stand-in.md): the small test models, and how their drafts were made to be right as often as a real
   model's.
