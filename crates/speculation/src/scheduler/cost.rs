@@ -127,6 +127,8 @@ pub(super) struct CostModel {
     shortfall: f32,
     /// How much longer than an outlier a pass may take, and still count in full.
     overrun: Seconds,
+    /// The logarithm of the factor by which all that has been learned is scaled, for the machine's present speed.
+    drift: f32,
 }
 
 impl CostModel {
@@ -270,22 +272,25 @@ impl CostModel {
         if !(GREATEST_CHANGE.recip()..=GREATEST_CHANGE).contains(&median) {
             return;
         }
-        self.scale(median);
+        // The prior is not scaled, since a gradual recovery would never scale it back.
+        for value in self.targets.iter_mut().chain(&mut self.terms) {
+            *value *= f64::from(median);
+        }
     }
 
     /// Follows the lesser changes of speed that a shared machine has from one minute to the next. The regression
     /// would put them down to whatever the passes held meanwhile, and could then price drafts out of the passes
     /// that would correct it. An overrun counts only up to the noise, so that it is still blamed on its drafts.
     fn follow_drift(&mut self, ratio: f32) {
-        if self.passes >= DRIFT_AFTER && (OUTLIER.recip()..=OUTLIER).contains(&ratio) {
-            self.scale(1.0 + DRIFT_SMOOTHING * (ratio - 1.0).clamp(-self.noise(), self.noise()));
+        if self.passes < DRIFT_AFTER || !(OUTLIER.recip()..=OUTLIER).contains(&ratio) {
+            return;
         }
-    }
-
-    /// The prior is not scaled, since errors in these factors would add up in it for ever.
-    fn scale(&mut self, factor: f32) {
-        for value in self.targets.iter_mut().chain(&mut self.terms) {
-            *value *= f64::from(factor);
+        let step = DRIFT_SMOOTHING * (ratio - 1.0).clamp(-self.noise(), self.noise());
+        // The fit's own errors look like drift too, and would lead it astray if their sum had no bound.
+        let drift = (self.drift * MEMORY as f32 + step).clamp(-OUTLIER.ln(), OUTLIER.ln());
+        let factor = f64::from(drift - std::mem::replace(&mut self.drift, drift)).exp();
+        for value in self.targets.iter_mut().chain(&mut self.terms).chain(&mut self.prior) {
+            *value *= factor;
         }
     }
 
