@@ -75,6 +75,7 @@ since changed; [a table below](#old-words) translates them.
 - [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
 - [tracing-real-peers.md](tracing-real-peers.md): why drafts stopped at 128 streams, three causes of wrong quarantines, and the cures for preempted threads that failed.
 - [real-teams.md](real-teams.md): why six real peers added nothing to one, and how a team now covers the likely outcomes of a pass.
+- [peers-beside-a-mixture.md](peers-beside-a-mixture.md): what real peers gain beside a mixture of 30B, and how a machine's drift priced drafts out of its passes.
 - [enlarged-models.md](enlarged-models.md): how a small model is given the cost of a mixture of 30B, and how its routers were fitted to a trained one.
 - [starting.md](starting.md): where the 11 s of an anchor's start went, and how batches and threads shortened it.
 - [gguf-speed.md](gguf-speed.md): early figures for GGUF files and widened models, against llama.cpp.

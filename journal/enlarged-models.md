@@ -20,4 +20,6 @@ granite-3.1-1b-a400m-instruct. They were fitted to 20 of the benchmark's chats, 
 
 The last column was not fitted. It matters because a stream's draft tokens are neighbours, and those that share experts are cheaper.
 
+Each input was scaled by its own deviation, so one that hardly varied got a weight beyond half precision, and the model's logits were NaN. No deviation now counts as less than a quarter of the median.
+
 The first version kept every layer's inputs for 80 chats in single precision, and was killed at 25 GB. It now keeps 40 chats in bfloat16.

@@ -53,7 +53,7 @@ With all of them, these are the means of three seeds.
 | 4 | 1.19 | | 1.43 | 1.41 | 81% |
 
 ## Real peers
-[The manual](../docs/real-benchmark.md#with-drafts) has the times, from an enlarged 360M with eight peers on other machines. They gave 2.01 and 1.58 at one stream, and 1.33 and 1.15 at four. **So neither aim was reliably met.**
+An enlarged 360M ran on VMs with only AVX2, in development builds, with eight peers on other machines. With no drafts it took 34 ms a token at one stream, and 50 at four. The peers gave 2.01 and 1.58 at one stream, and 1.33 and 1.15 at four. **So neither aim was reliably met.**
 
 | streams | round | peers on a stream | passes with a peer's draft on offer | passes that verified a draft |
 |---|---|---|---|---|

@@ -101,3 +101,31 @@ Streams gained as many tokens a pass as before. The time between passes grew by 
 
 The p99 is within twice either limit, and only 6% above the median, so there is little tail to remove. More peers would not help, since three quarters are idle.
 Wrong drafts and the time between passes are the only waste, and together they are a tenth of an anchor's time. The fixed cost and the KV cache take 41%, and that share falls only if a stream gains more tokens a pass, which needs longer or better drafts.
+
+## Real peers beside the enlarged mixture
+
+The largest real job that we ran is one anchor of 8 vCPUs with 32 clients and 48 peers, which is under a tenth of the full size. These are [the manual's three runs](../docs/real-benchmark.md#a-mixture-of-30b), as medians for TPOT and TTFT, and means for the rest.
+
+| | no drafts | both (the default) |
+|---|---|---|
+| the limit on TPOT, ms | 263 | 137 |
+| TPOT at p50, p90 and p99, ms | 281, 289, 317 | 231, 255, 271 |
+| TTFT at p50, p90 and p99, ms | 815, 1,940, 4,303 | 1,148, 2,366, 5,171 |
+| tokens in a pass, prompts included | 49 | 136 |
+| a pass, ms | 278 | 513 |
+| prefill, % of the time | 10.0 | 11.0 |
+| decoding, % | 89.8 | 67.2 |
+| right drafts, % | | 10.3 |
+| wrong drafts, % | | 8.2 |
+| own drafts, % | | 3.0 |
+| waiting between passes, % | 0.3 | 0.3 |
+| tokens a pass for the median reply | 1 | 2.10 to 2.34 |
+| tokens a pass for the slowest reply | 1 | 1.76 to 1.93 |
+
+The time in passes is from the anchor's clock, and its cost model divides that between the kinds of token. Network, disk and the peers' processors were not measured.
+
+**The limit** is the greater of a pass's memory time and its arithmetic time. By our count a pass of 32 tokens reads three quarters of the experts, or 13.4 GB in all, and those VMs read 51 GB/s just before their trials.
+With drafts it reads 16.3 GB, which takes 272 ms at the 60 GB/s of those trials. Its 136 tokens need 3.7 G multiply-adds each, which takes 296 ms at the measured 1.7 T a second. A stream gained 2.16 tokens in that pass.
+
+**With no drafts the anchor is at the limit of its memory. With them it takes 1.7 times its limit**, which is nearly the sum of the two times. The experts wait for memory while attention and its products wait for arithmetic, and [the two do not overlap](further-tokens.md#what-stands-in-the-way).
+The slowest replies gained 9 to 18% fewer tokens a pass than the median, in passes of about the same length. With no drafts, they lived through passes that were 4 to 18% longer.
