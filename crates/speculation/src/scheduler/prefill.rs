@@ -221,9 +221,19 @@ pub(super) fn in_turn(streams: &Streams, now: Instant) -> Vec<(&Stream, usize)> 
 /// Streams that have moved here are different. It is their longest pause that is promised, and that is
 /// least when they are prefilled in the fewest passes.
 pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
-    let backlog: f32 = waiting.iter().map(|&(_, tokens)| tokens as f32).sum();
-    let chunk = (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize;
-    chunk.max(moved_tokens(waiting))
+    let chunk = (backlog(waiting) as f32 * overhead).sqrt().max(overhead).ceil().max(1.0) as usize;
+    with_short_remainder(waiting, chunk).max(moved_tokens(waiting))
+}
+
+/// A chunk of so many `tokens`, and the rest of the backlog if that is at most half as many again. A short
+/// remainder would otherwise wait for a whole pass, in which a mixture would read most experts once more.
+fn with_short_remainder(waiting: &[(&Stream, usize)], tokens: usize) -> usize {
+    let backlog = backlog(waiting);
+    if backlog.saturating_sub(tokens) <= tokens / 2 { backlog.max(tokens) } else { tokens }
+}
+
+fn backlog(waiting: &[(&Stream, usize)]) -> usize {
+    waiting.iter().map(|(_, tokens)| tokens).sum()
 }
 
 /// The most tokens that a pass should prefill, if that is `usual` for new prompts. Streams that have
@@ -232,7 +242,7 @@ pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
 /// work of four.
 pub(super) fn most_tokens(waiting: &[(&Stream, usize)], usual: usize) -> usize {
     match moved_tokens(waiting) {
-        0 => usual,
+        0 => with_short_remainder(waiting, usual),
         tokens if tokens > usual.saturating_mul(OUTAGE_PASSES) => 4 * usual,
         tokens => tokens.min(usual.saturating_mul(2)),
     }
@@ -375,6 +385,14 @@ mod tests {
     fn a_chunk_is_never_smaller_than_the_overhead_however_small_the_backlog() {
         let stream = queued(of(1, 0, 20), &mut cache(), Instant::now());
         assert_eq!([1, 20, 99].map(|backlog| chunk(&[(&stream, backlog)], 100.0)), [100; 3]);
+    }
+
+    #[test]
+    fn a_short_remainder_of_a_prompt_does_not_wait_for_a_pass_of_its_own() {
+        let stream = queued(of(1, 0, 20), &mut cache(), Instant::now());
+        let backlogs = [101, 150, 151, 256];
+        assert_eq!(backlogs.map(|it| most_tokens(&[(&stream, it)], 100)), [101, 150, 100, 100]);
+        assert_eq!(backlogs.map(|it| chunk(&[(&stream, it)], 100.0)), [101, 150, 151, 160]);
     }
 
     #[test]
