@@ -11,7 +11,6 @@ use model::{DraftNode, Logits, Logprobs, Model, Segment, Token};
 
 use crate::constants::passes::SCORED_TOKENS;
 use crate::stream::Stream;
-use crate::verify::Part;
 
 /// The logits of this many tokens are copied out together, and then scored side by side.
 const COPIED_TOGETHER: usize = 16;
@@ -54,11 +53,15 @@ impl Scoring {
     }
 }
 
-/// The segments that the model must run for a planned `batch`. A pass with no echo copies nothing.
-pub(crate) fn for_model<'a>(batch: &'a [Segment], parts: &[Part]) -> Cow<'a, [Segment]> {
+/// The segments that the model must run for a planned `batch`. `scorings` has an entry for each segment.
+/// A pass with no echo copies nothing.
+pub(crate) fn for_model<'a>(
+    batch: &[Segment],
+    scorings: impl Iterator<Item = Option<&'a Scoring>>,
+) -> Cow<'_, [Segment]> {
     let mut batch = Cow::Borrowed(batch);
-    for (index, part) in parts.iter().enumerate() {
-        part.echo.as_ref().inspect(|scoring| scoring.rewrite(&mut batch.to_mut()[index]));
+    for (index, scoring) in scorings.enumerate() {
+        scoring.inspect(|scoring| scoring.rewrite(&mut batch.to_mut()[index]));
     }
     batch
 }

@@ -234,7 +234,7 @@ impl PassPlan {
         for (segment, part) in self.batch.iter().zip(&self.parts) {
             part.sampler.prefetch(&segment.drafts);
         }
-        let batch = echo::for_model(&self.batch, &self.parts);
+        let batch = echo::for_model(&self.batch, self.parts.iter().map(|part| part.echo.as_ref()));
         if !model.forward_unless(&batch, &self.cancelled) {
             let (outcomes, scores, scoring, sampling) = Default::default();
             return PassOutput { outcomes, scores, scoring, sampling, plan: self };

@@ -2,28 +2,18 @@
 
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Ready, Session, Slot};
+use protocol::drafting::{Ready, Slot};
 use protocol::report::{PeerState, PeerStats};
-use protocol::{JoinTokenId, Privacy, StreamId};
+use protocol::{Privacy, StreamId};
 
 use super::constants::assignment::MIN_YIELD;
 use super::constants::sharing::{IN_ONE_STEP, IN_TURNS, LEAST_SERVED};
+use super::credentials::Credentials;
 use super::models::{Model, Models};
 use super::prefixes::Prefixes;
 use super::reading_limit::Rounds;
 use super::yields::{Ability, Conditions, Speed};
 use crate::reputation::Conduct;
-
-/// What a peer has shown in order to join.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Credentials {
-    /// The strictest privacy level whose streams it may see. A good reputation does not raise this.
-    pub clearance: Privacy,
-    /// Which token it was.
-    pub join_token: JoinTokenId,
-    /// What its connections have in common, if it says.
-    pub session: Option<Session>,
-}
 
 /// What a peer is doing. A new peer moves through these stages in order, and one that fails goes
 /// back to the first.

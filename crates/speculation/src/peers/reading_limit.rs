@@ -15,7 +15,7 @@ use protocol::drafting::TicketKey;
 use protocol::{JoinTokenId, Privacy};
 
 use super::constants::trials::{MAX_ROUNDS_OWED, REMEMBERED_ROUNDS};
-use super::peer::Credentials;
+use super::credentials::Credentials;
 
 /// A time, in rounds since the anchor started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]

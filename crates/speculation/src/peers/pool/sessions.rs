@@ -11,8 +11,9 @@ use protocol::JoinTokenId;
 use protocol::drafting::{Ready, Session};
 
 use super::{MAX_DEPARTED, Pool};
+use crate::peers::credentials::Credentials;
 use crate::peers::id::PeerId;
-use crate::peers::peer::{Credentials, Peer};
+use crate::peers::peer::Peer;
 use crate::peers::reading_limit::Wait;
 
 type Key = (JoinTokenId, Session);
