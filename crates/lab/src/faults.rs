@@ -3,6 +3,7 @@
 
 mod cells;
 mod firewall;
+mod host;
 mod kind;
 mod loss;
 mod membership;
@@ -19,10 +20,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 pub use self::cells::CellFault;
 pub(crate) use self::cells::Target;
 pub(crate) use self::firewall::{Firewall, Packets};
+use self::host::Host::{Anchor, Gateway, Peers};
+pub(crate) use self::host::{DIRECTORY_NODES, FIRST_DIRECTORY_NODE, Host};
 pub use self::kind::Kind;
 pub(crate) use self::loss::Loss;
-use self::step::Host::{Anchor, Gateway, Peers};
-pub(crate) use self::step::{DIRECTORY_NODES, DiskLoss, FIRST_DIRECTORY_NODE, Host, Part, Step};
+pub(crate) use self::step::{DiskLoss, Part, Step};
 pub(crate) use self::witness::WITNESS;
 use crate::history::{Fault, Harm, Millis, Record, Recorder};
 

@@ -8,14 +8,16 @@ mod cohort;
 mod file;
 mod hostile;
 mod lateness;
+mod output;
 mod recorded;
 mod simulated;
 mod sockets;
 mod wire;
 
 pub use self::lateness::TOO_LATE;
+pub use self::output::Output;
 pub use self::recorded::RecordedDrafter;
-pub use self::simulated::{Output, SimulatedPeer};
+pub use self::simulated::SimulatedPeer;
 pub use cohort::Cohort;
 pub use file::{Behaviour, Class, Cover, Drafter, Fleet};
 pub use sockets::{Settings, Shard, run};

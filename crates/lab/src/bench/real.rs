@@ -76,7 +76,7 @@ async fn measure(
             (trial.checked, trial.mismatches) = ours.stop_and_check(&record.exchanges).await?;
         }
         Side::Rival(rival) => {
-            let mut server = rival.start(options, clients, folder).await?;
+            let mut server = rival::Server::start(rival, options, clients, folder).await?;
             let client = server.client();
             trial.prefill_tokens_per_s = clients::time_prefill(&client, questions).await?;
             let no_metrics = async || Default::default();

@@ -8,25 +8,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Draft, DrafterId, Job, Ready, Slot, ToPeer};
+use protocol::drafting::{DrafterId, Job, Ready, Slot, ToPeer};
 use speculation::Slots;
 use stand_in::{StandInDraft, Weights};
 
 use super::hostile::{Adversary, Imposture};
+use super::output::Output;
 use super::{Class, Cohort, Drafter, RecordedDrafter};
-
-/// What reaches the anchor.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Output {
-    /// A well-formed draft, though its tokens or its position may be wrong.
-    Draft(Draft),
-    /// The drafters that it now says it has.
-    Ready(Ready),
-    /// Bytes to put straight on the socket. They are no sound message, so the anchor will hang up.
-    Bytes(Vec<u8>),
-    /// The peer hangs up. A new one of its class should take its place.
-    HangUp,
-}
 
 /// Things that happen at the same instant happen in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::rival::Rival;
+use super::options::Rival;
 use super::time_use::{Pace, TimeShares};
 use crate::bench::Arm;
 use crate::bench::results::Latencies;

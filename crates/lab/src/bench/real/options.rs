@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::str::FromStr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cli::drafters::Share;
+use serde::{Deserialize, Serialize};
 
 use super::cores::Cores;
-use super::rival::Rival;
 use crate::bench::Arm;
 
 #[derive(clap::Args)]
@@ -138,4 +139,20 @@ impl Options {
 /// The most peers that the benchmark allows for so many clients.
 pub(super) fn most_peers(clients: usize) -> usize {
     (clients * 3 / 2).max(24)
+}
+
+/// One rival at one setting.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Rival {
+    pub(super) name: String,
+    pub(super) command: String,
+}
+
+impl FromStr for Rival {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, command) = text.split_once('=').context("write it as NAME=COMMAND")?;
+        Ok(Self { name: name.into(), command: command.into() })
+    }
 }

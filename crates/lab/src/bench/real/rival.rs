@@ -4,47 +4,30 @@ use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::process::Stdio;
-use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
 use super::Options;
 use super::cores::Cores;
 use super::memory::peak_memory_mib;
+use super::options::Rival;
 use crate::bench::run::POLL;
 use crate::client::{Client, Http};
 
 const START_TIMEOUT: Duration = Duration::from_secs(600);
-
-/// One rival at one setting.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Rival {
-    pub(super) name: String,
-    command: String,
-}
 
 pub(super) struct Server {
     process: Child,
     url: String,
 }
 
-impl FromStr for Rival {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (name, command) = text.split_once('=').context("write it as NAME=COMMAND")?;
-        Ok(Self { name: name.into(), command: command.into() })
-    }
-}
-
-impl Rival {
+impl Server {
     /// Returns once the server's `/health` answers.
     pub(super) async fn start(
-        &self,
+        rival: &Rival,
         options: &Options,
         clients: usize,
         folder: &Path,
@@ -54,7 +37,7 @@ impl Rival {
         let log_path = folder.join("rival.log");
         let log = File::create(&log_path)?;
         let mut process = Command::new("sh")
-            .args(["-c", &format!("exec {taskset} {}", self.command)])
+            .args(["-c", &format!("exec {taskset} {}", rival.command)])
             .env("PORT", port.to_string())
             .env("CLIENTS", clients.to_string())
             .env("THREADS", options.threads().to_string())
@@ -74,11 +57,9 @@ impl Rival {
             );
             sleep(POLL).await;
         }
-        Ok(Server { process, url })
+        Ok(Self { process, url })
     }
-}
 
-impl Server {
     pub(super) fn client(&self) -> Client {
         Client::for_another_server(&self.url)
     }
