@@ -111,3 +111,7 @@ Real peers were also slower under load than when they were timed alone, since fo
 
 That charge of 0.4 ms was adopted later. [Bursts like those of peers' messages](tracing-real-peers.md#threads-that-are-preempted) lengthened passes by 6 to 17%, and the release's real peers fell short of the prediction by a fifth at 32 streams.
 There the charge is 13 ms on a pass of about 60 ms. So it is an estimate that roughly fits those runs, and no new run has tested it. [A rehearsal of those runs](bugs/bug-637-prediction-overstates-peers.md) is close at 32 streams, and too hopeful at 8.
+
+## The last comparisons
+Beside real runs of SmolLM2-360M at 1 to 128 streams, the times that `predict` gave with no drafts were within 15%. With inputs rebuilt from those runs, its speed-up with peers was within 5% at 32 and 128 streams, but 21 to 30% too hopeful
+at 1 and 8. So it now gives no figure for peers below 32. For the enlarged mixture at 32 streams it gave 1.24 and 1.32 on two VMs, where real peers gave 1.01 to 1.24.

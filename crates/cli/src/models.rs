@@ -41,8 +41,8 @@ pub struct Choice {
     /// The threads that run --model [default: one for each core, up to 32]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<u16>>,
-    /// The SIMD instructions for --model. They change no text. The code for amx has never been run on
-    /// a processor that has it [default: the best of the others]
+    /// The SIMD instructions for --model. They change no text. The speed of amx has not been
+    /// measured [default: the best of the others]
     #[arg(long, value_name = "amx|avx512|avx2|portable", value_parser = instructions)]
     pub instructions: Option<InstructionSet>,
     /// The text of the chat template. If this is set, --chat-template is not read.
