@@ -2,7 +2,19 @@
 
 **The problem.** A library's terminals all start in one minute, all stop in another, and lose their network together. A pause of 5 s in all peers [cost about 16 s of speed-up](when-peers-pay.md#a-pause-of-all-peers), and a peer that reconnected was a stranger.
 
-`draftmesh rehearse --disrupt` now plays these events. Unless they say otherwise, figures are from one anchor with 133 clients and 800 peers, with one seed. [The manual](../docs/drafting.md#opening-time-closing-time-and-lost-connections) has the present results.
+`draftmesh rehearse --disrupt` now plays these events. Unless they say otherwise, figures are from one anchor with 133 clients and 800 peers, with one seed.
+
+## The results
+The figures below come from `draftmesh rehearse --disrupt`, in simulated time with one seed. One anchor had 133 streams and 800 terminals, at the reference cost and with no drafts of its own. No reply paused for as long as half a second.
+
+| what happens to all terminals | what it costs |
+|---|---|
+| They join within a second. | The whole speed-up is there after 10 s. |
+| They join over a minute. | Nine tenths of it are there 20 s after the first has joined. |
+| They pause for 5 s. | 5 s of speed-up are lost. |
+| Their network is down for 5 s. | 7 s of it are lost. |
+| Their network is down for 20 s. | 25 s of it are lost. |
+| They are switched off. | Replies go on at the speed that they have with no terminals. |
 
 ## Opening and closing needed no change
 We expected the limit on reading to hold a crowd back, since one newcomer that leaves early makes every later one wait for up to 1,600 chats. But those waits are drawn from the size of the pool at the time, so the first peers draw short ones, and 133 streams need only the first.
