@@ -52,6 +52,9 @@ The `bm25` crate splits, stems and weighs the words. Its scorer hashes each cand
 | | 10 words | yes | 9.5 | 18 |
 | | 600 bytes | yes | 6.8 | 19 |
 
+These times are from [`search_speed`](../crates/retrieval/examples/search_speed.rs). After a change of all the text, a gateway builds its index in about a second, and questions wait for that.
+[Embedding a question](embeddings.md#time-for-one-text) adds about 15 ms, and embedding every passage should take about a quarter of an hour of an idle core.
+
 The constants of the splitting and the fusion are first guesses, which were not tuned.
 
 ## The prompt

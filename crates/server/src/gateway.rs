@@ -42,7 +42,7 @@ pub(crate) struct Flags {
     listen: SocketAddr,
     // Prometheus can then watch this gateway. It is off because it opens a port that asks for no
     // key. Turn it on where Prometheus runs. Its cost was not measured, and no journal entry covers
-    // it. See docs/operating.md.
+    // it. See docs/dashboard.md.
     /// Where to serve Prometheus metrics
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<SocketAddr>,
