@@ -37,7 +37,7 @@ from one stop of that anchor to the next, while it is cut off. When the sides me
 |---|---|---|
 | rejoins, and deletes its old ledger in time | nothing confirmed is lost (O3 in [the list](verdicts.md)) | the second history |
 | rejoins, and keeps its old ledger until the operator deletes it | erased text leaves a running anchor's files (P6) | both |
-| keeps its disk, and waits for the operator | P6, and that [it rejoins by itself](../../docs/anchors.md#when-a-voter-is-awaited-and-will-not-come) | both |
+| keeps its disk, and waits for the operator | P6, and that [it rejoins by itself](../../docs/runbooks.md#a-voter-is-awaited-and-will-not-come) | both |
 
 The last two would not keep O3 either, since clients read from one side only. They would give the operator more time to choose which side's clients lose.
 
