@@ -180,9 +180,10 @@ impl Announcements {
                 Ok(()) = self.layout.changed() => self.layout.mark_changed(),
                 Ok(()) = self.serving.changed() => {
                     let is_serving = *self.serving.borrow_and_update();
-                    if let Some(history) = self.next_history(false) {
+                    // A gateway takes a serving anchor that has named no version for one of an old release.
+                    if let Some(news) = self.next_history(false).or_else(|| self.next_ledger_version()) {
                         self.serving.mark_changed();
-                        return history;
+                        return news;
                     }
                     self.status.serving = is_serving && !self.ledger.awaits_enrolment();
                     return self.status();

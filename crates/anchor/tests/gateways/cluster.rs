@@ -287,6 +287,7 @@ pub(crate) struct Gateway {
     sender: Sender<FromGateway>,
     receiver: Receiver<ToGateway>,
     pub serving: bool,
+    pub ledger_version: u32,
     pub membership: Option<Membership>,
     pub grants: Grants,
     pub replies: BTreeMap<u128, Reply>,
@@ -325,6 +326,7 @@ impl Gateway {
             sender,
             receiver,
             serving: false,
+            ledger_version: 0,
             membership: None,
             grants: Grants::default(),
             replies: BTreeMap::new(),
@@ -464,8 +466,8 @@ impl Gateway {
             | ToGateway::Writes(_)
             | ToGateway::ChangingModel(_)
             | ToGateway::Witnesses(_)
-            | ToGateway::LedgerVersion(_)
             | ToGateway::Declined(_) => {}
+            ToGateway::LedgerVersion(version) => self.ledger_version = version,
             ToGateway::Prefills(all) => self.prefills.extend(all.into_iter().map(|it| it.1)),
             ToGateway::Summaries(summaries) => {
                 for (stream, summary) in summaries {

@@ -86,6 +86,15 @@ fn streams_outlive_the_crash_of_any_anchor_and_it_takes_its_share_when_it_return
     }
 }
 
+/// Bug 1481.
+#[test]
+fn a_new_link_is_told_the_ledgers_version_before_it_hears_that_the_anchor_serves() {
+    Cluster::start().with_gateway(0, async |first| {
+        first.until(|gateway| gateway.ledger_version == ledger::VERSION).await;
+        assert_eq!(Gateway::served_by(0).await.ledger_version, ledger::VERSION);
+    });
+}
+
 #[test]
 fn streams_outlive_a_power_cut_to_every_anchor_at_once() {
     let mut cluster = Cluster::start();
