@@ -8,8 +8,8 @@ and the record was checked against [the promises](../docs/promises.md) and the n
 |---|---|---|
 | [1480](bugs/bug-1480-a-reader-took-turns-with-many-sessions.md) | A peer that took turns with many sessions read up to 50 times its share of the open chats. | fixed |
 | [1483](bugs/bug-1483-terms-were-saved-beside-a-cell-of-0.3.md) | Terms of use were saved beside a cell of 0.3. | fixed |
-| 1481 | A fully upgraded service twice refused a document as `not_upgraded`. A new link probably counts as an old release until its anchor has announced a version. | [open](../docs/known-issues.md#lesser-surprises) |
-| 1482 | A repeat may change `truncation`. | open |
+| [1481](bugs/bug-1481-a-new-link-counted-as-an-old-release.md) | A fully upgraded service twice refused a document as `not_upgraded`. A new link counted as an old release until its anchor had announced a version. | fixed |
+| [1482](bugs/bug-1482-a-repeat-could-change-truncation.md) | A repeat could change `truncation`. | fixed |
 
 ## The earlier promises
 | run | faults | streams | cases | breaches |

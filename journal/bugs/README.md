@@ -714,4 +714,6 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1403 and 1404](bug-1403-requests-keep-a-replaced-directorys-answer.md): requests that a replaced directory had answered got 503.
 - [1460](bug-1460-top-logprobs-have-other-digits.md): a completion printed one log probability in two ways.
 - [1480](bug-1480-a-reader-took-turns-with-many-sessions.md): a peer that took turns with many sessions read up to 50 times its share of the chats.
+- [1481](bug-1481-a-new-link-counted-as-an-old-release.md): a gateway that had just regained a link refused documents as if a cell ran release 0.3.
+- [1482](bug-1482-a-repeat-could-change-truncation.md): a request to the Responses API counted as a repeat although its `truncation` differed.
 - [1483](bug-1483-terms-were-saved-beside-a-cell-of-0.3.md): terms of use were saved although a cell still ran release 0.3.

@@ -15,3 +15,4 @@ But undici always writes `Host` and then `Connection` ahead of all other headers
 
 ## What is still open
 The client of a stream that began before SIGTERM and outlasted the delay gets no notice, since its headers have been sent and HTTP/1.1 has no later one. Its connection is closed as an idle one would be, and a client that does not check for that fails one request.
+`the_request_after_a_stream_that_has_outlasted_the_stop_is_answered` is expected to fail for that. A cure would have to wait on each such connection for a request that may never come, and then serve a whole new reply, so every stop would take longer.

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::rig::{Event, FINISHED, Ledger, Response, Rig};
 
 const CREATE: &str = "POST /v1/responses";
+const KEY: (&str, &str) = ("idempotency-key", "once");
 /// Tokens that split one character, and a stop string whose start is held back before it is
 /// completed.
 const TEXTS: [&[u8]; 5] = [b"Caf\xc3", b"\xa9", b" EN", b"d E", b"ND"];
@@ -309,4 +310,51 @@ async fn a_deletion_may_be_repeated_but_a_response_that_never_was_is_not_found()
     }
     let unknown = format!("DELETE /v1/responses/resp_{:032}", 1);
     assert_eq!(elsewhere(&mut ledger, &unknown).await.status, 404);
+}
+
+/// Settings that can change the prompt, and that release 0.3 did not read.
+fn details() -> [Value; 2] {
+    [json!({"truncation": "auto"}), json!({"chat_template_kwargs": {"enable_thinking": false}})]
+}
+
+/// Bug 1482.
+#[tokio::test(start_paused = true)]
+async fn a_request_with_other_truncation_or_template_arguments_is_no_repeat() {
+    for (detail, store) in details().into_iter().flat_map(|it| [(it.clone(), true), (it, false)]) {
+        let (mut with, without) = (request(detail), request(json!({"store": store})));
+        with["store"] = store.into();
+        for (first, other) in [(&with, &without), (&without, &with)] {
+            let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+            assert_eq!(ledger.call(&mut rig, CREATE, &[KEY], first).await.status, 200);
+            assert_eq!(ledger.call(&mut rig, CREATE, &[KEY], other).await.status, 422, "{other}");
+            assert_eq!(ledger.call(&mut rig, CREATE, &[KEY], first).await.status, 200);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_that_release_0_3_stored_is_found_whatever_its_requests_details() {
+    /// An empty list of reasoning, and the digest of the details.
+    const ADDED_BYTES: usize = 10;
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let first = ledger.call(&mut rig, CREATE, &[KEY], &request(json!({}))).await.json().await;
+    ledger.streams.values_mut().for_each(|(label, _)| label.truncate(label.len() - ADDED_BYTES));
+    for fields in details().into_iter().chain([json!({})]) {
+        let repeat = ledger.call(&mut rig, CREATE, &[KEY], &request(fields)).await;
+        assert_eq!(repeat.json().await, first);
+    }
+}
+
+/// Bug 1452. Each response stores the whole conversation, although the model reads only its end.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the chain was refused")]
+async fn a_chain_that_may_be_truncated_goes_on_beyond_1_mib() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let mut fields = json!({"truncation": "auto", "input": "shelf ".repeat(50_000)});
+    for turn in 0..4 {
+        let response = create(&mut ledger, &mut rig, fields.clone()).await.json().await;
+        let is_too_long = response["error"]["code"] == "context_length_exceeded";
+        assert!(!is_too_long || turn < 3, "the chain was refused");
+        fields["previous_response_id"] = response["id"].as_str().expect("it has an id").into();
+    }
 }

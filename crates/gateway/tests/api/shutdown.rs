@@ -2,9 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::Request;
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{Event, FINISHED, OWNER, Rig, opened, settle, tokens};
+use crate::rig::{Event, FINISHED, OWNER, Rig, body, opened, settle, tokens};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Node's `fetch` sends this with every request.
@@ -72,7 +78,7 @@ async fn a_second_watcher_does_not_cut_the_delay_short() {
 async fn a_stopping_gateway_serves_replies_for_as_long_as_they_advance() {
     for streamed in [true, false] {
         let mut rig = Rig::start().await;
-        let (stream, response) = rig.open(&[], serde_json::json!({"stream": streamed})).await;
+        let (stream, response) = rig.open(&[], json!({"stream": streamed})).await;
         rig.stop();
         for position in 0..20 {
             sleep(25 * SECOND).await;
@@ -105,7 +111,7 @@ async fn a_stopping_gateway_gives_up_after_a_whole_period_with_no_token() {
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_is_admitted_after_the_port_has_closed_is_not_marked_connection_close() {
     let mut rig = Rig::start().await;
-    let response = rig.ask(&[FROM_NODE], serde_json::json!({}));
+    let response = rig.ask(&[FROM_NODE], json!({}));
     let asked = rig.hear_open().await;
     rig.stop();
     settle().await;
@@ -155,6 +161,27 @@ async fn a_stopping_gateway_tells_a_client_that_only_looks_like_node_to_close_it
     assert_eq!(response.status, 200);
     let is_told = response.headers.get("connection").is_some_and(|it| it == "close");
     assert!(is_told, "the client would use its connection again");
+}
+
+/// Bug 1040. The stream's headers were sent before the stop, and HTTP/1.1 has no later notice.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the connection was closed without notice")]
+async fn the_request_after_a_stream_that_has_outlasted_the_stop_is_answered() {
+    let mut rig = Rig::start().await;
+    let io = TokioIo::new(rig.connect().await.unwrap());
+    let (mut client, connection) = http1::handshake::<_, Full<Bytes>>(io).await.unwrap();
+    tokio::spawn(connection);
+    let request = Request::post("/v1/chat/completions").header("authorization", "Bearer key");
+    let response = client.send_request(request.body(body(json!({})).into()).unwrap());
+    let stream = rig.admit().await;
+    let response = response.await.unwrap();
+    rig.stop();
+    sleep(SECOND).await;
+    rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+    response.into_body().collect().await.unwrap();
+    settle().await;
+    let next = client.send_request(Request::get("/health").body(Full::default()).unwrap()).await;
+    assert!(next.is_ok(), "the connection was closed without notice");
 }
 
 #[tokio::test(start_paused = true)]

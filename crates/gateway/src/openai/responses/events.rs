@@ -322,6 +322,7 @@ mod tests {
     fn response_so_far(text: &str) -> ResponseEvents {
         let label = StoredSettings {
             unsorted_digest: None,
+            details_digest: None,
             echo: "{}".into(),
             digest: [0; 32],
             size: ReplySize { tokens: 1, logprobs: 0 },

@@ -96,8 +96,7 @@ impl StoredResponse {
             }
         }
         let is_same = |head: &ResponseHead| {
-            request.digests().any(|it| it == head.label.digest)
-                && model.is_none_or(|it| it == head.opened.model)
+            request.repeats(&head.label) && model.is_none_or(|it| it == head.opened.model)
         };
         let head = head.filter(is_same).ok_or(Refusal::Conflict)?;
         Ok(Some((self.reread(&head, whole_copies(streamed)).await?, head)))

@@ -301,7 +301,7 @@ impl ResponseParams {
         let unsorted_echo = echo.to_string();
         echo["metadata"].sort_all_objects();
         let digested_echo = echo.to_string();
-        // Release 0.3 ignored this setting, so no digest covers it.
+        // Release 0.3 ignored this setting, so only the digest of the details covers it.
         if chat.truncates {
             echo["truncation"] = "auto".into();
         }
@@ -323,11 +323,18 @@ impl ResponseParams {
         let hash = |echo| blake3::hash(&protocol::encode(&(&*chat, echo, privacy, inputs))).into();
         let digest = hash(&digested_echo);
         let unsorted_digest = (unsorted_echo != digested_echo).then(|| hash(&unsorted_echo));
-        let (size, input) = (ReplySize::of(chat), Vec::new());
-        Ok((
-            request,
-            StoredSettings { echo, digest, unsorted_digest, size, background, store, stop, input },
-        ))
+        let settings = StoredSettings {
+            echo,
+            digest,
+            unsorted_digest,
+            details_digest: Some(protocol::digest("draftmesh response details", &chat.details())),
+            size: ReplySize::of(chat),
+            background,
+            store,
+            stop,
+            input: Vec::new(),
+        };
+        Ok((request, settings))
     }
 
     /// The settings that a response repeats, with OpenAI's defaults.

@@ -17,6 +17,10 @@ pub(crate) struct StoredSettings {
     /// 0.2.0 stored has this one.
     #[serde(skip)]
     pub(super) unsorted_digest: Option<[u8; 32]>,
+    /// A digest of the chat's [details](model::Chat::details), such as `truncation`, which the others leave
+    /// out. A response that release 0.3 stored has none.
+    #[serde(skip)]
+    pub(super) details_digest: Option<[u8; 8]>,
     pub(super) size: ReplySize,
     pub(super) background: bool,
     pub(super) store: bool,
@@ -29,15 +33,14 @@ pub(crate) struct StoredSettings {
 }
 
 impl StoredSettings {
-    /// The label of its stream. A message's encoding leaves out its reasoning, so if the input has any, a
-    /// list of it follows the rest. Release 0.3 stops reading before that list.
+    /// The label of its stream. A message's encoding leaves out its reasoning, so a list of that follows
+    /// the rest, with the digest of the details. Release 0.3 stops reading before both.
     pub(super) fn encode(&self) -> Vec<u8> {
-        let reasoning = Vec::from_iter(self.input.iter().map(|message| &message.reasoning));
-        if reasoning.iter().any(|it| it.is_some()) {
-            protocol::encode(&(self, reasoning))
-        } else {
-            protocol::encode(self)
+        let mut reasoning = Vec::from_iter(self.input.iter().map(|message| &message.reasoning));
+        if reasoning.iter().all(|it| it.is_none()) {
+            reasoning.clear();
         }
+        protocol::encode(&(self, reasoning, self.details_digest))
     }
 
     /// Reads what [`Self::encode`] wrote.
@@ -45,14 +48,21 @@ impl StoredSettings {
         let mut settings: Self = protocol::decode(label).ok()?;
         let rest = label.get(protocol::encoded_len(&settings)..)?;
         if !rest.is_empty() {
-            let reasoning: Vec<Option<String>> = protocol::decode(rest).ok()?;
+            let reasoning: Vec<Option<String>>;
+            (reasoning, settings.details_digest) = protocol::decode(rest).ok()?;
             settings.input.iter_mut().zip(reasoning).for_each(|(it, text)| it.reasoning = text);
         }
         Some(settings)
     }
 
+    /// Whether this request is the same as the one that was stored as `first`.
+    pub(super) fn repeats(&self, first: &Self) -> bool {
+        self.digests().any(|it| it == first.digest)
+            && first.details_digest.is_none_or(|it| self.details_digest == Some(it))
+    }
+
     /// The digests that a response to this request may have. A new one gets the first.
-    pub(super) fn digests(&self) -> impl Iterator<Item = [u8; 32]> {
+    fn digests(&self) -> impl Iterator<Item = [u8; 32]> {
         [self.digest].into_iter().chain(self.unsorted_digest)
     }
 
