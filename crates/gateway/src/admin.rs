@@ -1,19 +1,13 @@
-//! The operator's API, which the dashboard reads. `overview` gives the cluster's present state,
-//! `history` its last day, and `daily_totals` its use over the years.
+//! The operator's API, which the dashboard reads. It shows what `monitor` has collected, and `daily_totals`
+//! gives the service's use over the years.
 
 pub(crate) mod daily_totals;
 pub mod documents;
-mod events;
-mod history;
 pub(crate) mod keys;
-pub(crate) mod monitor;
-pub mod overview;
 pub(crate) mod page;
-mod survey;
 mod system_prompt;
 pub(crate) mod terminals;
 pub(crate) mod usage;
-mod use_by_key;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,12 +21,13 @@ use protocol::report::GatewayReport;
 use serde::Deserialize;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use self::history::{DAY_S, SAMPLE_EVERY};
-use self::monitor::unix_seconds;
-use self::survey::{Search, Survey};
+use crate::auth::Operator;
+use crate::http::error::ApiError;
 use crate::http::headers::NO_STORE;
+use crate::monitor::history::{DAY_S, SAMPLE_EVERY};
+use crate::monitor::samples::unix_seconds;
+use crate::monitor::survey::{self, Search, Survey};
 use crate::state::Gateway;
-use crate::{ApiError, Operator};
 
 /// The longest search for a peer's name. No peer's name is as long.
 const MAX_SEARCH_BYTES: usize = 256;

@@ -1,5 +1,4 @@
-//! Anthropic's Messages API. It presents the same streams as Chat Completions does, so it reads
-//! bodies, opens streams and sends events with the code in `openai`.
+//! Anthropic's Messages API. It presents the same streams as Chat Completions does.
 
 pub(crate) mod error;
 mod events;
@@ -22,15 +21,16 @@ use utoipa::ToSchema;
 use self::events::{MessageEvent, MessageEvents};
 use self::message::{AssistantMessage, MessageReply};
 use self::request::{MessagesRequest, Purpose};
-use crate::ApiError;
 use crate::auth::Caller;
+use crate::erasing::erase_by_key;
+use crate::http::error::ApiError;
 use crate::http::headers::{ResumeHeaders, stream_headers};
 use crate::http::sse::{self, Framing};
 use crate::keep_alive::cut_off;
-use crate::openai::{chat, tokenize};
 use crate::opening::{open_all, prepare};
 use crate::request::json;
 use crate::state::Gateway;
+use crate::tokenizing;
 use crate::upstream::Reading;
 
 #[derive(Serialize, ToSchema)]
@@ -70,11 +70,11 @@ pub(crate) async fn create_message(
 /// End the stream of an `Idempotency-Key`, and erase it.
 #[utoipa::path(delete, path = "/v1/messages", params(ResumeHeaders), responses((status = NO_CONTENT)))]
 pub(crate) async fn erase_message(
-    gateway: State<Arc<Gateway>>,
+    State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
-    chat::erase(gateway, caller, headers).await
+    erase_by_key(&gateway, caller, &headers).await
 }
 
 /// Count the tokens of a conversation's prompt.
@@ -88,6 +88,6 @@ pub(crate) async fn count_tokens(
     let (request, _) = request::read(json::receive(body, &caller.permit).await?, Purpose::Count)?;
     let request = request.check_as_new()?;
     let task = TokenizerTask::Encode(Box::new(request.chat));
-    let prompt = tokenize::run(&gateway, &caller, request.model, task).await?;
+    let prompt = tokenizing::run(&gateway, &caller, request.model, task).await?;
     Ok(Json(TokenCount { input_tokens: prompt.tokens.len() }))
 }

@@ -12,7 +12,7 @@ use secrets::{Grant, Kind, looks_like_key};
 use tokio::time::Instant;
 
 pub(crate) use self::patrons::eraser_of;
-use crate::ApiError;
+use crate::http::error::ApiError;
 use crate::http::headers::{REPEATS_PRIVACY, bearer_token};
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;

@@ -6,8 +6,7 @@ use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::http::error::KEY_PREFIX;
-use crate::http::headers::{CELL, DROPPED_MESSAGES, PRIVACY};
-use crate::http::reply_tag::REPLY_TAG;
+use crate::http::headers::{CELL, DROPPED_MESSAGES, PRIVACY, REPLY_TAG};
 use crate::http::request_id::{ANTHROPICS_REQUEST_ID, REQUEST_ID};
 
 /// In `--allow-origins`, this stands for pages that are served from this machine, on any port.

@@ -17,8 +17,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::index::{DocumentIndex, keep_current};
 pub(crate) use self::sources::Sources;
-use crate::ApiError;
-use crate::state::Gateway;
+use crate::http::error::ApiError;
 use crate::upstream::KnownPage;
 
 /// A question is searched for by its words alone if the embedding model is busy for longer than this.
@@ -27,7 +26,7 @@ const EMBEDDING_TIMEOUT: Duration = Duration::from_millis(300);
 /// Adds passages and today's date to a request that asks the page's assistant a question, unless it has brought
 /// some to reuse.
 pub(crate) async fn ground(
-    gateway: &Gateway,
+    documents: &DocumentIndex,
     page: &KnownPage,
     request: &mut OpenStream,
 ) -> Result<(), ApiError> {
@@ -36,28 +35,28 @@ pub(crate) async fn ground(
     if request.resuming || !asks || request.chat.form != PromptForm::Templated {
         request.grounding = None;
     } else if request.grounding.is_none() && !page.settings.documents.is_empty() {
-        let passages = search(gateway, page, request).await?;
+        let passages = search(documents, page, request).await?;
         request.grounding = Some(Sources::new(PromptDate::today().0, passages).grounding());
     }
     Ok(())
 }
 
 async fn search(
-    gateway: &Gateway,
+    documents: &DocumentIndex,
     page: &KnownPage,
     request: &OpenStream,
 ) -> Result<Vec<Passage>, ApiError> {
-    let index = gateway.documents.index_of(&page.settings.documents).await?;
+    let index = documents.index_of(&page.settings.documents).await?;
     let mut questions = request.chat.messages.iter().rev().filter(|it| it.role == Role::User);
     let mut next = || questions.next().map_or("", |it| &it.content);
     let mut query = Query::new(next(), next());
-    if let Some(queue) = gateway.embeddings.as_ref().filter(|_| index.has_vectors()) {
+    if let Some(queue) = documents.embeddings.as_ref().filter(|_| index.has_vectors()) {
         let mut embeddings = queue.embed(request.account, vec![query.question.clone()]);
         let embedding = timeout(EMBEDDING_TIMEOUT, embeddings.next()).await;
         query.vector = embedding.ok().flatten().flatten().map(|it| it.vector);
     }
     // A token is about four bytes, so the passages take at most a quarter of the context.
-    let room = gateway.service.context_tokens(request.model.as_deref()) as usize;
+    let room = documents.service.context_tokens(request.model.as_deref()) as usize;
     let choose = move || {
         let mut bytes = 0;
         let best = index.search(&query).into_iter().take(sources::MAX_PASSAGES);

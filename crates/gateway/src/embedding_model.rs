@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::report::{GatewayReport, Report};
@@ -15,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::ApiError;
-use crate::state::Gateway;
+use crate::http::error::ApiError;
+use crate::service::Service;
 
 /// A request waits this long for a gateway that has just started to load and compare its model.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -72,17 +71,16 @@ enum Record {
     Digest([u8; 32]),
 }
 
-/// Keeps the gateway's embedding model, if it has one, informed of the ledger's record. In a service, that
+/// Keeps the gateway's embedding `model` informed of the ledger's record. In a service, that
 /// is the directory's ledger.
-pub(crate) async fn follow_ledger(gateway: Arc<Gateway>) {
-    let Some(model) = gateway.embeddings.as_ref().map(|queue| &queue.model) else { return };
+pub(crate) async fn follow_ledger(model: &EmbeddingModel, service: &Service) {
     model.state.subscribe().wait_for(|state| state.stage.summary().is_some()).await.ok();
     let Some(EncoderSummary { mut digest, .. }) = model.state.borrow().stage.summary() else {
         return;
     };
     loop {
-        let cells = gateway.service.cells();
-        let ledger = cells.as_ref().map_or(gateway.service.home(), |cells| &cells.directory);
+        let cells = service.cells();
+        let ledger = cells.as_ref().map_or(service.home(), |cells| &cells.directory);
         let request = |request_id| FromGateway::RecordEmbeddingModel {
             request_id,
             name: model.name.clone(),
@@ -90,7 +88,7 @@ pub(crate) async fn follow_ledger(gateway: Arc<Gateway>) {
         };
         let answer = ledger.ask::<Option<[u8; 32]>>(request).await;
         // A gateway that has just started learns only from its anchors that they are a cell.
-        if cells.is_none() && gateway.service.cells().is_some() {
+        if cells.is_none() && service.cells().is_some() {
             continue;
         }
         if let Ok(recorded) = answer {

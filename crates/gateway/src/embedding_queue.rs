@@ -13,7 +13,7 @@ use model::Embedding;
 use protocol::AccountId;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use crate::EmbeddingModel;
+use crate::embedding_model::EmbeddingModel;
 use crate::limits::turns::{Payer, Turns};
 
 /// An embedding model or a reranker, and the way to its workers.

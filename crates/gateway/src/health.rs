@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::ApiError;
+use crate::http::error::ApiError;
 use crate::limits::connections::ClientConnection;
 use crate::state::{ANY_MODEL, Gateway};
 

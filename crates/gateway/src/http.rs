@@ -1,5 +1,6 @@
 //! What every API has in common on the wire: errors, headers and server-sent events.
 
+pub(crate) mod clients;
 pub(crate) mod error;
 pub(crate) mod headers;
 pub(crate) mod progress;

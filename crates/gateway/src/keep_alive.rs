@@ -9,7 +9,6 @@ pub(crate) mod cut_guard;
 pub(crate) mod cut_off;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
@@ -19,10 +18,10 @@ use axum::response::{IntoResponse, Response};
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::http::sse::KEEP_ALIVE_EVERY;
+
 const MEDIA_TYPE: &str = "application/vnd.draftmesh.keep-alive";
 const KEEP_ALIVE: &[u8] = b"\n";
-/// How often a waiting client hears from the gateway, whether or not its reply is streamed.
-pub(crate) const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
 
 /// Runs the request's handler, and sends keep-alives meanwhile if the client has asked for them.
 pub(crate) async fn while_waiting(request: Request, route: Next) -> Response {

@@ -1,7 +1,6 @@
 //! What a client may take of a gateway: connections, requests at once and per minute, bytes
 //! and threads.
 
-pub(crate) mod body;
 pub(crate) mod connections;
 pub(crate) mod json_shape;
 pub(crate) mod memory;

@@ -13,9 +13,9 @@ use serde::Serialize;
 use serde_with::skip_serializing_none;
 use utoipa::ToSchema;
 
-use crate::ApiError;
-use crate::anthropic::error::is_anthropics_client;
 use crate::auth::{Caller, eraser_of};
+use crate::http::clients::is_anthropics_client;
+use crate::http::error::ApiError;
 use crate::state::Gateway;
 
 /// The optional fields are sent if the request has the header `anthropic-version`.

@@ -8,7 +8,8 @@ use utoipa::openapi::security::{ApiKey, ApiKeyValue, Http, HttpAuthScheme, Secur
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use crate::anthropic::error::{AnthropicError, is_anthropics_path};
+use crate::anthropic::error::AnthropicError;
+use crate::http::clients::is_anthropics_path;
 use crate::http::error::ErrorBody;
 use crate::http::headers::API_KEY;
 use crate::openai::{chat, embeddings, rerank, responses, tokenize};

@@ -10,8 +10,8 @@ use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, Privacy};
 
 use self::memory_estimate::{ReplySize, pay_for};
-use crate::ApiError;
 use crate::auth::Caller;
+use crate::http::error::ApiError;
 use crate::http::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
 use crate::http::sse::Framing;
 use crate::request::{ChatRequest, FieldNames};
@@ -186,7 +186,7 @@ pub(crate) async fn open(
         could_be_left && gateway.service.has_left_too_many(request.caller, pay_for_lookup).await?;
     request.resuming |= is_held_back;
     if let Some(page) = page {
-        crate::documents::ground(gateway, page, request).await?;
+        crate::documents::ground(&gateway.documents, page, request).await?;
     }
     let is_for_default = request.model.is_none() && !request.resuming;
     let (payer, size) = (permit.clone(), ReplySize::of(&request.chat));

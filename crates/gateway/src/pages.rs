@@ -9,7 +9,6 @@ mod files;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::request::Parts;
@@ -22,18 +21,10 @@ use serde_json::json;
 
 use self::document::Document;
 use crate::http::headers::NO_STORE;
+use crate::settings::PageOptions;
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 use crate::{admin, auth};
-
-/// The chat page's settings that each gateway has for itself. The rest are in the ledger.
-#[derive(Clone, Debug)]
-pub struct PageOptions {
-    /// The page erases a chat that has been left alone for this long.
-    pub erase_after: Duration,
-    /// The page's texts in further languages, or changes to the built-in ones.
-    pub languages: BTreeMap<String, BTreeMap<String, String>>,
-}
 
 impl PageOptions {
     /// Whether the page has a text of this name, for a language to replace.
@@ -44,12 +35,6 @@ impl PageOptions {
 
 fn built_in_languages() -> BTreeMap<String, BTreeMap<String, String>> {
     serde_json::from_str(files::LANGUAGES.1).expect("a test reads the built-in languages")
-}
-
-impl Default for PageOptions {
-    fn default() -> Self {
-        Self { erase_after: Duration::from_secs(300), languages: BTreeMap::new() }
-    }
 }
 
 static CHAT: LazyLock<Document> = LazyLock::new(|| Document::assemble("chat/chat.html"));

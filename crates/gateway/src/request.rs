@@ -2,6 +2,7 @@
 
 pub(crate) mod arguments;
 pub(crate) mod attachments;
+pub(crate) mod body;
 pub(crate) mod json;
 pub(crate) mod message;
 pub(crate) mod privacy_requests;
@@ -19,11 +20,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use self::json::{TextOr, Whole, must_be, within};
+use self::json::{TextOr, Whole, within};
 use self::unsupported::{
     IN_A_NEW_REQUEST, IN_ANY_REQUEST, WITH_A_PENALTY, WITH_MESSAGES, refuse, refuse_best_of,
 };
-use crate::ApiError;
+use crate::http::error::{ApiError, must_be};
 
 const MAX_STOP_STRINGS: usize = 16;
 const MAX_STOP_BYTES: usize = 256;

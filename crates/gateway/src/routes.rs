@@ -10,15 +10,17 @@ use axum::response::Response;
 use axum::routing::{MethodRouter, delete, get, post};
 
 use crate::health::health;
+use crate::http::error::ApiError;
 use crate::http::{reply_tag, request_id};
-use crate::limits::body;
 use crate::metrics::Metrics;
 use crate::openai::{chat, embeddings, rerank, responses, tokenize};
 use crate::openapi::openapi;
 use crate::request::attachments::TEXT_ONLY;
+use crate::request::body;
 use crate::service::Randomness;
+use crate::settings::Settings;
 use crate::state::Gateway;
-use crate::{ApiError, Settings, admin, anthropic, cors, keep_alive, models, pages};
+use crate::{admin, anthropic, cors, keep_alive, models, pages};
 
 /// The paths of the API. Tests check that the OpenAPI document describes each path and its answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {

@@ -23,13 +23,14 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::CancellationToken;
 
+use crate::http::error::ApiError;
 use crate::http::headers::API_KEY;
 use crate::http::sse::Framing;
 use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::limits::response_body::ChargedBody;
+use crate::settings::Settings;
 use crate::shutdown::{ClosingNotice, drain};
 use crate::state::Gateway;
-use crate::{ApiError, Settings};
 
 /// How long a client has to send a request's headers. An idle connection is closed after the same
 /// time.
@@ -65,8 +66,11 @@ pub(crate) async fn serve(
     gateway: Arc<Gateway>,
     stop: impl Future<Output = ()>,
 ) {
-    let (limits, closed) = (ConnectionLimits::new(settings), CancellationToken::new());
-    let behind_proxy = settings.behind_proxy;
+    let Settings { max_connections, behind_proxy, trusted_proxies, keys, resident_bytes, .. } =
+        settings.clone();
+    let limits =
+        ConnectionLimits::new(max_connections, behind_proxy, trusted_proxies, keys, resident_bytes);
+    let closed = CancellationToken::new();
     let server = Arc::new(Server { tls, behind_proxy, router, gateway, limits, closed });
     let (service, metrics) = (&server.gateway.service, server.gateway.service.metrics());
     let stop = async {

@@ -42,7 +42,6 @@ use self::cells::Linker;
 use self::missed_turns::MissedTurns;
 pub(crate) use self::randomness::Randomness;
 use self::usage::Unreported;
-use crate::Settings;
 use crate::metrics::Metrics;
 use crate::upstream::{Contacts, KnownPage, LiveChats, Shared, Upstream};
 
@@ -67,24 +66,23 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    /// Links to the cluster in `settings`, and to the rest of its service, until the tasks are dropped.
+    /// Links to the cluster in `contacts`, and to the rest of its service, until the tasks are dropped. They
+    /// run on `runtime`.
     pub(crate) fn connect(
-        settings: &Settings,
+        contacts: Contacts,
+        shared: Arc<Shared>,
         links: Links,
-        metrics: Arc<Metrics>,
+        runtime: Handle,
+        seed: Option<u64>,
     ) -> (Arc<Self>, JoinSet<()>) {
-        let runtime = settings.links_runtime.clone().unwrap_or_else(Handle::current);
         let _entered = runtime.enter();
-        let shared = Shared::new(settings, links.delays().clone(), metrics);
-        let Settings { anchors, anchor_list, cluster, last_membership, .. } = settings.clone();
-        let contacts = Contacts { anchors, anchor_list, cluster, last_membership };
         let (home, mut tasks) = Upstream::connect(contacts, shared.clone(), &links);
         let service = Arc::new(Self {
             linker: Mutex::new(Linker::new(links, runtime.clone())),
             shared,
             home,
             catch_ups: CatchUps::default(),
-            randomness: Randomness::new(settings.seed),
+            randomness: Randomness::new(seed),
             openings: TaskTracker::new(),
             detours: Budget::default(),
             live_chats: LiveChats::default(),

@@ -8,12 +8,15 @@ use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
 use tokio::time::Instant;
 
-use crate::admin::monitor::Monitor;
-use crate::admin::terminals::merge::WholeList;
 use crate::documents::DocumentIndex;
+use crate::embedding_model::EmbeddingModel;
+use crate::embedding_queue::{EmbeddingQueue, RerankQueue};
+use crate::http::error::ApiError;
+use crate::monitor::samples::Monitor;
+use crate::monitor::terminals::merge::WholeList;
 use crate::service::Service;
+use crate::settings::{PageOptions, Settings};
 use crate::shutdown::Shutdown;
-use crate::{ApiError, EmbeddingModel, EmbeddingQueue, PageOptions, RerankQueue, Settings};
 
 /// Stands for whichever model is served, or in a service, whichever the default cells have.
 pub(crate) const ANY_MODEL: &str = "default";
@@ -29,7 +32,7 @@ pub(crate) struct Gateway {
     pub(crate) patrons: bool,
     pub(crate) page: PageOptions,
     pub(crate) embeddings: Option<Arc<EmbeddingQueue>>,
-    pub(crate) documents: DocumentIndex,
+    pub(crate) documents: Arc<DocumentIndex>,
     /// It reads one file at a time, which bounds the memory that it takes.
     pub(crate) extractor: Arc<tokio::sync::Mutex<retrieval::Extractor>>,
     pub(crate) reranker: Option<Arc<RerankQueue>>,
@@ -46,6 +49,7 @@ impl Gateway {
         identity: link::Identity,
     ) -> Arc<Self> {
         Arc::new(Self {
+            documents: Arc::new(DocumentIndex::new(service.clone(), settings.embeddings.clone())),
             service,
             keys: settings.keys.clone(),
             identity,
@@ -53,7 +57,6 @@ impl Gateway {
             patrons: settings.patrons,
             page: settings.page.clone(),
             embeddings: settings.embeddings.clone(),
-            documents: DocumentIndex::default(),
             extractor: Arc::default(),
             reranker: settings.reranker.clone(),
             shutdown: Shutdown::new(settings.shutdown_delay),

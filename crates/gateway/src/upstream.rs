@@ -46,7 +46,7 @@ pub(crate) use page::KnownPage;
 pub(crate) use prefill::PrefillReader;
 pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason};
 pub(crate) use retry::{BRIEF_TIMEOUT, MAX_UNANSWERED};
-pub(crate) use shared::Shared;
+pub(crate) use shared::{Histories, Shared};
 pub(crate) use terminals::Unread;
 pub(crate) use timeouts::QUORUM_TIMEOUT;
 pub(crate) use transcript::{PackedPiece, StreamError};

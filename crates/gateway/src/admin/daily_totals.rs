@@ -15,9 +15,10 @@ use axum::response::{IntoResponse, Response};
 use self::question::Question;
 use self::report::Report;
 use self::sums::Sums;
+use crate::auth::Operator;
+use crate::http::error::ApiError;
 use crate::http::headers::NO_STORE;
 use crate::state::Gateway;
-use crate::{ApiError, Operator};
 
 /// The most rows in a report. It is enough for each of 130 keys on each day of two years.
 const MAX_ROWS: usize = 100_000;

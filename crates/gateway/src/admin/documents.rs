@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::page;
+use crate::auth::Operator;
+use crate::http::error::ApiError;
 use crate::http::headers::NO_STORE;
-use crate::limits::body;
+use crate::request::body;
 use crate::state::Gateway;
-use crate::{ApiError, Operator};
 
 /// The answer to `GET /operator/documents`.
 #[derive(Serialize, Deserialize)]

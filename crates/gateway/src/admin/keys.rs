@@ -17,10 +17,11 @@ use secrets::{Grant, KeyLimits, Kind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::auth::Operator;
+use crate::http::error::ApiError;
 use crate::http::headers::NO_STORE;
 use crate::request::json;
 use crate::state::Gateway;
-use crate::{ApiError, Operator};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -19,10 +19,11 @@ use protocol::page::{Page, PageRefusal};
 use serde_json::{Value, json};
 
 use super::system_prompt;
+use crate::auth::Operator;
+use crate::http::error::ApiError;
 use crate::http::headers::NO_STORE;
 use crate::request::json;
 use crate::state::Gateway;
-use crate::{ApiError, Operator};
 
 /// `GET /operator/page`.
 pub(crate) async fn read(

@@ -1,11 +1,5 @@
 //! `/operator/terminals`: lists every terminal of the service, missing ones included, and forgets retired ones.
 
-pub mod list;
-pub(crate) mod merge;
-mod reasons;
-#[cfg(test)]
-mod tests;
-
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -20,12 +14,13 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
-use self::list::{Filter, List};
-use self::merge::{Merger, WholeList};
+use crate::auth::Operator;
+use crate::http::error::ApiError;
 use crate::http::headers::NO_STORE;
+use crate::monitor::terminals::list::{Filter, List};
+use crate::monitor::terminals::merge::{Merger, WholeList};
 use crate::state::Gateway;
 use crate::upstream::Upstream;
-use crate::{ApiError, Operator};
 
 /// A list is shown again for this many times as long as it took to read, up to a limit. So a short one is
 /// always fresh, and no number of dashboards keeps the anchors busy with a long one.

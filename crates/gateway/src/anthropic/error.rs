@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::Request;
-use axum::http::{HeaderMap, header};
+use axum::http::header;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use model::Overflow;
@@ -10,23 +10,14 @@ use serde::Serialize;
 use serde_json::json;
 use utoipa::ToSchema;
 
-use crate::ApiError;
-use crate::http::error::ErrorDetails;
+use crate::http::clients::{is_anthropics_client, is_anthropics_path};
+use crate::http::error::{ApiError, ErrorDetails};
 
 /// An error in Anthropic's form, which also has OpenAI's `param` and `code`.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct AnthropicError {
     r#type: &'static str,
     error: ErrorDetails,
-}
-
-pub(crate) fn is_anthropics_path(path: &str) -> bool {
-    path.starts_with("/v1/messages")
-}
-
-/// Whether a request comes from a client of Anthropic's API, which requires this header.
-pub(crate) fn is_anthropics_client(headers: &HeaderMap) -> bool {
-    headers.contains_key("anthropic-version")
 }
 
 /// Rewrites any error for such a path or client, including one that came before the handler ran.

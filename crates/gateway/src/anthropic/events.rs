@@ -9,11 +9,9 @@ use utoipa::ToSchema;
 
 use super::error;
 use super::message::{AssistantMessage, ContentBlock, MessageEnd, MessageReply, MessageUsage};
-use crate::ApiError;
-use crate::http::error::ErrorDetails;
+use crate::http::error::{ApiError, ErrorDetails, must_be};
 use crate::http::headers::LAST_EVENT_ID;
 use crate::http::sse::{Batch, EventSource, data};
-use crate::request::json::must_be;
 use crate::upstream::{Progress, StreamError};
 
 #[derive(Serialize, ToSchema)]

@@ -7,10 +7,10 @@ use serde_json::{Map, Value, json};
 use utoipa::ToSchema;
 
 use super::turns::{self, Turn};
-use crate::ApiError;
+use crate::http::error::{ApiError, missing};
 use crate::http::spec::all_of;
 use crate::request::arguments::ObjectArguments;
-use crate::request::json::{self, TextOr, Whole, missing};
+use crate::request::json::{self, TextOr, Whole};
 use crate::request::message::TextPart;
 use crate::request::tools::{Function, ResponseFormat, ToolParams};
 use crate::request::unsupported::{

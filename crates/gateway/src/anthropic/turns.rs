@@ -4,9 +4,9 @@ use model::{Message, Role, ToolCall};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use crate::ApiError;
+use crate::http::error::{ApiError, missing, must_be};
 use crate::request::arguments::ObjectArguments;
-use crate::request::json::{TextOr, missing, must_be};
+use crate::request::json::TextOr;
 use crate::request::message::TextPart;
 
 #[derive(Deserialize, ToSchema)]

@@ -15,8 +15,9 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::ApiError;
-use crate::state::Gateway;
+use crate::embedding_queue::EmbeddingQueue;
+use crate::http::error::ApiError;
+use crate::service::Service;
 
 /// How often the list is looked at while no question needs the index.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -26,8 +27,9 @@ const WAIT: Duration = Duration::from_secs(4);
 const AT_ONCE: usize = 2;
 
 /// The latest index, which one task builds for all requests.
-#[derive(Default)]
 pub(crate) struct DocumentIndex {
+    pub(super) service: Arc<Service>,
+    pub(super) embeddings: Option<Arc<EmbeddingQueue>>,
     built: watch::Sender<Built>,
     /// How many builds have begun.
     begun: AtomicU64,
@@ -43,6 +45,11 @@ struct Built {
 }
 
 impl DocumentIndex {
+    pub(crate) fn new(service: Arc<Service>, embeddings: Option<Arc<EmbeddingQueue>>) -> Self {
+        let (built, begun, wanted) = Default::default();
+        Self { service, embeddings, built, begun, wanted }
+    }
+
     /// An index of `list`, or of a list that has replaced it since the call.
     pub(super) async fn index_of(&self, list: &Documents) -> Result<Arc<Index>, ApiError> {
         let (begun, mut built) = (self.begun.load(Ordering::SeqCst), self.built.subscribe());
@@ -64,23 +71,22 @@ impl DocumentIndex {
 }
 
 /// Never returns.
-pub(crate) async fn keep_current(gateway: Arc<Gateway>) {
-    join(follow_list(&gateway), embed_passages(&gateway)).await;
+pub(crate) async fn keep_current(index: Arc<DocumentIndex>) {
+    join(follow_list(&index), embed_passages(&index)).await;
 }
 
-async fn follow_list(gateway: &Gateway) {
-    let DocumentIndex { built, begun, wanted } = &gateway.documents;
+async fn follow_list(DocumentIndex { service, built, begun, wanted, .. }: &DocumentIndex) {
     // Whatever a failed build has fetched is kept for the next.
     let mut read = BTreeMap::new();
     loop {
         timeout(CHECK_EVERY, wanted.notified()).await.ok();
         let number = begun.fetch_add(1, Ordering::SeqCst) + 1;
-        let list = gateway.service.known_page().settings.documents.clone();
+        let list = service.known_page().settings.documents.clone();
         if built.borrow().list == list {
             built.send_modify(|it| it.number = number);
-        } else if let Ok(index) = build(gateway, &list, &mut read).await {
+        } else if let Ok(index) = build(service, &list, &mut read).await {
             built.send_replace(Built { number, list, index });
-        } else if gateway.service.known_page().settings.documents != list {
+        } else if service.known_page().settings.documents != list {
             wanted.notify_one();
         }
     }
@@ -88,7 +94,7 @@ async fn follow_list(gateway: &Gateway) {
 
 /// Fetches and splits only the documents that have not been `read`.
 async fn build(
-    gateway: &Gateway,
+    service: &Service,
     list: &Documents,
     read: &mut BTreeMap<String, (protocol::documents::Document, Arc<Document>)>,
 ) -> Result<Arc<Index>, Refusal> {
@@ -96,7 +102,7 @@ async fn build(
     let new = list.iter().filter(|(name, _)| !read.contains_key(*name));
     let new = Vec::from_iter(new.map(|(name, listed)| (name.clone(), listed.clone())));
     let fetch = |(name, listed): (String, _)| async move {
-        let text = gateway.service.read_document(&listed).await?;
+        let text = service.read_document(&listed).await?;
         let split = move || (Arc::new(Document::new(&name, &text)), name);
         let (document, name) = spawn_blocking(split).await.or(Err(Refusal::Unavailable))?;
         Ok::<_, Refusal>((name, (listed, document)))
@@ -110,9 +116,9 @@ async fn build(
 }
 
 /// Embeds one document after another. It takes its turns as one more account, so it holds up no key.
-async fn embed_passages(gateway: &Gateway) {
-    let Some(queue) = &gateway.embeddings else { return };
-    let mut built = gateway.documents.built.subscribe();
+async fn embed_passages(index: &DocumentIndex) {
+    let Some(queue) = &index.embeddings else { return };
+    let mut built = index.built.subscribe();
     let next = |it: &Built| it.index.documents().iter().find(|it| !it.has_vectors()).cloned();
     while let Ok(Some(document)) = built.wait_for(|it| next(it).is_some()).await.map(|it| next(&it))
     {

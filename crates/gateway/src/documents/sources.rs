@@ -7,8 +7,7 @@ use retrieval::{MAX_PASSAGE_BYTES, Passage, title_of};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ApiError;
-use crate::request::json::must_be;
+use crate::http::error::{ApiError, must_be};
 
 /// Each passage adds to the prefill, and a small model is misled more often by many.
 pub(super) const MAX_PASSAGES: usize = 4;

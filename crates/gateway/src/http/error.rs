@@ -1,5 +1,6 @@
 //! Errors, in the shape that OpenAI's clients read.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use axum::http::{StatusCode, header};
@@ -129,6 +130,15 @@ impl ApiError {
             error: ErrorDetails { message, r#type: kind, param, code: self.code, details: None },
         }
     }
+}
+
+pub(crate) fn missing(field: &str) -> ApiError {
+    let message = format!("`{field}` is required");
+    ApiError::new(StatusCode::BAD_REQUEST, "missing_required_parameter", message).about(field)
+}
+
+pub(crate) fn must_be(field: &str, what: impl Display) -> ApiError {
+    ApiError::invalid(field, format!("`{field}` must be {what}"))
 }
 
 fn shortened(text: &str) -> String {

@@ -4,12 +4,10 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use axum::response::IntoResponseParts;
 use protocol::serving::Opened;
-use protocol::{CellId, Position};
-
+use protocol::{CellId, Position, digest};
 use utoipa::IntoParams;
 
-use super::reply_tag::{self, REPLY_TAG};
-use crate::ApiError;
+use super::error::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
@@ -19,6 +17,7 @@ pub(crate) const CELL: &str = "x-draftmesh-cell";
 pub(crate) const DROPPED_MESSAGES: &str = "x-draftmesh-dropped-messages";
 pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
 pub(crate) const REPEATS_PRIVACY: &str = "x-draftmesh-repeats-privacy";
+pub(crate) const REPLY_TAG: &str = "x-draftmesh-reply";
 /// Keeps an answer out of every cache.
 pub(crate) const NO_STORE: [(HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 const MAX_KEY_BYTES: usize = 255;
@@ -86,7 +85,7 @@ pub(crate) fn stream_headers(
     let always = [
         ("x-draftmesh-seed", opened.seed.to_string()),
         ("x-draftmesh-anchor", opened.owner.0.to_string()),
-        (REPLY_TAG, reply_tag::of(opened)),
+        (REPLY_TAG, reply_tag(opened)),
         ("cache-control", "no-store".to_owned()),
     ];
     let in_a_service = |cell: CellId| {
@@ -94,4 +93,11 @@ pub(crate) fn stream_headers(
     };
     let dropped = Some(opened.dropped_messages()).filter(|&count| count > 0);
     (always, cell.map(in_a_service), dropped.map(|count| [(DROPPED_MESSAGES, count)]))
+}
+
+/// It is the same at every reading of a stream. Two streams of one key differ at least in when they began.
+fn reply_tag(opened: &Opened) -> String {
+    let Opened { created, model, seed, prompt_tokens, .. } = opened;
+    let tag = digest("draftmesh reply tag", &(created, model, seed, prompt_tokens));
+    format!("{:016x}", u64::from_le_bytes(tag))
 }

@@ -6,20 +6,10 @@
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use protocol::digest;
-use protocol::serving::{Opened, Refusal};
+use protocol::serving::Refusal;
 
-use super::headers::IDEMPOTENCY_KEY;
-use crate::ApiError;
-
-pub(crate) const REPLY_TAG: &str = "x-draftmesh-reply";
-
-/// It is the same at every reading of a stream. Two streams of one key differ at least in when they began.
-pub(super) fn of(opened: &Opened) -> String {
-    let Opened { created, model, seed, prompt_tokens, .. } = opened;
-    let tag = digest("draftmesh reply tag", &(created, model, seed, prompt_tokens));
-    format!("{:016x}", u64::from_le_bytes(tag))
-}
+use super::error::ApiError;
+use super::headers::{IDEMPOTENCY_KEY, REPLY_TAG};
 
 /// Withholds an answer that is about another reply than the one whose tag the request has.
 pub(crate) async fn check(request: Request, next: Next) -> Response {

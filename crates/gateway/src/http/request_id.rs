@@ -12,7 +12,7 @@ use axum::response::Response;
 use tokio::time::Instant;
 use tracing::Level;
 
-use crate::anthropic::error::is_anthropics_client;
+use super::clients::is_anthropics_client;
 use crate::service::Randomness;
 
 pub(crate) const REQUEST_ID: &str = "x-request-id";

@@ -9,14 +9,15 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use crate::ApiError;
-use crate::keep_alive::KEEP_ALIVE_EVERY;
+use super::error::ApiError;
 use crate::upstream::StreamError;
 
 /// A comment that keeps an idle connection open. It ends with only one newline: once OpenAI's
 /// Python SDK has seen an `id`, it takes a comment followed by a blank line for an event, and fails
 /// to parse it.
 pub(crate) const KEEP_ALIVE: &[u8] = b": ping\n";
+/// How often a waiting client hears from the gateway, whether or not its reply is streamed.
+pub(crate) const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
 /// How long to wait between sending an error event and cutting the connection. Without a pause,
 /// hyper would discard the event before writing it.
 const PAUSE_BEFORE_ABORT: Duration = Duration::from_millis(50);

@@ -11,7 +11,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 
 use super::cut_off::FAILS_OVER;
-use crate::anthropic::error::is_anthropics_path;
+use crate::http::clients::is_anthropics_path;
 use crate::http::headers::LAST_EVENT_ID;
 
 /// The header in which OpenAI's and Anthropic's SDKs name their language.

@@ -17,13 +17,13 @@ use secrets::{Grant, KeyLimits, Keyring};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::http::error::ApiError;
 use crate::limits::memory::CROWDED_RESIDENT_BYTES;
 use crate::limits::proxies::{TrustedProxy, client_address};
 use crate::limits::quotas::{Permit, QuotaOwner, Quotas};
 use crate::limits::request_kind::RequestKind;
 use crate::limits::turns::{self, Payer, Turns};
 use crate::limits::unmetered::UnmeteredRequests;
-use crate::{ApiError, Settings};
 
 /// One place in this many is kept for pending connections and never given to a running request, so
 /// that a new client can always connect.
@@ -79,19 +79,24 @@ struct Admitted {
 pub(crate) struct RequestGuard(ClientConnection);
 
 impl ConnectionLimits {
-    pub(crate) fn new(settings: &Settings) -> Arc<Self> {
-        let Settings { max_connections, behind_proxy, ref keys, .. } = *settings;
+    pub(crate) fn new(
+        max_connections: usize,
+        behind_proxy: bool,
+        trusted_proxies: Vec<TrustedProxy>,
+        keys: Keyring,
+        resident_bytes: watch::Receiver<usize>,
+    ) -> Arc<Self> {
         let capacity = max_connections - max_connections / PENDING_SHARE;
-        let quotas = Quotas::new(capacity, settings.resident_bytes.clone());
+        let quotas = Quotas::new(capacity, resident_bytes);
         Arc::new(Self {
             max_connections,
             behind_proxy,
-            trusted_proxies: settings.trusted_proxies.clone(),
+            trusted_proxies,
             pending: PendingConnections::default(),
             quotas,
             unmetered: UnmeteredRequests::default(),
             turns: Turns::default(),
-            keys: keys.clone(),
+            keys,
         })
     }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::memory::{CONNECTION_BYTES, LARGEST_SHARE, Memory, Traffic, UNMETERED_TRAFFIC_BYTES};
 use super::swept_map::SweptMap;
 use super::usage::{RETRY_AFTER, Usage};
-use crate::ApiError;
+use crate::http::error::ApiError;
 use crate::limits::request_kind::RequestKind;
 
 /// Whatever its quota, a caller may hold at most this many times as many requests as there is still

@@ -7,8 +7,7 @@ use axum::http::Method;
 use axum::http::request::Parts;
 use protocol::Position;
 
-use crate::http::headers::{IDEMPOTENCY_KEY, last_event_id};
-use crate::http::reply_tag::REPLY_TAG;
+use crate::http::headers::{IDEMPOTENCY_KEY, REPLY_TAG, last_event_id};
 
 /// The paths on which an idempotency key names a stream. On any other, no header changes a request's kind.
 const REPLY_PATHS: [&str; 4] =

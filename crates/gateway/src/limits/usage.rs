@@ -6,7 +6,7 @@ use link::RateLimiter;
 use secrets::KeyLimits;
 use tokio::time::Instant;
 
-use crate::ApiError;
+use crate::http::error::ApiError;
 
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);

@@ -11,20 +11,19 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use protocol::serving::StreamAction;
 
 use self::choices::Choices;
 use self::request::{ChatCompletionRequest, CompletionRequest};
 use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents, Endpoint};
-use crate::ApiError;
 use crate::auth::Caller;
-use crate::http::headers::{self, ResumeHeaders, key_to_erase};
+use crate::erasing::erase_by_key;
+use crate::http::error::ApiError;
+use crate::http::headers::{self, ResumeHeaders};
 use crate::http::progress::{self, WithProgress};
 use crate::http::sse::{self, Framing};
 use crate::keep_alive::cut_off;
 use crate::opening::{open_all, prepare};
 use crate::request::json;
-use crate::service::StreamName;
 use crate::state::Gateway;
 
 /// Reply to a conversation.
@@ -95,25 +94,19 @@ async fn answer(
     responses((status = NO_CONTENT)))]
 pub(crate) async fn erase(
     State(gateway): State<Arc<Gateway>>,
-    Caller { id: caller, permit, .. }: Caller,
+    caller: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
-    let stream = StreamName::keyed(caller, key_to_erase(&headers)?);
-    // The chat page sends this when Private starts a reply again. A key may not take chats out of its own totals.
-    match permit.account().is_patrons() && headers.contains_key("x-draftmesh-superseded") {
-        true => gateway.service.erase_by(StreamAction::Supersede, stream, caller).await?,
-        false => gateway.service.erase(stream, caller).await?,
-    }
-    Ok(StatusCode::NO_CONTENT)
+    erase_by_key(&gateway, caller, &headers).await
 }
 
 /// End the stream of an `Idempotency-Key`, and erase it.
 #[utoipa::path(delete, path = "/v1/completions", params(ResumeHeaders),
     responses((status = NO_CONTENT)))]
 pub(crate) async fn erase_text(
-    gateway: State<Arc<Gateway>>,
+    State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
-    erase(gateway, caller, headers).await
+    erase_by_key(&gateway, caller, &headers).await
 }

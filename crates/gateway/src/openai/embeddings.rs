@@ -19,12 +19,14 @@ use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
 use crate::auth::Caller;
+use crate::embedding_model::EmbeddingModel;
+use crate::embedding_queue::EmbeddingQueue;
+use crate::http::error::{ApiError, must_be};
 use crate::http::headers::NO_STORE;
-use crate::limits::body;
-use crate::request::json::{self, TextOr, Whole, must_be};
+use crate::request::body;
+use crate::request::json::{self, TextOr, Whole};
 use crate::request::unsupported::{IN_EMBEDDINGS, refuse};
 use crate::state::Gateway;
-use crate::{ApiError, EmbeddingModel, EmbeddingQueue};
 
 /// As at OpenAI.
 const MAX_TEXTS: usize = 2048;

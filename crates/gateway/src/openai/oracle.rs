@@ -7,9 +7,8 @@ use serde_json::{Value, json};
 
 use super::logprobs::TokenLogprob;
 use super::{chat, responses};
-use crate::ApiError;
-use crate::request::FieldNames;
-use crate::request::json;
+use crate::http::error::{ApiError, missing};
+use crate::request::{FieldNames, json};
 use crate::upstream::{PackedPiece, StreamError, finish_reason};
 
 /// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it, and
@@ -24,7 +23,7 @@ pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames, u8), ApiError> {
     } else if has("prompt") {
         chat::request::read_completion(&body)?
     } else {
-        return Err(json::missing("messages"));
+        return Err(missing("messages"));
     };
     let request = request.check_as_new()?;
     Ok((request.chat, request.names, request.choices))

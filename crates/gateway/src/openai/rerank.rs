@@ -15,12 +15,13 @@ use utoipa::ToSchema;
 
 use super::embeddings::{EmbeddingUsage, checked, embed_for, no_such_model};
 use crate::auth::Caller;
+use crate::embedding_model::EmbeddingModel;
+use crate::http::error::{ApiError, must_be};
 use crate::http::headers::NO_STORE;
-use crate::limits::body;
-use crate::request::json::{self, TextOr, Whole, must_be};
+use crate::request::body;
+use crate::request::json::{self, TextOr, Whole};
 use crate::request::unsupported::{IN_RERANKING, refuse};
 use crate::state::{ANY_MODEL, Gateway};
-use crate::{ApiError, EmbeddingModel};
 
 /// A result without its document, in memory and again as JSON.
 const BYTES_PER_RESULT: usize = 160;

@@ -27,8 +27,8 @@ use self::lookup::{StoredResponse, read_to_end};
 use self::object::{ResponseHead, ResponseObject};
 use self::request::{ResponseRequest, add_conversation};
 use self::stored::StoredSettings;
-use crate::ApiError;
 use crate::auth::Caller;
+use crate::http::error::ApiError;
 use crate::http::headers::{
     LAST_EVENT_ID, ResumeHeaders, idempotency_key, key_to_erase, last_event_id, secret,
     stream_headers,
@@ -36,8 +36,7 @@ use crate::http::headers::{
 use crate::http::sse::{self, Framing};
 use crate::opening::memory_estimate::pay_for;
 use crate::opening::{check_model, open, opening};
-use crate::request::ChatRequest;
-use crate::request::json;
+use crate::request::{ChatRequest, json};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 

@@ -7,23 +7,17 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use model::{Chat, Message, PromptForm, Role, Token};
-use protocol::serving::{Refusal, Tokenized, TokenizerTask};
+use protocol::serving::{Tokenized, TokenizerTask};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::chat::request::read_chat;
-use crate::ApiError;
 use crate::auth::Caller;
-use crate::request::json::{self, Whole, missing};
+use crate::http::error::{ApiError, missing};
+use crate::request::json::{self, Whole};
 use crate::request::unsupported::{IN_TOKENIZING, WITH_A_TEXT, refuse};
-use crate::state::{ANY_MODEL, Gateway};
-
-/// The memory that the answer takes for each token. Before a text is tokenized, each of its bytes
-/// is assumed to be a token.
-const ANSWER_BYTES_PER_TOKEN: usize = 16;
-/// The same for each byte that the anchor sent. A text is held twice, and written twice as JSON, in
-/// which a byte can take six.
-const ANSWER_BYTES_PER_SENT_BYTE: usize = 14;
+use crate::state::Gateway;
+use crate::tokenizing;
 
 /// A text, or else the `messages` and `tools` of a chat completion.
 #[derive(Deserialize, ToSchema)]
@@ -79,7 +73,7 @@ pub(crate) async fn tokenize(
     // The parsed JSON takes many times the memory of its text, and an anchor may take seconds.
     drop(body);
     let Tokenized { tokens, context_tokens, .. } =
-        run(&gateway, &caller, model, TokenizerTask::Encode(Box::new(chat))).await?;
+        tokenizing::run(&gateway, &caller, model, TokenizerTask::Encode(Box::new(chat))).await?;
     Ok(Json(Tokens { count: tokens.len(), tokens, max_model_len: context_tokens }))
 }
 
@@ -94,35 +88,6 @@ pub(crate) async fn detokenize(
         json::read(&json::receive(body, &caller.permit).await?)?;
     let tokens = tokens.into_iter().map(|id| Token(id.0)).collect();
     let Tokenized { text, .. } =
-        run(&gateway, &caller, model, TokenizerTask::Decode(tokens)).await?;
+        tokenizing::run(&gateway, &caller, model, TokenizerTask::Decode(tokens)).await?;
     Ok(Json(Text { prompt: text.clone(), content: text }))
-}
-
-/// Has an anchor of `model` run its tokenizer, at the caller's expense.
-pub(crate) async fn run(
-    gateway: &Gateway,
-    caller: &Caller,
-    model: Option<String>,
-    task: TokenizerTask,
-) -> Result<Tokenized, ApiError> {
-    gateway.catch_up_for(caller.id).await?;
-    let model = model.filter(|name| name != ANY_MODEL);
-    caller.permit.reserve_memory(match &task {
-        TokenizerTask::Encode(chat) => ANSWER_BYTES_PER_TOKEN * protocol::encoded_len(chat),
-        TokenizerTask::Decode(tokens) => ANSWER_BYTES_PER_TOKEN * tokens.len(),
-    })?;
-    // The answer may be far larger than the request, so it is paid for like a stored response: under
-    // a turn, and in a task of its own, which goes on if the client hangs up.
-    let turn = caller.permit.turn_at_ledger().await?;
-    let (service, permit) = (gateway.service.clone(), caller.permit.clone());
-    let asking = tokio::spawn(async move {
-        let _turn = turn;
-        let answer = service.tokenize(permit.account(), model.as_deref(), task).await?;
-        let bytes = protocol::encoded_len(&answer);
-        permit.pay_for_read(bytes).await?;
-        permit.reserve_memory(ANSWER_BYTES_PER_SENT_BYTE * bytes).map(|()| answer)
-    });
-    let answer = asking.await.unwrap_or_else(|_| Err(Refusal::Unavailable.into()));
-    // The ledger has no part in this, but the anchor has sent its keys before its answer.
-    gateway.check_key(caller.id).and(answer)
 }

@@ -5,7 +5,7 @@ use protocol::Position;
 use protocol::serving::OpenStream;
 use serde::{Deserialize, Serialize};
 
-use crate::ApiError;
+use crate::http::error::ApiError;
 use crate::limits::memory::LARGEST_SHARE;
 use crate::limits::quotas::Permit;
 use crate::upstream::{MAX_STEPS, MAX_UNANSWERED, Reply};

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use regex::bytes::Regex;
 use serde_json::Value;
 
-use crate::ApiError;
+use crate::http::error::ApiError;
 
 pub(crate) const TEXT_ONLY: &str = "this service only handles text";
 /// The `type` of a content part that is not text, in any of the APIs.

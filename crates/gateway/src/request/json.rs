@@ -15,10 +15,10 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::{arguments, attachments, schema_numbers};
-use crate::ApiError;
+use super::{arguments, attachments, body, schema_numbers};
+use crate::http::error::{ApiError, missing, must_be};
+use crate::limits::json_shape;
 use crate::limits::quotas::Permit;
-use crate::limits::{body, json_shape};
 
 /// Reads a request's body at the expense of `permit`, and [parses](parse) it.
 pub(crate) async fn receive(body: Body, permit: &Permit) -> Result<Value, ApiError> {
@@ -73,15 +73,6 @@ pub(crate) fn read<T: DeserializeOwned>(body: &Value) -> Result<T, ApiError> {
             if reason.starts_with("invalid type") { "invalid_type" } else { "invalid_value" };
         ApiError::new(StatusCode::BAD_REQUEST, code, format!("`{path}`: {reason}")).about(&path)
     })
-}
-
-pub(crate) fn missing(field: &str) -> ApiError {
-    let message = format!("`{field}` is required");
-    ApiError::new(StatusCode::BAD_REQUEST, "missing_required_parameter", message).about(field)
-}
-
-pub(crate) fn must_be(field: &str, what: impl Display) -> ApiError {
-    ApiError::invalid(field, format!("`{field}` must be {what}"))
 }
 
 pub(crate) fn within<T: PartialOrd + Display>(

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use serde_json::Value;
 
-use crate::ApiError;
+use crate::http::error::ApiError;
 use crate::http::headers::REPEATS_PRIVACY;
 
 /// Parts of the names that ask for privacy, in lower case and without separators. The last two are OpenRouter's.

@@ -12,7 +12,7 @@ use axum::http::StatusCode;
 use model::json_text::{magnitude, token_length};
 use serde_json::Value;
 
-use crate::ApiError;
+use crate::http::error::ApiError;
 
 /// A grammar deals with numbers from this one on by itself, however they were rounded.
 const LARGE: f64 = (1_u64 << 53) as f64;
@@ -167,7 +167,7 @@ fn rounding(number: &[u8]) -> Option<(f64, Ordering)> {
 mod tests {
     use serde_json::{Value, json};
 
-    use crate::ApiError;
+    use crate::http::error::ApiError;
     use crate::request::json::parse;
 
     fn read(schema: &str) -> Result<Value, ApiError> {

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 
-use super::json::must_be;
 use super::unsupported::{EMPTY, Fields, refuse};
-use crate::ApiError;
+use crate::http::error::{ApiError, must_be};
 
 const FIELD: &str = "chat_template_kwargs";
 /// Refuses a request that gives any.

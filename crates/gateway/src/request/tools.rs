@@ -8,8 +8,7 @@ use serde::de::IgnoredAny;
 use serde_json::{Map, Value, json};
 use utoipa::ToSchema;
 
-use super::json::must_be;
-use crate::ApiError;
+use crate::http::error::{ApiError, must_be};
 
 const MAX_TOOLS: usize = 128;
 const MAX_NAME_BYTES: usize = 128;

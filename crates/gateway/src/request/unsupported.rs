@@ -5,7 +5,7 @@
 
 use serde_json::Value;
 
-use crate::ApiError;
+use crate::http::error::ApiError;
 
 /// Fields' names, and the JSON values at which those fields change nothing and are accepted. A name
 /// such as `tools.async` is a path, which goes through every item of an array.

@@ -11,7 +11,6 @@ use tokio::sync::watch;
 
 use super::transcript::Transcript;
 use super::{Contacts, Reply, Shared, Upstream};
-use crate::Settings;
 use crate::metrics::Metrics;
 
 /// The text before and after a call's one argument, which is a string.
@@ -24,9 +23,9 @@ pub(crate) fn stops<T>(action: impl FnOnce() -> T) -> bool {
 }
 
 pub(super) fn upstream() -> Arc<Upstream> {
-    let settings = Settings::new("gateway".into(), Vec::new(), Default::default(), 1);
+    let (layout, histories, keys, delays) = Default::default();
     let metrics = Arc::new(Metrics::new(&mut Default::default()));
-    Upstream::new(&Contacts::default(), Shared::new(&settings, Default::default(), metrics))
+    Upstream::new(&Contacts::default(), Shared::new(layout, histories, keys, 1, delays, metrics))
 }
 
 /// A finished transcript with a token for each of `texts`.

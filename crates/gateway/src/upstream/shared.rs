@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use link::Delays;
 use protocol::cells::{Layout, Stage};
 use protocol::cluster::LedgerId;
+use protocol::history::History;
 use protocol::keys::Grants;
 use protocol::serving::Status;
 use protocol::{Address, ClusterId, StreamId};
@@ -16,13 +17,15 @@ use tokio::sync::{SetOnce, watch};
 use super::page::KnownPage;
 use super::unread::Unread;
 use crate::metrics::Metrics;
-use crate::{Histories, Settings};
 
 /// A link's queue has room for every choice of every client to be opened, followed, backed up,
 /// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
 const MESSAGES_PER_STREAM: usize = 6;
 /// Further room in that queue, for reports and for the streams of clients that have just left.
 const SPARE_MESSAGES: usize = 4096;
+
+/// One history for each cluster, with the ledger that had it.
+pub type Histories = Vec<(LedgerId, History)>;
 
 /// The keys and the page that one cluster last served with.
 struct Heard {
@@ -39,7 +42,7 @@ pub(crate) struct Shared {
     pub(crate) metrics: Arc<Metrics>,
     /// `None` for a cluster on its own.
     pub(crate) layout: watch::Sender<Option<Arc<Layout>>>,
-    /// See [`Settings::histories`].
+    /// See [`Settings::histories`](crate::Settings::histories).
     pub(super) histories: watch::Sender<Histories>,
     pub(super) delays: Delays,
     pub(super) keys: Keyring,
@@ -58,14 +61,21 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(settings: &Settings, delays: Delays, metrics: Arc<Metrics>) -> Arc<Self> {
-        let streams = usize::from(StreamId::MAX_CHOICES) * settings.max_connections;
+    pub(crate) fn new(
+        layout: watch::Sender<Option<Arc<Layout>>>,
+        histories: watch::Sender<Histories>,
+        keys: Keyring,
+        max_connections: usize,
+        delays: Delays,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        let streams = usize::from(StreamId::MAX_CHOICES) * max_connections;
         Arc::new(Self {
             metrics,
-            layout: settings.layout.clone(),
-            histories: settings.histories.clone(),
+            layout,
+            histories,
             delays,
-            keys: settings.keys.clone(),
+            keys,
             last_new_list: tokio::sync::Mutex::default(),
             outbox_capacity: SPARE_MESSAGES + MESSAGES_PER_STREAM * streams,
             copies: Mutex::default(),

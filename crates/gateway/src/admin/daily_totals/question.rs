@@ -3,7 +3,7 @@
 use protocol::usage::Day;
 
 use super::report::{Grouping, Period};
-use crate::ApiError;
+use crate::http::error::ApiError;
 
 /// Which totals the operator wants.
 pub(super) struct Question {

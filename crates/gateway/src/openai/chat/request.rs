@@ -7,17 +7,18 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::ApiError;
 use crate::documents::Sources;
+use crate::http::error::{ApiError, missing, must_be};
 use crate::http::spec::all_of;
-use crate::request::json::{self, Whole, missing, must_be, within};
+use crate::request::json::{self, Whole, within};
 use crate::request::message::InputMessage;
-use crate::request::template_arguments;
 use crate::request::tools::{ChatTool, ResponseFormat, ToolParams};
 use crate::request::unsupported::{
     IN_COMPLETIONS, OUTSIDE_CHAT_COMPLETIONS, WITH_A_TEXT, WITHOUT_A_TEMPLATE, refuse,
 };
-use crate::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs};
+use crate::request::{
+    ChatRequest, CommonParams, FieldNames, ReasoningEffort, template_arguments, top_logprobs,
+};
 
 /// The default `max_tokens` of the Completions API, as at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;

@@ -10,9 +10,8 @@ use utoipa::ToSchema;
 
 use super::choices::{ChoiceStep, Choices, Next};
 use super::request::OutputParams;
-use crate::ApiError;
 use crate::documents::Sources;
-use crate::http::error::ErrorBody;
+use crate::http::error::{ApiError, ErrorBody};
 use crate::http::sse::{Batch, EventSource, data};
 use crate::openai::draft_metrics::{ReplyMetrics, TokenOrigin};
 use crate::openai::logprobs::ChoiceLogprobs;

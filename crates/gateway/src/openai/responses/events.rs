@@ -12,8 +12,7 @@ use serde_with::skip_serializing_none;
 use utoipa::ToSchema;
 
 use super::object::{Ending, OutputItem, OutputPart, ResponseHead, ResponseObject};
-use crate::ApiError;
-use crate::http::error::ErrorDetails;
+use crate::http::error::{ApiError, ErrorDetails};
 use crate::http::sse::{Batch, EventSource, data};
 use crate::keep_alive::cut_off;
 use crate::openai::logprobs::TokenLogprob;

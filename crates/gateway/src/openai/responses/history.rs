@@ -17,9 +17,8 @@ use super::id::ResponseId;
 use super::lookup::{StoredResponse, read_to_end};
 use super::request::{Conversation, Input, Item, Turns};
 use super::stored::StoredSettings;
-use crate::ApiError;
 use crate::auth::Caller;
-use crate::request::json::must_be;
+use crate::http::error::{ApiError, must_be};
 use crate::state::Gateway;
 
 /// The most responses that one request may refer to. Each costs a read from the ledger.

@@ -10,11 +10,11 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
-use crate::ApiError;
+use crate::http::error::{ApiError, missing, must_be};
 use crate::http::spec::all_of;
 use crate::opening::memory_estimate::ReplySize;
 use crate::request::arguments::Arguments;
-use crate::request::json::{self, TextOr, Whole, missing, must_be};
+use crate::request::json::{self, TextOr, Whole};
 use crate::request::message::{InputRole, TextPart};
 use crate::request::tools::{Function, ResponseFormat, ToolParams};
 use crate::request::unsupported::{

@@ -6,7 +6,7 @@ use protocol::history::{Comparison, History};
 use protocol::serving::Status;
 
 use super::{AnchorConnection, AnchorRouter, ConnectionId};
-use crate::Histories;
+use crate::upstream::shared::Histories;
 
 /// The latest history that a serving anchor has told of.
 #[derive(Default)]

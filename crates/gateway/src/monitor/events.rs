@@ -11,7 +11,7 @@ use super::overview::{Anchor, Cell, Cluster, Health, Overview, Role, Service};
 
 /// Something that an operator would want marked on a chart.
 #[derive(Clone, Serialize)]
-pub(super) struct Event {
+pub(crate) struct Event {
     /// When it was noticed, in seconds since 1970.
     pub(super) at: u64,
     pub(super) kind: Kind,
@@ -20,7 +20,7 @@ pub(super) struct Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     Failure,
     Recovery,
     Change,

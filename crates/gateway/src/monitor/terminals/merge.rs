@@ -11,13 +11,13 @@ use protocol::{AnchorId, CellId, JoinTokenId};
 
 use super::list::{Filter, List, State, Terminal};
 use super::reasons::explain;
-use crate::admin::monitor::unix_seconds;
-use crate::admin::overview::printable;
+use crate::monitor::overview::printable;
+use crate::monitor::samples::unix_seconds;
 use crate::upstream::Unread;
 
 /// Collects rows as they arrive, in any order.
 #[derive(Default)]
-pub(super) struct Merger {
+pub(crate) struct Merger {
     news: BTreeMap<TerminalId, News>,
     /// The terminals that a ledger lists, or an anchor has heard from. An anchor that has just started may
     /// also await some that have been forgotten, since its copy of the list can be old.
@@ -50,7 +50,7 @@ pub(crate) struct WholeList {
 }
 
 impl Merger {
-    pub(super) fn add(
+    pub(crate) fn add(
         &mut self,
         cell: Option<CellId>,
         anchor: Option<AnchorId>,
@@ -68,7 +68,7 @@ impl Merger {
         }
     }
 
-    pub(super) fn note_unread(&mut self, cell: Option<CellId>, unread: Unread) {
+    pub(crate) fn note_unread(&mut self, cell: Option<CellId>, unread: Unread) {
         let of_cell = cell.map(|cell| format!(" of {cell}")).unwrap_or_default();
         self.has_unread_ledger |= unread.ledger;
         if unread.ledger {
@@ -83,7 +83,7 @@ impl Merger {
         }
     }
 
-    pub(super) fn finish(mut self, grants: &Grants) -> WholeList {
+    pub(crate) fn finish(mut self, grants: &Grants) -> WholeList {
         let grants = BTreeMap::from_iter(grants.iter().map(|grant| (grant.token_id(), grant)));
         self.warn_of_full_branches(&grants);
         self.news.retain(|id, _| self.known.contains(id));
@@ -242,7 +242,7 @@ impl News {
 }
 
 impl WholeList {
-    pub(super) fn select(&self, filter: &Filter) -> List {
+    pub(crate) fn select(&self, filter: &Filter) -> List {
         let (mut list, part) =
             (self.summary.clone(), filter.name.as_deref().map(str::to_lowercase));
         for (terminal, _) in self.of_branch_and_time(filter) {
@@ -261,7 +261,7 @@ impl WholeList {
     }
 
     /// For each missing terminal that matches, what would forget it. `None` if the list is not complete.
-    pub(super) fn retirements(&self, filter: &Filter) -> Option<Vec<&[Retirement]>> {
+    pub(crate) fn retirements(&self, filter: &Filter) -> Option<Vec<&[Retirement]>> {
         let retired = self.of_branch_and_time(filter).filter(|(terminal, _)| {
             terminal.state == State::Missing
                 && filter.state.is_none_or(|state| state == State::Missing)

@@ -13,9 +13,9 @@ use tokio::sync::Mutex;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
-use super::memory;
-use super::quotas::Permit;
-use crate::ApiError;
+use crate::http::error::ApiError;
+use crate::limits::memory;
+use crate::limits::quotas::Permit;
 use crate::request::attachments::{self, TEXT_ONLY};
 
 /// It has room for a prompt that fills the model's context, even with every character escaped.

@@ -3,7 +3,7 @@
 use protocol::terminals::{Absence, Notice, Presence};
 
 use super::list::State;
-use crate::admin::overview::{self, explain_peer};
+use crate::monitor::overview::{self, explain_peer};
 
 /// A terminal's state, and the reason for it.
 pub(super) fn explain(presence: Presence, absence: Absence, is_revoked: bool) -> (State, String) {

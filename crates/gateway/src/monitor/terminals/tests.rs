@@ -1,10 +1,11 @@
+use protocol::CellId;
 use protocol::keys::{Grant, KeyLimits, Kind};
 use protocol::report::{PeerState, PeerStats};
 use protocol::terminals::{Absence, ListRow, Notice, Presence, Terminal, TerminalId, default_name};
 use protocol::{AnchorId, Privacy};
 
-use super::list::State;
-use super::*;
+use super::list::{Filter, List, State};
+use super::merge::{Merger, WholeList};
 use crate::upstream::Unread;
 
 fn token(branch: &str) -> Grant {

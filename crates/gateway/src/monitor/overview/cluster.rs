@@ -81,7 +81,7 @@ impl Cluster {
     }
 
     /// Adds a sentence about something that needs the operator's attention.
-    pub(in crate::admin) fn warn(&mut self, warning: &str) {
+    pub(in crate::monitor) fn warn(&mut self, warning: &str) {
         if self.health == Health::Healthy {
             self.health = Health::Degraded;
         }

@@ -26,16 +26,16 @@ const FORGET_AFTER_S: u64 = 3_600;
 /// What this gateway has seen of the service.
 #[derive(Default)]
 pub(crate) struct Monitor {
-    pub(super) history: History,
+    pub(crate) history: History,
     /// The lowest `--privacy` setting among the anchors, when they last answered.
     pub(crate) privacy: Privacy,
     /// Whether any anchor had a peer, when they last answered.
-    pub(super) has_peers: bool,
+    pub(crate) has_peers: bool,
     /// When a request for the chat page last made this gateway ask the anchors whether they have
     /// peers.
-    pub(super) asked_about_peers: Option<Instant>,
+    pub(crate) asked_about_peers: Option<Instant>,
     /// Why the system prompt does not fit the model, if it does not.
-    pub(super) prompt_misfit: Option<String>,
+    pub(crate) prompt_misfit: Option<String>,
     /// The latest sample in which replies were being written.
     last_speed: Option<PastSpeed>,
     /// Each node's uptime and counters, by its name, as it last reported them.
@@ -47,14 +47,14 @@ pub(crate) struct Monitor {
     began: u64,
 }
 
-pub(super) fn unix_seconds() -> u64 {
+pub(crate) fn unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 impl Monitor {
     /// Builds the overview from a `survey`, and adds what only the history knows, such
     /// as each key's use in the last day.
-    pub(super) fn overview(
+    pub(crate) fn overview(
         &self,
         service: &Service,
         keys: &Keyring,
@@ -86,13 +86,13 @@ impl Monitor {
         }
     }
 
-    pub(super) fn note_peers(&mut self, survey: &Survey) {
+    pub(crate) fn note_peers(&mut self, survey: &Survey) {
         let has_peers = survey.reports().map(|report| !report.work.statuses.is_empty()).max();
         self.has_peers = has_peers.unwrap_or(self.has_peers);
     }
 
     /// Returns how much all counters have grown since the last reports.
-    pub(super) fn take_reports(&mut self, own: GatewayReport, survey: &Survey, now: u64) -> Counts {
+    pub(crate) fn take_reports(&mut self, own: GatewayReport, survey: &Survey, now: u64) -> Counts {
         if self.previous.is_none() {
             self.began = now;
         }
@@ -199,13 +199,13 @@ impl Monitor {
 
     /// Marks each key that has been added or revoked. `keys` must be up to date, or the old keys
     /// that the gateway hears of later would be taken for new ones.
-    pub(super) fn note_keys(&mut self, keys: &Keyring, now: u64) {
+    pub(crate) fn note_keys(&mut self, keys: &Keyring, now: u64) {
         for text in self.key_events.take(&keys.all()) {
             self.history.mark(now, events::Kind::Change, text);
         }
     }
 
-    pub(super) fn record(&mut self, overview: Overview, growth: &Counts, now: u64) {
+    pub(crate) fn record(&mut self, overview: Overview, growth: &Counts, now: u64) {
         for (kind, text) in
             self.previous.iter().flat_map(|before| events::between(before, &overview))
         {

@@ -12,16 +12,16 @@ use super::overview::{Cluster, State};
 use super::use_by_key::Traffic;
 
 /// The time between samples. It equals the period over which an anchor measures its rates.
-pub(super) const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+pub(crate) const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const HOUR_S: u64 = 3_600;
-pub(super) const DAY_S: u64 = 24 * HOUR_S;
+pub(crate) const DAY_S: u64 = 24 * HOUR_S;
 const MAX_EVENTS: usize = 1_000;
 /// The most points that a chart is sent: about one for every two pixels.
 const MAX_POINTS: u64 = 360;
 
 /// The samples and events of the last day. Times are in seconds since 1970.
 #[derive(Default)]
-pub(super) struct History {
+pub(crate) struct History {
     samples: VecDeque<Sample>,
     /// How much each counter grew in each hour, with the time at which that hour began.
     hours: VecDeque<(u64, Counts)>,
@@ -41,13 +41,13 @@ struct Sample {
 
 /// The answer to `GET /operator/history`.
 #[derive(Serialize)]
-pub(super) struct Span {
+pub(crate) struct Span {
     from: u64,
     to: u64,
     /// The time that each point covers. Where none was sampled, there is no point.
     step_s: u64,
     points: Vec<Point>,
-    pub(super) events: Vec<Event>,
+    pub(crate) events: Vec<Event>,
 }
 
 /// One point of a chart: the means of the samples in its step of time.
@@ -68,7 +68,7 @@ struct Point {
 
 impl History {
     /// Adds a sample, with how much the counters have grown since the last.
-    pub(super) fn record(&mut self, at: u64, cluster: &Cluster, growth: &Counts) {
+    pub(crate) fn record(&mut self, at: u64, cluster: &Cluster, growth: &Counts) {
         let (mut traffic, all) = (growth.only(|it| matches!(it, Count::Ttft(_))), CallerId(0));
         let Traffic { requests, refusals, errors, .. } = Traffic::of(growth);
         traffic.add(Count::Requests(all), requests);
@@ -92,25 +92,25 @@ impl History {
         while self.events.pop_front_if(|event| is_old(event.at)).is_some() {}
     }
 
-    pub(super) fn mark(&mut self, at: u64, kind: Kind, text: String) {
+    pub(crate) fn mark(&mut self, at: u64, kind: Kind, text: String) {
         if self.events.len() == MAX_EVENTS {
             self.events.pop_front();
         }
         self.events.push_back(Event { at, kind, text });
     }
 
-    pub(super) fn last_minute(&self, now: u64) -> Counts {
+    pub(crate) fn last_minute(&self, now: u64) -> Counts {
         let recent = self.samples.iter().rev().take_while(|sample| sample.at + 60 > now);
         total(recent.map(|sample| &sample.traffic))
     }
 
     /// The counters' growth over the last 23 to 24 hours, or since this gateway started if that is
     /// less.
-    pub(super) fn last_day(&self) -> Counts {
+    pub(crate) fn last_day(&self) -> Counts {
         total(self.hours.iter().map(|(_, counts)| counts))
     }
 
-    pub(super) fn since(&self, from: u64, now: u64) -> Span {
+    pub(crate) fn since(&self, from: u64, now: u64) -> Span {
         let step_s = now
             .saturating_sub(from)
             .div_ceil(MAX_POINTS)
@@ -154,7 +154,7 @@ fn point(samples: &[&Sample]) -> Point {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::admin::overview::Overview;
+    use crate::monitor::overview::Overview;
 
     #[test]
     fn a_day_is_kept_and_no_more_and_is_drawn_with_a_few_hundred_points() {

@@ -20,7 +20,7 @@ const RELAYING_CELLS: usize = 2;
 
 /// The reports of the nodes that have answered.
 #[derive(Default)]
-pub(super) struct Survey {
+pub(crate) struct Survey {
     /// `None` for a cluster on its own.
     layout: Option<Arc<Layout>>,
     /// The anchors' reports, by cell. A cluster on its own has no number.
@@ -39,7 +39,7 @@ pub(crate) struct Search {
 }
 
 impl Survey {
-    pub(super) async fn take(service: &Service, search: &Search) -> Self {
+    pub(crate) async fn take(service: &Service, search: &Search) -> Self {
         let Some(cells) = service.cells() else {
             return Self::of_cluster(service.home().survey(Some(&search.peer)).await);
         };
@@ -51,7 +51,7 @@ impl Survey {
         Self { layout: Some(cells.layout.clone()), clusters, directory }.without_repeats()
     }
 
-    pub(super) fn of_cluster(reports: Vec<Report>) -> Self {
+    pub(crate) fn of_cluster(reports: Vec<Report>) -> Self {
         Self { clusters: vec![(None, reports)], ..Self::default() }.without_repeats()
     }
 
@@ -66,20 +66,20 @@ impl Survey {
     }
 
     /// Every anchor's report, with its cell.
-    pub(super) fn by_cell(&self) -> impl Iterator<Item = (Option<CellId>, &Report)> {
+    pub(crate) fn by_cell(&self) -> impl Iterator<Item = (Option<CellId>, &Report)> {
         self.clusters.iter().flat_map(|(cell, reports)| reports.iter().map(|it| (*cell, it)))
     }
 
-    pub(super) fn reports(&self) -> impl Iterator<Item = &Report> {
+    pub(crate) fn reports(&self) -> impl Iterator<Item = &Report> {
         self.by_cell().map(|(_, report)| report)
     }
 
     /// Whether the gateway's keys are up to date. A node that serves sends its keys before its report.
-    pub(super) fn has_brought_keys(&self) -> bool {
+    pub(crate) fn has_brought_keys(&self) -> bool {
         self.reports().chain(&self.directory).any(|report| report.serving)
     }
 
-    pub(super) fn overview(&self) -> Overview {
+    pub(crate) fn overview(&self) -> Overview {
         let mut overview = match &self.layout {
             Some(layout) => Overview::of_service(layout, &self.clusters, &self.directory),
             None => Overview::of_cluster(self.clusters.first().map_or(&[], |(_, reports)| reports)),
@@ -91,7 +91,7 @@ impl Survey {
 
 /// Has anchors pass this gateway's report on to the other gateways. Its name decides which do, so that many
 /// gateways are spread over many anchors.
-pub(super) fn publish(service: &Service, report: &GatewayReport) {
+pub(crate) fn publish(service: &Service, report: &GatewayReport) {
     let Some(cells) = service.cells() else { return service.home().publish(report, None) };
     let pick = |cell: CellId| checksum(&(&report.name, cell));
     let mut reachable = Vec::from_iter(cells.iter().filter(|it| it.upstream.anchors_serving() > 0));
