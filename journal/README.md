@@ -157,6 +157,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [peers-across-cells.md](peers-across-cells.md): how terminals find a cell and a model, and why cells are not balanced by drafting power.
 - [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.
 - [what-a-cell-can-know.md](what-a-cell-can-know.md): which changes wait for every cell, and which answers need the directory.
+- [routing-as-a-state-machine.md](routing-as-a-state-machine.md): why the choice of a cell does no I/O, and the order of the gateway's modules.
 - [one-way-enrolment.md](one-way-enrolment.md): why a cell never goes back to being a cluster on its own.
 
 ## Operating

@@ -6,7 +6,7 @@ use protocol::serving::StreamAction;
 use crate::auth::Caller;
 use crate::http::error::ApiError;
 use crate::http::headers::key_to_erase;
-use crate::service::StreamName;
+use crate::routing::names::StreamName;
 use crate::state::Gateway;
 
 pub(crate) async fn erase_by_key(

@@ -3,29 +3,35 @@
 //! A gateway keeps nothing that a stream needs. It holds the client's socket while anchors come
 //! and go behind it, so that a stock client sees a failover only as a pause.
 //!
+//! Each module imports only those below it in this table.
+//!
 //! | module | what it does |
 //! |---|---|
-//! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
-//! | `shutdown` | waits for a load balancer and for running replies before the gateway stops |
-//! | `health`, `openapi` | whether a request would be served; the description of the API |
-//! | `http` | the errors, headers and server-sent events that all the APIs share |
-//! | `request` | reads what a request for a reply asks, whichever API it came through |
-//! | `opening` | takes such a request to its stream |
-//! | `documents` | finds the passages of the library's documents that fit a question, and words them for the model |
+//! | `server`, `routes` | accept connections, and send each request to its handler |
+//! | `cors` | which other origins' pages may call |
+//! | `openapi`, `health` | the description of the API; whether a request would be served |
+//! | `pages` | the dashboard and the chat page |
+//! | `admin` | the operator's API: the overview, a day of history, the daily totals, terminals, keys, the chat page's settings |
 //! | `openai` | OpenAI's wire formats; knows nothing of anchors |
 //! | `anthropic` | Anthropic's wire format for the same streams |
 //! | `models` | lists the models, in either format |
-//! | `embedding_model` | whether that model has loaded, and has the files that the ledger records |
-//! | `embedding_queue` | shares the workers of that model, or of the reranker, between keys |
+//! | `opening` | takes a request of any API to its stream, and charges its caller |
+//! | `erasing`, `tokenizing` | the other work that several APIs share |
 //! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
-//! | `cors` | which other origins' pages may call |
-//! | `limits` | quotas, rate limits, and bounds on connections and bodies |
-//! | `service` | sends each request to its cell, or to the one cluster; knows nothing of HTTP |
+//! | `request` | reads what a request for a reply asks, whichever API it came through |
+//! | `state`, `settings` | what every handler can reach; how the gateway is set up |
+//! | `shutdown` | waits for a load balancer and for running replies before the gateway stops |
+//! | `monitor` | collects the reports of all anchors and gateways, and keeps a day of history |
+//! | `documents` | finds the passages of the library's documents that fit a question, and words them for the model |
+//! | `embedding_queue` | shares the workers of the embedding model, or of the reranker, between keys |
+//! | `embedding_model` | whether that model has loaded, and has the files that the ledger records |
+//! | `limits` | quotas, rate limits, and bounds on connections and memory |
+//! | `http` | the errors, headers and server-sent events that all the APIs share |
+//! | `service` | sends each request to its cell, or to the one cluster, and finds out how private its chat is; knows nothing of HTTP |
+//! | `routing` | decides which cell that is; does no I/O |
 //! | `upstream` | opens and follows one cluster's streams across failovers; knows nothing of HTTP |
-//! | `admin` | the operator's API: the overview, a day of history, the daily totals, terminals, keys, the chat page's settings |
-//! | `spreadsheet` | writes CSV |
-//! | `pages` | the dashboard and the chat page |
+//! | `metrics`, `spreadsheet` | what the gateway counts; writes CSV |
 
 mod admin;
 mod anthropic;
@@ -48,6 +54,7 @@ mod opening;
 mod pages;
 mod request;
 mod routes;
+mod routing;
 mod server;
 mod service;
 mod settings;

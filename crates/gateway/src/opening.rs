@@ -15,7 +15,8 @@ use crate::http::error::ApiError;
 use crate::http::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
 use crate::http::sse::Framing;
 use crate::request::{ChatRequest, FieldNames};
-use crate::service::{ExtraPrivacy, Opening, StreamName};
+use crate::routing::names::StreamName;
+use crate::service::{ExtraPrivacy, Opening};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 

@@ -1,22 +1,25 @@
 //! All that a gateway serves: a cluster on its own, or several cells and their directory. Each of those
-//! clusters has an [`Upstream`], and this module decides which of them a request goes to. Nothing here knows
-//! of HTTP.
+//! clusters has an [`Upstream`], and this module sends each request to the one that `routing` chooses. Nothing
+//! here knows of HTTP.
 
-mod candidates;
+mod attempt;
 mod catch_up;
+mod catch_up_queues;
 mod cells;
 mod changes;
 mod chat_levels;
 mod claims;
 mod documents;
+mod holder;
 mod locating;
 mod missed_turns;
 mod models;
-mod names;
 mod opening;
 mod randomness;
-mod second_attempts;
+mod turn;
 mod twins;
+mod unreported;
+mod untold_turns;
 mod usage;
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -29,20 +32,18 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 
+pub(crate) use self::attempt::Opening;
 pub(crate) use self::cells::Cells;
-pub(crate) use self::chat_levels::ExtraPrivacy;
-pub(crate) use self::locating::Holder;
-pub(crate) use self::names::{Location, StreamName, key_prefix, response_number};
-pub(crate) use self::opening::Opening;
-pub(crate) use self::second_attempts::{Spare, first_cell, first_number, second_number};
+pub(crate) use self::holder::Holder;
+pub(crate) use self::turn::ExtraPrivacy;
 
-use self::candidates::Budget;
-use self::catch_up::{CatchUps, Need};
+use self::catch_up_queues::{CatchUps, Need};
 use self::cells::Linker;
-use self::missed_turns::MissedTurns;
 pub(crate) use self::randomness::Randomness;
-use self::usage::Unreported;
+use self::unreported::Unreported;
+use self::untold_turns::MissedTurns;
 use crate::metrics::Metrics;
+use crate::routing::candidates::Budget;
 use crate::upstream::{Contacts, KnownPage, LiveChats, Shared, Upstream};
 
 /// The part of the anchors' KV caches that a key's unread streams may come to fill, for each gateway. With
@@ -90,7 +91,7 @@ impl Service {
             unreported: Unreported::default(),
         });
         for need in [Need::WhatAllCellsHave, Need::Everything] {
-            tasks.spawn(catch_up::serve(service.clone(), need));
+            tasks.spawn(service.clone().serve_catch_ups(need));
         }
         tasks.spawn(service.clone().follow_layout());
         tasks.spawn(service.clone().keep_telling_missed_turns());

@@ -12,7 +12,7 @@ use protocol::serving::{Limit, Refusal};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::service::key_prefix;
+use crate::routing::names::key_prefix;
 use crate::upstream::StreamError;
 
 /// The header that offers a client the start of an idempotency key with which it could be served.

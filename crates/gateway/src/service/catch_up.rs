@@ -16,51 +16,15 @@ use futures::stream::FuturesUnordered;
 use protocol::cells::{Part, Stage};
 use protocol::changes::ChangeCount;
 use protocol::serving::{FromGateway, Refusal};
-use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use super::cells::LinkedCell;
-use super::{Cells, Service};
+use super::Service;
+use super::catch_up_queues::{Need, Queue, Wanted};
+use super::cells::{Cells, LinkedCell};
 use crate::upstream::BRIEF_TIMEOUT;
 
 /// The least time from one question to the next, unless a metered request is waiting.
 const SPACING: Duration = Duration::from_millis(20);
-
-/// What a request must know before it is answered. A cluster on its own meets either need.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Need {
-    /// Revocations and the page. A change of those succeeds only once every cell has it, so any cell will do.
-    WhatAllCellsHave,
-    /// New keys, cells and models too, which may have reached only one cell. This takes every cell, or the
-    /// directory and a cell that still obeys it. The directory alone cannot know that it has been replaced, but
-    /// its successor changes nothing until every cell has gone over.
-    Everything,
-}
-
-/// Each need has a queue of its own, so that at a site that is cut off, one does not hold up the other.
-#[derive(Default)]
-pub(super) struct CatchUps([Queue; 2]);
-
-impl CatchUps {
-    fn queue(&self, need: Need) -> &Queue {
-        &self.0[need as usize]
-    }
-}
-
-/// Requests are numbered from 1 as they begin to wait.
-#[derive(Default)]
-struct Queue {
-    wanted: watch::Sender<Wanted>,
-    /// The latest request that had arrived before the last answered question.
-    answered: watch::Sender<u64>,
-}
-
-/// The numbers of the latest request, and of the latest that is charged to a quota.
-#[derive(Default)]
-struct Wanted {
-    any: u64,
-    metered: u64,
-}
 
 impl Service {
     /// Returns once the gateway has every revocation and change of the page that succeeded before the call.
@@ -93,6 +57,28 @@ impl Service {
             *wanted = Wanted { any: own, metered: if is_metered { own } else { wanted.metered } };
         });
         self.before_giving_up(answered.wait_for(|&covered| covered >= own)).await.map(drop)
+    }
+
+    /// Asks the anchors whenever a request that has this need is waiting. Never returns.
+    pub(super) async fn serve_catch_ups(self: Arc<Self>, need: Need) {
+        let Queue { wanted, answered } = self.catch_ups.queue(need);
+        let (mut wanted, mut covered) = (wanted.subscribe(), 0);
+        for attempt in 0.. {
+            let latest = wanted.wait_for(|it| it.any > covered).await.expect("it has a sender").any;
+            let (next_question, mut layout) =
+                (Instant::now() + SPACING, self.shared.layout.subscribe());
+            let is_answered = tokio::select! {
+                biased;
+                is_answered = self.ask_for_changes(need, attempt) => is_answered,
+                // The cluster that is being waited for may no longer be part of the service.
+                _ = layout.changed() => false,
+            };
+            if is_answered {
+                covered = latest;
+                answered.send_replace(covered);
+            }
+            drop(timeout_at(next_question, wanted.wait_for(|it| it.metered > latest)).await);
+        }
     }
 
     /// Asks the directory and two cells, which differ with each `attempt`, and then all together.
@@ -162,26 +148,4 @@ impl Service {
 
 fn question(request_id: u64) -> FromGateway {
     FromGateway::CatchUp { request_id }
-}
-
-/// Asks the anchors whenever a request that has this need is waiting. Never returns.
-pub(super) async fn serve(service: Arc<Service>, need: Need) {
-    let Queue { wanted, answered } = service.catch_ups.queue(need);
-    let (mut wanted, mut covered) = (wanted.subscribe(), 0);
-    for attempt in 0.. {
-        let latest = wanted.wait_for(|it| it.any > covered).await.expect("it has a sender").any;
-        let (next_question, mut layout) =
-            (Instant::now() + SPACING, service.shared.layout.subscribe());
-        let is_answered = tokio::select! {
-            biased;
-            is_answered = service.ask_for_changes(need, attempt) => is_answered,
-            // The cluster that is being waited for may no longer be part of the service.
-            _ = layout.changed() => false,
-        };
-        if is_answered {
-            covered = latest;
-            answered.send_replace(covered);
-        }
-        drop(timeout_at(next_question, wanted.wait_for(|it| it.metered > latest)).await);
-    }
 }

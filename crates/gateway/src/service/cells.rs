@@ -8,7 +8,9 @@ use protocol::cells::{Cell, Layout, Stage};
 use protocol::{CellId, ClusterId};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
+use crate::routing::view::{CellView, View};
 use crate::upstream::{Contacts, Shared, Upstream};
 
 /// One layout of a service, with the way to each of its parts.
@@ -36,7 +38,25 @@ impl Cells {
     /// The cells that are sent new streams. A running cluster goes on with that while it becomes the first.
     pub(super) fn serving(&self) -> impl Iterator<Item = &LinkedCell> + Clone {
         let is_founding = self.layout.is_founding();
-        self.iter().filter(move |it| it.cell.stage == Stage::Serving || is_founding)
+        self.iter().filter(move |it| it.is_serving(is_founding))
+    }
+
+    /// All that routing needs to know of the cells, as they are now.
+    pub(super) fn view(&self) -> View {
+        let is_founding = self.layout.is_founding();
+        let describe = |linked: &LinkedCell| CellView {
+            id: linked.id,
+            model: linked.model(),
+            is_serving: linked.is_serving(is_founding),
+            is_default: linked.cell.is_default,
+            anchors: linked.cell.description.anchors.len() as u32,
+            is_reachable: linked.is_reachable(),
+            is_lost: linked.is_lost(),
+            load: linked.upstream.load(),
+            is_full: linked.upstream.is_full(),
+        };
+        let cells = self.iter().map(describe).collect();
+        View { now: Instant::now(), layout: self.layout.clone(), cells }
     }
 
     pub(super) fn models(&self) -> BTreeSet<String> {
@@ -60,6 +80,10 @@ impl Cells {
 }
 
 impl LinkedCell {
+    fn is_serving(&self, is_founding: bool) -> bool {
+        self.cell.stage == Stage::Serving || is_founding
+    }
+
     /// After a change of model, the anchors tell of the new one sooner than the layout does.
     pub(super) fn model(&self) -> String {
         let heard = self.upstream.known_model().filter(|_| self.is_reachable());
@@ -72,7 +96,7 @@ impl LinkedCell {
 
     /// Whether no anchor serves, or even waits for the others. A request that crashes anchors is held back
     /// while one is left, so it never makes its cell count as lost, and is not taken to another.
-    pub(super) fn is_lost(&self) -> bool {
+    fn is_lost(&self) -> bool {
         !self.is_reachable() && self.upstream.awaited().is_none()
     }
 }

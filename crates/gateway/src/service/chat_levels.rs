@@ -6,57 +6,20 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use protocol::cells::{RouteRequest, Routing};
+use protocol::cells::Routing;
 use protocol::holdings::LOST_CHATS;
-use protocol::serving::{OpenStream, Refusal};
-use protocol::{AccountId, ChatTurn, Privacy};
+use protocol::serving::Refusal;
+use protocol::{ChatTurn, Privacy};
 use tokio::sync::watch;
 
 use super::Service;
 use super::locating::Route;
+use super::turn::{ExtraPrivacy, Turn};
 use crate::upstream::BRIEF_TIMEOUT;
 
 /// A directory that answers no one for this long is not slow but down, and its loss must not delay a first token
 /// by a second.
 const LONGEST_SILENCE: Duration = Duration::from_millis(700);
-
-/// What a request asks for, beside the privacy that its key gives every turn.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ExtraPrivacy {
-    /// Nothing, so the turn need not wait for the directory.
-    None,
-    /// A stricter level, which the chat's later turns will ask for too.
-    ForEveryTurn,
-    /// A stricter level, which later turns will lack unless the directory has it on record.
-    ToBeRecorded,
-}
-
-/// All that the directory is told of a turn.
-#[derive(Clone, Copy)]
-pub(super) struct Turn {
-    account: AccountId,
-    pub(super) of_chat: ChatTurn,
-    /// The same turn with a third id under which its chat may be on record.
-    with_third_id: Option<ChatTurn>,
-    is_first: bool,
-    extra_privacy: ExtraPrivacy,
-}
-
-impl Turn {
-    pub(super) fn of(request: &OpenStream, extra_privacy: ExtraPrivacy) -> Self {
-        Self {
-            account: request.account,
-            of_chat: request.turn(),
-            with_third_id: request.turn_with_third_id(),
-            is_first: request.is_first_turn(),
-            extra_privacy,
-        }
-    }
-
-    pub(super) fn question(self, turn: ChatTurn) -> RouteRequest {
-        RouteRequest { account: self.account, claim: None, turn: Some(turn) }
-    }
-}
 
 impl Service {
     /// The routing with which a turn that needs no claim is sent to a cell. [`Self::keep_current`] must follow.

@@ -1,17 +1,17 @@
-//! Placing a request whose idempotency key names no cell. The directory's claim says which cell may have it.
+//! Takes the steps that `routing::claims` decides on, for a request whose idempotency key names no cell.
 
 use std::time::Duration;
 
-use protocol::cells::{ClaimRequest, RouteRequest, Routing};
+use protocol::AccountId;
+use protocol::cells::RouteRequest;
 use protocol::serving::{OpenStream, Refusal, StreamAction};
-use protocol::{AccountId, CellId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Service;
-use super::candidates::PAUSES_MS;
-use super::locating::{MOST_REROUTES, Route};
-use super::opening::{Attempt, Placed};
+use super::attempt::{Attempt, Placed};
+use super::locating::Route;
+use crate::routing::claims::{ByClaim, Destination, Step};
 use crate::upstream::BRIEF_TIMEOUT;
 
 /// A directory that has been replaced can go on answering for about this long.
@@ -21,69 +21,51 @@ impl Service {
     pub(super) async fn place_by_claim(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
         let OpenStream { stream, caller, account, resuming, .. } = attempt.opening.request;
         let is_whole = resuming || self.merge_third_id(attempt.turn, BRIEF_TIMEOUT).await;
-        let (turn, mut candidates) =
-            ((!resuming).then_some(attempt.turn.of_chat), attempt.candidates());
-        // A repeat is found even if no cell could start the stream now.
-        let cell = candidates.best(&self.cells_now()).and_then(Result::ok).filter(|_| !resuming);
-        let mut claim = ClaimRequest { stream, cell, fenced: None };
-        let mut fenced_by = None;
-        let tries_per_cell = 2 * (1 + PAUSES_MS.len());
-        for _ in 0..MOST_REROUTES + tries_per_cell * self.cells_now().layout.cells.len() {
-            let route = self.route(RouteRequest { account, claim: Some(claim), turn }).await;
-            let (cell, routing) = match route.map(Route::destination) {
-                Ok(Some(destination)) => destination,
-                Ok(None) if resuming => return Err(Refusal::Unknown),
-                Ok(None) | Err(Refusal::Fenced) => {
-                    claim.cell = Some(self.choose(&mut candidates).await?);
-                    continue;
+        let turn = (!resuming).then_some(attempt.turn.of_chat);
+        let (twin, candidates) = (attempt.opening.name.twin, attempt.candidates());
+        let mut placing = ByClaim::new(stream, twin, resuming, candidates, &self.view());
+        let mut step = placing.route()?;
+        loop {
+            step = match step {
+                Step::Route(claim) => {
+                    let route =
+                        self.route(RouteRequest { account, claim: Some(claim), turn }).await;
+                    placing.routed(route.map(Route::destination))
                 }
-                Err(refusal) => return Err(refusal),
-            };
-            if let Some((twin, routing)) = attempt.opening.name.twin.zip(routing)
-                && !resuming
-                && let Err(refusal) = self.fence_twin(twin, caller, routing).await
-            {
-                if refusal == Refusal::Fenced {
-                    continue;
+                Step::Choose(leaving) => {
+                    let cell = self.choose(&mut placing.candidates).await?;
+                    placing.chosen(cell, leaving)
                 }
-                // With no routing, the cell only finds a stream that it has.
-                let found = self.open_at(cell, None, attempt).await;
-                return found.map_err(|it| if it == Refusal::Fenced { refusal } else { it });
-            }
-            let outcome = tokio::select! {
-                biased;
-                outcome = self.open_by_claim(cell, routing, is_whole, attempt) => outcome,
-                () = self.until_replaced(routing.and_then(|it| it.generation), account) => continue,
-            };
-            let mut is_fenced = match outcome {
-                Err(Refusal::Fenced) => {
-                    // The first claim may only have been too old. A cell that fences a new one declines it.
-                    if fenced_by.replace(cell) == Some(cell) {
-                        candidates.leave(cell, Refusal::Fenced, &self.detours)?;
+                Step::FenceTwin { twin, cell, routing } => {
+                    placing.twin_fenced(cell, routing, self.fence_twin(twin, caller, routing).await)
+                }
+                Step::Open(to) => {
+                    let granted_by = to.routing.and_then(|it| it.generation);
+                    let outcome = tokio::select! {
+                        biased;
+                        outcome = self.open_by_claim(to, is_whole, attempt) => Some(outcome),
+                        () = self.until_replaced(granted_by, account) => None,
+                    };
+                    match outcome {
+                        Some(Ok(placed)) => return Ok(placed),
+                        Some(Err(refusal)) => {
+                            placing.refused(to, refusal, &self.view(), &self.detours)
+                        }
+                        None => placing.route(),
                     }
-                    true
                 }
-                // An earlier request left the claim there, and that cell's model is no judge of this one.
-                Err(Refusal::Invalid { .. } | Refusal::TooLong { .. })
-                    if !self.could_start(cell, attempt) =>
-                {
-                    false
+                Step::Fence(from) => {
+                    let left = self.holder(from.cell).await?.upstream;
+                    let answer =
+                        left.act(stream, StreamAction::Fence, caller, None, from.routing).await;
+                    placing.fenced(from, answer.map(drop))
                 }
-                Err(refusal) => candidates.leave(cell, refusal, &self.detours).map(|()| false)?,
-                placed => return placed,
-            };
-            claim.cell = Some(self.choose(&mut candidates).await?);
-            if !is_fenced {
-                let left = self.holder(cell).await?.upstream;
-                match left.act(stream, StreamAction::Fence, caller, None, routing).await {
-                    Err(Refusal::Unavailable) => return Err(Refusal::Unavailable),
-                    // If the cell has come to have the stream after all, the claim leads back there.
-                    outcome => is_fenced = outcome == Err(Refusal::Fenced),
+                Step::Find { cell, refusal } => {
+                    let found = self.open_at(cell, None, attempt).await;
+                    return found.map_err(|it| if it == Refusal::Fenced { refusal } else { it });
                 }
-            }
-            claim.fenced = routing.and_then(|it| it.claim).filter(|_| is_fenced);
+            }?;
         }
-        Err(Refusal::Unavailable)
     }
 
     /// Returns once another generation of the directory answers than the one that has granted a claim. No cell takes
@@ -101,8 +83,7 @@ impl Service {
 
     async fn open_by_claim(
         &self,
-        cell: CellId,
-        routing: Option<Routing>,
+        Destination { cell, routing }: Destination,
         is_whole: bool,
         attempt: &mut Attempt,
     ) -> Result<Placed, Refusal> {

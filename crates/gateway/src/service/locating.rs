@@ -11,21 +11,13 @@ use protocol::cells::{ClaimRequest, RouteRequest, Routing, Stage};
 use protocol::serving::{FromGateway, Opened, Refusal, SealKey, StreamAction, Traces};
 use protocol::{CallerId, CellId, StreamId};
 
-use super::cells::LinkedCell;
-use super::{Cells, Location, Service, StreamName};
-use crate::upstream::{BRIEF_TIMEOUT, Reply, Upstream};
-
-/// How often a request is routed again for any reason but a cell's refusal. Each time takes a change of the
-/// layout, a sweep of old claims, or another gateway that moves the same claim.
-pub(super) const MOST_REROUTES: usize = 8;
-
-/// The cluster that has a stream, or is to have it.
-#[derive(Clone)]
-pub(crate) struct Holder {
-    /// `None` for a cluster on its own.
-    pub(crate) cell: Option<CellId>,
-    pub(super) upstream: Arc<Upstream>,
-}
+use super::Service;
+use super::cells::{Cells, LinkedCell};
+use super::holder::Holder;
+use crate::routing::claims::{Destination, MOST_REROUTES};
+use crate::routing::names::{Location, StreamName};
+use crate::routing::view::View;
+use crate::upstream::{BRIEF_TIMEOUT, Upstream};
 
 /// The answer to a [`RouteRequest`].
 pub(super) enum Route {
@@ -35,32 +27,14 @@ pub(super) enum Route {
     Traced(CellId),
 }
 
-impl Holder {
-    /// The length of its model's context, which no reply can exceed.
-    pub(crate) fn context_tokens(&self) -> u32 {
-        self.upstream.context_tokens()
-    }
-
-    /// Reads a stream again from its start. Dropping the reader does not cancel the stream.
-    pub(crate) fn reread(
-        &self,
-        stream: StreamId,
-        opened: Opened,
-        stop: &[String],
-        caller: CallerId,
-    ) -> Reply {
-        let mut reply = self.upstream.reread(stream, opened, stop, caller);
-        reply.cell = self.cell;
-        reply
-    }
-}
-
 impl Route {
-    /// The stream's cell, if it has one, and what to show there. With no routing a cell makes no new record.
-    pub(super) fn destination(self) -> Option<(CellId, Option<Routing>)> {
+    /// The stream's cell, if it has one.
+    pub(super) fn destination(self) -> Option<Destination> {
         match self {
-            Self::Directed(routing) => Some((routing.claim?.cell, Some(routing))),
-            Self::Traced(cell) => Some((cell, None)),
+            Self::Directed(routing) => {
+                Some(Destination { cell: routing.claim?.cell, routing: Some(routing) })
+            }
+            Self::Traced(cell) => Some(Destination { cell, routing: None }),
         }
     }
 }
@@ -134,7 +108,7 @@ impl Service {
                 let claim = Some(ClaimRequest { stream: stream.id, cell: None, fenced: None });
                 let route =
                     self.route(RouteRequest { account: caller.into(), claim, turn: None }).await?;
-                route.destination().ok_or(Refusal::Erased)?.0
+                route.destination().ok_or(Refusal::Erased)?.cell
             }
         };
         ask(self.holder(cell).await?).await
@@ -183,7 +157,7 @@ impl Service {
                 Err(Refusal::Erased) => return Ok(()),
                 route => route?,
             };
-            let (cell, routing) = route.destination().ok_or(Refusal::Unavailable)?;
+            let Destination { cell, routing } = route.destination().ok_or(Refusal::Unavailable)?;
             match self.erase_at(cell, routing, stream.id, erasure, caller).await {
                 Err(Refusal::Fenced) => fenced = routing.and_then(|it| it.claim),
                 outcome => return outcome,
@@ -229,6 +203,10 @@ impl Service {
     /// The cells, for a request that has already found the gateway to be in a service.
     pub(super) fn cells_now(&self) -> Arc<Cells> {
         self.cells().expect("a gateway never loses its layout")
+    }
+
+    pub(super) fn view(&self) -> View {
+        self.cells_now().view()
     }
 
     /// The way to a cell. The streams of one that is not in the service count as erased.

@@ -4,45 +4,17 @@
 //! or for which it may have lost the record, could otherwise be followed by one that peers read.
 //! From ledger version 22 the turn's cell keeps a note of it too, which outlasts this gateway.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::ChatId;
 use protocol::serving::Refusal;
 use tokio::time::sleep;
 
 use super::Service;
-use super::chat_levels::Turn;
+use super::turn::Turn;
 
-/// The most chats whose turns wait for the directory. They take about 20 MB.
-const MOST_MISSED_CHATS: usize = 1 << 18;
-/// How many of them the directory is told of at a time.
-const TOLD_AT_ONCE: usize = 256;
 const TELL_EVERY: Duration = Duration::from_millis(500);
-
-/// The latest turn of each chat that went on without an answer from the directory.
-#[derive(Default)]
-pub(super) struct MissedTurns(Mutex<BTreeMap<ChatId, Turn>>);
-
-impl MissedTurns {
-    pub(super) fn add(&self, turn: Turn) {
-        let mut missed = self.lock();
-        if missed.len() < MOST_MISSED_CHATS {
-            missed.insert(turn.of_chat.chat, turn);
-        }
-    }
-
-    fn take_some(&self) -> Vec<Turn> {
-        let mut missed = self.lock();
-        std::iter::from_fn(|| missed.pop_first()).take(TOLD_AT_ONCE).map(|it| it.1).collect()
-    }
-
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<ChatId, Turn>> {
-        self.0.lock().expect("no holder panics")
-    }
-}
 
 impl Service {
     /// Tells the directory of the turns that it has missed, whenever it serves. Never returns.

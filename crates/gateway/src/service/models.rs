@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use protocol::AccountId;
 use protocol::serving::{FromGateway, Refusal, Tokenized, TokenizerTask};
+use tokio::time::Instant;
 
 use super::Service;
-use super::candidates::Candidates;
+use crate::routing::candidates::Candidates;
 use crate::upstream::Upstream;
 
 impl Service {
@@ -84,7 +85,8 @@ impl Service {
             |request_id| FromGateway::Tokenize { request_id, account, task: task.clone() };
         // Tokens for the default model come from one tokenizer, so that they can be decoded again.
         let name = self.model(model).await?;
-        let mut candidates = Candidates::of_model(Some(name.clone()), self.fresh_id().0 as u64);
+        let mut candidates =
+            Candidates::of_model(Some(name.clone()), self.fresh_id().0 as u64, Instant::now());
         loop {
             let cluster = match self.cells() {
                 Some(_) => self.holder(self.choose(&mut candidates).await?).await?,

@@ -1,51 +1,27 @@
 //! Starting or finding a completion, in whichever cell has it or has room for it.
 //!
-//! A request leaves a cell only once that cell can no longer start its stream. A cell that does not answer
-//! may have started it, so a client with an idempotency key is then told to try again. A request that has a spare id is
-//! started once more under that, as its client would have done.
+//! `routing` decides where the request goes. This sends it there, with the level that `chat_levels` has found.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cells::Routing;
-use protocol::serving::{OpenStream, Opened, Refusal};
+use protocol::serving::Refusal;
 use protocol::{CellId, Position};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::candidates::Candidates;
-use super::chat_levels::Turn;
-use super::{ExtraPrivacy, Holder, Location, Service, StreamName};
-use crate::upstream::{LiveTurn, Reading, Reply, committed};
+use super::Service;
+use super::attempt::{Attempt, Opening, Placed};
+use super::turn::Turn;
+use crate::routing::alternative::Refused;
+use crate::routing::anywhere::{Anywhere, Retry};
+use crate::routing::candidates::Candidates;
+use crate::routing::names::Location;
+use crate::upstream::{Reading, Reply, committed};
 
 /// How often a request that has nowhere to go looks again.
 const POLL_EVERY: Duration = Duration::from_millis(25);
-
-/// A request for a completion, with what decides how it is routed.
-pub(crate) struct Opening {
-    pub(crate) request: OpenStream,
-    pub(crate) name: StreamName,
-    pub(crate) extra_privacy: ExtraPrivacy,
-}
-
-/// An opening on its way from cell to cell.
-pub(super) struct Attempt {
-    pub(super) opening: Opening,
-    pub(super) turn: Turn,
-    reading: Reading,
-    arrived: Instant,
-    live_turn: Option<LiveTurn>,
-    has_been_sent: bool,
-}
-
-impl Attempt {
-    pub(super) fn candidates(&self) -> Candidates {
-        Candidates::of(&self.opening.request, self.live_turn.as_ref())
-    }
-}
-
-/// Every choice of a completion, and where it is.
-pub(super) type Placed = (Holder, Vec<Opened>);
 
 impl Service {
     /// Starts the choices that `opening` describes, or finds them, and follows each.
@@ -117,20 +93,15 @@ impl Service {
         routing: watch::Receiver<Routing>,
         attempt: &mut Attempt,
     ) -> Result<Placed, Refusal> {
-        let mut candidates = attempt.candidates();
+        let mut placing = Anywhere::new(attempt.candidates(), attempt.opening.name.spare);
         loop {
-            let cell = self.choose(&mut candidates).await?;
-            match self.open_at(cell, Some(routing.clone()), attempt).await {
-                Err(Refusal::Unavailable)
-                    if self.cells_now().get(cell).is_none_or(|it| it.is_lost()) =>
-                {
-                    candidates.exclude(cell);
-                    let has_other = matches!(candidates.best(&self.cells_now()), Some(Ok(_)));
-                    let spare = attempt.opening.name.spare.take().filter(|_| has_other);
-                    attempt.opening.request.stream = spare.ok_or(Refusal::Unavailable)?.after(cell);
-                }
-                Err(refusal) => candidates.leave(cell, refusal, &self.detours)?,
-                placed => return placed,
+            let cell = self.choose(&mut placing.candidates).await?;
+            let refusal = match self.open_at(cell, Some(routing.clone()), attempt).await {
+                Ok(placed) => return Ok(placed),
+                Err(refusal) => refusal,
+            };
+            if let Retry::NewId(id) = placing.refused(cell, refusal, &self.view(), &self.detours)? {
+                attempt.opening.request.stream = id;
             }
         }
     }
@@ -138,8 +109,9 @@ impl Service {
     /// A cell that could not start the stream is only asked whether it has it.
     async fn place_in(&self, cell: CellId, attempt: &mut Attempt) -> Result<Placed, Refusal> {
         self.holder_for_key(cell).await?;
-        let turn = attempt.turn;
-        let routing = match self.could_start(cell, attempt) && !attempt.opening.request.resuming {
+        let (turn, request) = (attempt.turn, &attempt.opening.request);
+        let could_start = self.view().could_start(cell, request.model.as_deref());
+        let routing = match could_start && !request.resuming {
             true => self.first_routing(turn).await,
             false => Err(Refusal::Fenced),
         };
@@ -159,11 +131,6 @@ impl Service {
             }
             outcome => outcome,
         }
-    }
-
-    pub(super) fn could_start(&self, cell: CellId, attempt: &Attempt) -> bool {
-        let model = attempt.opening.request.model.as_deref();
-        self.cells_now().serving_model(model).any(|it| it.id == cell)
     }
 
     /// Sends the request to one cell. With no `routing`, the cell only finds a stream that it has.
@@ -187,25 +154,17 @@ impl Service {
     /// A cell that could serve a refused request, if its client were to take a key that names that cell.
     fn alternative(&self, attempt: &Attempt, refusal: &Refusal) -> Option<CellId> {
         let cells = self.cells().filter(|_| !attempt.opening.request.resuming)?;
-        let mut candidates = attempt.candidates();
-        match (attempt.opening.name.location, refusal) {
-            // The client may conclude that this attempt has left nothing to erase.
-            (Location::Claimed, Refusal::Unavailable) if !attempt.has_been_sent => {}
-            (Location::Cell(cell), Refusal::Unavailable) if !cells.get(cell)?.is_reachable() => {}
-            (Location::Cell(cell), _) => {
-                candidates.leave(cell, refusal.clone(), &self.detours).ok()?
-            }
-            _ => return None,
-        }
-        candidates.best(&cells)?.ok()
+        let (location, has_been_sent) = (attempt.opening.name.location, attempt.has_been_sent);
+        let refused = Refused { location, refusal, has_been_sent };
+        refused.alternative(attempt.candidates(), &cells.view(), &self.detours)
     }
 
     /// The cell to try next. If all are out of reach, it waits for the first to return.
     pub(super) async fn choose(&self, candidates: &mut Candidates) -> Result<CellId, Refusal> {
-        if let Some(pause) = candidates.return_to_decliners(&self.cells_now()) {
+        if let Some(pause) = candidates.return_to_decliners(&self.view()) {
             sleep(pause).await;
         }
-        let best = || self.poll(|| candidates.best(&self.cells_now()));
+        let best = || self.poll(|| candidates.best(&self.view()));
         match best().await? {
             Err(Refusal::UnknownModel { .. }) => self.catch_up_fully().await?,
             chosen => return chosen,

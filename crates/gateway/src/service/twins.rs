@@ -8,7 +8,8 @@ use protocol::cells::{ClaimRequest, RouteRequest, Routing};
 use protocol::serving::{Refusal, StreamAction};
 use protocol::{CallerId, StreamId};
 
-use super::{Service, StreamName};
+use super::Service;
+use crate::routing::names::StreamName;
 
 impl Service {
     /// Succeeds if `twin` has no stream, and can get none without seeing the claim in `own`. Fails with

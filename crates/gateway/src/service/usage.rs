@@ -1,7 +1,7 @@
 //! Reads the daily totals of every cell, and adds to them what only a gateway can count.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, MutexGuard};
 
 use futures::future::join_all;
 use protocol::serving::{FromGateway, Refusal};
@@ -10,23 +10,8 @@ use protocol::{AccountId, CallerId, CellId};
 use tokio::time::sleep;
 
 use super::Service;
+use super::unreported::Sent;
 use crate::upstream::Upstream;
-
-/// What this gateway has counted, and no ledger has confirmed.
-#[derive(Default)]
-pub(super) struct Unreported {
-    lines: Mutex<Lines>,
-    /// It is locked while a report is on its way.
-    sent: tokio::sync::Mutex<Sent>,
-}
-
-#[derive(Default)]
-struct Sent {
-    latest: Option<BatchId>,
-    /// A batch is repeated only to the cluster that it was first sent to, since no other can tell whether it
-    /// has been added.
-    unconfirmed: Vec<(Arc<Upstream>, Request)>,
-}
 
 impl Service {
     /// Counts some use, which reaches a ledger with the next report.

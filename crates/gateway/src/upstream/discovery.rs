@@ -1,4 +1,4 @@
-//! Discovering the anchors that are not in the gateway's settings.
+//! Linking to the anchors in the gateway's settings, and discovering the others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,13 +11,43 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::{Upstream, connection};
+use super::cluster::{SWEEP_EVERY, Upstream};
+use super::connection::ConnectionId;
+use super::contacts::Contacts;
+use super::dialling::maintain;
+use super::shared::Shared;
 
 const REREAD_EVERY: Duration = Duration::from_secs(1);
 
+impl Upstream {
+    /// Keeps a link to each anchor in `contacts`, and to every other that they or the service's layout list,
+    /// until the tasks are dropped.
+    pub(crate) fn connect(
+        contacts: Contacts,
+        shared: Arc<Shared>,
+        links: &Links,
+    ) -> (Arc<Self>, JoinSet<()>) {
+        let (upstream, mut tasks) = (Self::new(&contacts, shared), JoinSet::new());
+        for (index, address) in contacts.anchors.into_iter().enumerate() {
+            let id = ConnectionId(index);
+            tasks.spawn(maintain(upstream.clone(), id, links.clone(), address));
+        }
+        tasks.spawn(follow(upstream.clone(), links.clone()));
+        tasks.spawn(reread(upstream.clone(), contacts.anchor_list));
+        let swept = upstream.clone();
+        tasks.spawn(async move {
+            loop {
+                sleep(SWEEP_EVERY).await;
+                swept.router().sweep();
+            }
+        });
+        (upstream, tasks)
+    }
+}
+
 /// While no anchor serves, looks for others in the service's layout, and in the list that an anchor on this
 /// server keeps. Every anchor that this gateway knows may have been replaced while it was paused.
-pub(super) async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>) {
+async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>) {
     loop {
         sleep(REREAD_EVERY).await;
         if upstream.anchors_serving() == 0 {
@@ -34,7 +64,7 @@ pub(super) async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>) {
 }
 
 /// Keeps a connection to each anchor that the others name, until they no longer do.
-pub(super) async fn follow(upstream: Arc<Upstream>, links: Links) {
+async fn follow(upstream: Arc<Upstream>, links: Links) {
     let mut wanted = upstream.router().discovered();
     let mut kept = BTreeMap::<Address, CancellationToken>::new();
     let mut connections = JoinSet::new();
@@ -66,8 +96,6 @@ async fn keep(
     unwanted: CancellationToken,
 ) {
     let connection = upstream.router().add_connection(&address);
-    unwanted
-        .run_until_cancelled(connection::maintain(upstream.clone(), connection, links, address))
-        .await;
+    unwanted.run_until_cancelled(maintain(upstream.clone(), connection, links, address)).await;
     upstream.router().remove_connection(connection);
 }

@@ -9,8 +9,11 @@ use protocol::serving::{Delivery, End, Opened, Piece};
 use protocol::{AnchorId, Position, Privacy, StreamId};
 use tokio::sync::watch;
 
+use super::cluster::Upstream;
+use super::contacts::Contacts;
+use super::reply::Reply;
+use super::shared::Shared;
 use super::transcript::Transcript;
-use super::{Contacts, Reply, Shared, Upstream};
 use crate::metrics::Metrics;
 
 /// The text before and after a call's one argument, which is a string.

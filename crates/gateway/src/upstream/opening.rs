@@ -6,12 +6,23 @@ use std::sync::{Arc, Mutex};
 
 use protocol::cells::Routing;
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, StreamAction};
-use protocol::{Position, StreamId};
+use protocol::{CallerId, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::reply::HangUp;
-use super::{Reading, Reply, Upstream, committed};
+use super::cluster::Upstream;
+use super::reply::{HangUp, Reply};
+
+/// How a client reads the stream that it opens. Only the gateway needs to know this.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reading {
+    /// The stream's id comes from an idempotency key, so the client can find it by asking again.
+    pub(crate) repeatable: bool,
+    /// The stream is to run on when the client hangs up, even if it is not repeatable.
+    pub(crate) background: bool,
+    /// How many tokens the client has already, of all the choices together.
+    pub(crate) seen: Position,
+}
 
 /// The request ids of the attempts at one opening.
 #[derive(Default)]
@@ -133,4 +144,25 @@ impl Upstream {
         reply.caller = caller;
         reply
     }
+
+    /// Reads an existing stream again from its start. Dropping the reader does not cancel the
+    /// stream.
+    pub(crate) fn reread(
+        self: &Arc<Self>,
+        stream: StreamId,
+        opened: Opened,
+        stop: &[String],
+        caller: CallerId,
+    ) -> Reply {
+        let transcript = self.router().follow(stream, &opened);
+        let mut reply =
+            Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None);
+        reply.caller = caller;
+        reply
+    }
+}
+
+/// The tokens of all the choices together.
+pub(crate) fn committed(choices: &[Opened]) -> Position {
+    Position(choices.iter().map(|opened| opened.committed.0).sum())
 }

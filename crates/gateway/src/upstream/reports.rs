@@ -5,7 +5,7 @@ use std::time::Duration;
 use protocol::report::{GatewayReport, Report};
 use tokio::time::timeout;
 
-use super::Upstream;
+use super::cluster::Upstream;
 
 /// An anchor that has not answered by now is left out.
 const TIMEOUT: Duration = Duration::from_millis(1500);

@@ -6,14 +6,15 @@
 //! outstanding, unless a rotation of certificates explains that. A long stall at either
 //! end breaks links too, so it goes on if one of those anchors is linked again and has not restarted.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use super::Upstream;
 use super::answers::{Expected, News, Outcome};
+use super::cluster::Upstream;
 use super::timeouts::QUORUM_TIMEOUT;
 
 /// An anchor that takes this long may be paused, so another is asked as well.
@@ -31,9 +32,42 @@ const BRIEF_HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// How long it is waited for from all, if a client has to wait meanwhile.
 pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_millis(300);
 
+impl Upstream {
+    /// Asks the anchors until one answers, through an election if need be.
+    pub(crate) async fn ask<T: Expected>(
+        &self,
+        request: impl Fn(u64) -> FromGateway,
+    ) -> Result<T, Refusal> {
+        ask(self, request, self.next_anchor()).await
+    }
+
+    /// The same, but fails at once if the cluster has been out of reach for longer than a request waits.
+    pub(crate) async fn ask_unless_down<T: Expected>(
+        &self,
+        request: impl Fn(u64) -> FromGateway,
+    ) -> Result<T, Refusal> {
+        if self.is_down() { Err(Refusal::Unavailable) } else { self.ask(request).await }
+    }
+
+    /// Asks each anchor that serves at most once, for an answer that the asker can do without.
+    pub(crate) async fn ask_briefly<T: Expected>(
+        &self,
+        timeout: Duration,
+        request: impl Fn(u64) -> FromGateway,
+    ) -> Result<T, Refusal> {
+        ask_briefly(self, request, self.next_anchor(), timeout).await
+    }
+
+    /// Each request begins with the next anchor of the nearest site, which spreads them out.
+    fn next_anchor(&self) -> usize {
+        let turn = self.requests_sent.fetch_add(1, Ordering::Relaxed);
+        self.router().nearest(turn).map_or(turn, |connection| connection.0)
+    }
+}
+
 /// Asks the anchors in turn, from the `first`, until one gives a definite answer or time runs out.
 /// `request` is given each attempt's id.
-pub(super) async fn ask<T: Expected>(
+async fn ask<T: Expected>(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     first: usize,
@@ -42,7 +76,7 @@ pub(super) async fn ask<T: Expected>(
 }
 
 /// The same, but no anchor is asked twice, and none is waited for unless it serves.
-pub(super) async fn ask_briefly<T: Expected>(
+async fn ask_briefly<T: Expected>(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     first: usize,

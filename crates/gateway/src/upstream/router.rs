@@ -5,6 +5,7 @@ mod acceptances;
 mod copies;
 mod losses;
 mod membership;
+mod seen;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,12 +19,15 @@ use protocol::{Address, AnchorId, ClusterId, Site, StreamId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use self::seen::{Known, Seen};
 use super::answers::{News, Outcome};
 use super::cancellations::Cancellations;
 use super::connection::{AnchorConnection, ConnectionId, nearest_site, on_site, serving};
+use super::contacts::Contacts;
 use super::follows::Follows;
+use super::page::KnownPage;
+use super::shared::Shared;
 use super::transcript::Transcript;
-use super::{Contacts, KnownPage, Shared};
 
 /// The channel on which a request hears what became of each of its attempts.
 type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
@@ -37,8 +41,8 @@ pub(super) struct AnchorRouter {
     /// The latest membership that this gateway's server has recorded, or that an anchor has served
     /// under beside others.
     membership: Option<MembershipId>,
-    seen: losses::Seen,
-    acceptances: acceptances::Known,
+    seen: Seen,
+    acceptances: Known,
     /// The cluster's witnesses, as an anchor last listed them.
     pub(super) witnesses: Vec<Address>,
     /// Places in `connections` that are not in use.
@@ -89,8 +93,8 @@ impl AnchorRouter {
             cluster: contacts.cluster,
             ledger: None,
             membership: contacts.last_membership.clone(),
-            seen: losses::Seen::default(),
-            acceptances: acceptances::Known::default(),
+            seen: Seen::default(),
+            acceptances: Known::default(),
             witnesses: Vec::new(),
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),

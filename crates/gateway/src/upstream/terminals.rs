@@ -9,8 +9,8 @@ use protocol::{AnchorId, CallerId};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::Upstream;
 use super::answers::{Expected, News};
+use super::cluster::Upstream;
 use super::connection::ConnectionId;
 
 /// How long one page is waited for.

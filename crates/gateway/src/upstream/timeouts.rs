@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{SWEEP_EVERY, Shared, Upstream};
+use super::cluster::{SWEEP_EVERY, Upstream};
+use super::shared::Shared;
 
 /// How long a new request waits for a quorum: several elections' worth.
 pub(crate) const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);

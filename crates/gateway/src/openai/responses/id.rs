@@ -4,9 +4,9 @@ use std::fmt;
 
 use protocol::{CallerId, CellId, StreamId};
 
-use crate::service::{
-    Location, Service, Spare, StreamName, first_cell, first_number, response_number, second_number,
-};
+use crate::routing::names::{Location, Spare, StreamName, response_number};
+use crate::routing::second_attempts::{first_cell, first_number, second_number};
+use crate::service::Service;
 use crate::upstream::Reply;
 
 /// An id has this many hexadecimal digits. If it names its cell, four more follow.

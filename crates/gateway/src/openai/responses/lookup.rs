@@ -22,7 +22,8 @@ use crate::limits::memory;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
 use crate::opening::memory_estimate::{self, ReplySize};
-use crate::service::{Holder, StreamName};
+use crate::routing::names::StreamName;
+use crate::service::Holder;
 use crate::state::Gateway;
 use crate::upstream::{Reply, StreamError};
 

@@ -6,29 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use protocol::AnchorId;
-use protocol::cluster::LedgerId;
-use protocol::history::History;
-
-use super::{AnchorConnection, AnchorRouter, ConnectionId};
-
-/// What the gateway has heard from the anchors that it has served from.
-#[derive(Default)]
-pub(super) struct Known {
-    /// Every acceptance in their histories. Only an operator's command adds one.
-    acceptances: BTreeSet<u64>,
-    /// Their ledgers, in turn.
-    ledgers: Vec<LedgerId>,
-    /// The anchors that have served the last of those, and have not been removed.
-    servers: BTreeSet<AnchorId>,
-}
-
-impl Known {
-    /// Whether an operator has accepted a loss in `history`, and the gateway has not served under that.
-    pub(super) fn lacks_latest_of(&self, history: &History) -> bool {
-        history.acceptances().next_back().is_some_and(|it| !self.acceptances.contains(&it))
-    }
-}
+use super::AnchorRouter;
+use crate::upstream::connection::{AnchorConnection, ConnectionId};
 
 impl AnchorRouter {
     pub(super) fn follow_missed_acceptance(&mut self) {

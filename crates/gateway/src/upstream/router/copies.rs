@@ -3,7 +3,8 @@
 use protocol::keys::Grants;
 use protocol::serving::FromGateway;
 
-use super::{AnchorConnection, AnchorRouter, ConnectionId};
+use super::AnchorRouter;
+use crate::upstream::connection::{AnchorConnection, ConnectionId};
 
 impl AnchorRouter {
     pub(in crate::upstream) fn handle_keys(&mut self, connection: ConnectionId, keys: Grants) {

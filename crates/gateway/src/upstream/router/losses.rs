@@ -1,53 +1,13 @@
 //! Keeps the gateway from answering out of a ledger that has lost writes which it has seen.
 
 use protocol::ClusterId;
-use protocol::cluster::{Awaited, LedgerId};
+use protocol::cluster::Awaited;
 use protocol::history::{Comparison, History};
 use protocol::serving::Status;
 
-use super::{AnchorConnection, AnchorRouter, ConnectionId};
-use crate::upstream::shared::Histories;
-
-/// The latest history that a serving anchor has told of.
-#[derive(Default)]
-pub(super) struct Seen {
-    ledger: Option<LedgerId>,
-    history: History,
-}
-
-impl Seen {
-    /// What an earlier run of this gateway saw of the cluster that an anchor serves, if the anchor lacks some of that.
-    fn recall(histories: &Histories, it: &AnchorConnection) -> Option<Self> {
-        let (_, status, history) = Self::default().judge(it)?;
-        let cluster = status.ledger?.cluster;
-        let (ledger, seen) = histories.iter().find(|(ledger, _)| ledger.cluster == cluster)?;
-        history
-            .lacks(seen.last_write())
-            .then(|| Self { ledger: Some(*ledger), history: seen.clone() })
-    }
-
-    /// Returns whether that has changed the `histories`.
-    fn record(&self, histories: &mut Histories) -> bool {
-        let Some(ledger) = self.ledger else { return false };
-        let latest = (ledger, self.history.clone());
-        let is_news = !histories.contains(&latest);
-        histories.retain(|(its, _)| its.cluster != ledger.cluster);
-        histories.push(latest);
-        is_news
-    }
-
-    /// `None` unless the anchor says that it serves, from a ledger that counts its writes.
-    fn judge<'a>(&self, it: &'a AnchorConnection) -> Option<(Comparison, &'a Status, &'a History)> {
-        let status = it.status.as_ref().filter(|status| status.serving && !it.is_removed)?;
-        let history = it.history.as_ref().filter(|_| !serves_old_ledger(it))?;
-        let left = self.ledger.filter(|_| self.ledger != status.ledger);
-        let is_ordered =
-            left.zip(status.membership.as_ref()).is_some_and(|(left, it)| it.id.replaces(left));
-        let comparison =
-            if is_ordered { Comparison::Accepted } else { history.compare_with(&self.history) };
-        Some((comparison, status, history))
-    }
-}
+use super::AnchorRouter;
+use super::seen::{Seen, serves_old_ledger};
+use crate::upstream::connection::{AnchorConnection, ConnectionId};
 
 impl AnchorRouter {
     /// Takes in the anchors' histories, and marks those that lack a write. Returns whether a mark has changed.
@@ -118,12 +78,6 @@ impl AnchorRouter {
         };
         self.connections.iter().any(lacks_writes).then_some(Awaited::Loss)
     }
-}
-
-/// An anchor of release 0.3 serves under ledger version 20, whose history stays empty.
-fn serves_old_ledger(it: &AnchorConnection) -> bool {
-    it.status.as_ref().is_some_and(|status| status.serving)
-        && it.history.as_ref().is_some_and(|history| *history == History::default())
 }
 
 fn serves(status: &Status, cluster: Option<ClusterId>) -> bool {

@@ -6,7 +6,8 @@ use protocol::cluster::{LedgerId, Membership, MembershipId};
 use protocol::serving::Status;
 use protocol::{Address, AnchorId};
 
-use super::{AnchorRouter, ConnectionId};
+use super::AnchorRouter;
+use crate::upstream::connection::ConnectionId;
 
 impl AnchorRouter {
     /// The cluster's anchors, each with a connection to it if there is one.

@@ -1,31 +1,9 @@
-//! The ids under which a request with no idempotency key is started again, if its first cell is lost.
+//! The numbers of a response that has no idempotency key, and is started again if its first cell is lost.
 //!
 //! That cell may return with the first attempt, and deleting a response must erase that too. So a response's
 //! number says which cell that was. Its low 32 bits are a digest of the rest, plus one more than that cell's number.
 
-use protocol::{CallerId, CellId, StreamId, digest};
-
-use super::{Location, StreamName};
-
-#[derive(Clone, Copy)]
-pub(crate) enum Spare {
-    /// A second random id.
-    Stream(StreamId),
-    /// The caller of a response, and the number of its first attempt.
-    Response(CallerId, u128),
-}
-
-impl Spare {
-    /// The id of the attempt that follows one in the cell `lost`.
-    pub(super) fn after(self, lost: CellId) -> StreamId {
-        match self {
-            Self::Stream(id) => id,
-            Self::Response(caller, first) => {
-                StreamName::of_response(caller, second_number(first, lost), Location::Any).id
-            }
-        }
-    }
-}
+use protocol::{CellId, digest};
 
 /// The number of the first attempt at the response that has the same high 96 bits as `number`.
 pub(crate) fn first_number(number: u128) -> u128 {

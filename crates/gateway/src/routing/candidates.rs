@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use protocol::serving::{CellLoad, Limit, OpenStream, Refusal};
-use protocol::{AccountId, CellId, digest};
+use protocol::{AccountId, CellId, ChatId, digest};
 use tokio::time::Instant;
 
-use super::cells::{Cells, LinkedCell};
-use crate::upstream::{LiveTurn, QUORUM_TIMEOUT};
+use super::view::{CellView, View};
+use crate::upstream::QUORUM_TIMEOUT;
 
 /// A cell is passed over if its streams for each anchor exceed the mean by this factor and this number.
 const LOAD_FACTOR: f64 = 1.05;
@@ -39,7 +39,7 @@ const LONGEST_DECLINE: Duration = Duration::from_secs(1);
 
 /// A retry budget. Without one, each request to a full service would try every cell.
 #[derive(Default)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     /// In requests.
     debt: AtomicU32,
     /// When each cell last refused a request for want of room.
@@ -47,7 +47,7 @@ pub(super) struct Budget {
 }
 
 /// The cells that one request may still try.
-pub(super) struct Candidates {
+pub(crate) struct Candidates {
     /// `None` for the default model.
     model: Option<String>,
     /// What is hashed to rank the cells.
@@ -74,7 +74,7 @@ struct Standing {
 }
 
 impl Budget {
-    pub(super) fn earn(&self) {
+    pub(crate) fn earn(&self) {
         self.change_debt(|debt| debt.checked_sub(1));
     }
 
@@ -84,10 +84,10 @@ impl Budget {
     }
 
     /// Notes that `cell` has no room, and returns all the cells that have just said so.
-    fn note_full(&self, cell: CellId) -> Vec<CellId> {
+    fn note_full(&self, cell: CellId, now: Instant) -> Vec<CellId> {
         let mut refusals = self.refusals.lock().expect("no holder panics");
-        refusals.retain(|_, time| time.elapsed() < FULL_FOR);
-        refusals.insert(cell, Instant::now());
+        refusals.retain(|_, time| now - *time < FULL_FOR);
+        refusals.insert(cell, now);
         refusals.keys().copied().collect()
     }
 
@@ -97,17 +97,18 @@ impl Budget {
 }
 
 impl Candidates {
-    /// A conversation takes one `turn` at a time. Requests that begin alike and overlap are an application's
-    /// template, whose load no one cell could bear, so all but one of them are spread out by their ids.
-    pub(super) fn of(opening: &OpenStream, turn: Option<&LiveTurn>) -> Self {
-        let affinity = turn.map_or(opening.stream.0 as u64, |turn| turn.chat().0);
+    /// A conversation takes one turn at a time. Requests that begin alike and overlap are an application's
+    /// template, whose load no one cell could bear. So only one of them is given its `chat`, and the rest are
+    /// spread out by their ids.
+    pub(crate) fn of(opening: &OpenStream, chat: Option<ChatId>, now: Instant) -> Self {
+        let affinity = chat.map_or(opening.stream.0 as u64, |chat| chat.0);
         let is_small = opening.at_once.is_some_and(|places| places.get() <= FEW_PLACES);
         let small_account = is_small.then_some(opening.account);
-        Self { small_account, ..Self::of_model(opening.model.clone(), affinity) }
+        Self { small_account, ..Self::of_model(opening.model.clone(), affinity, now) }
     }
 
-    pub(super) fn of_model(model: Option<String>, affinity: u64) -> Self {
-        let ((excluded, declined, pauses), began) = (Default::default(), Instant::now());
+    pub(crate) fn of_model(model: Option<String>, affinity: u64, began: Instant) -> Self {
+        let (excluded, declined, pauses) = Default::default();
         Self {
             model,
             affinity,
@@ -120,13 +121,16 @@ impl Candidates {
         }
     }
 
+    pub(super) fn model(&self) -> Option<&str> {
+        self.model.as_deref()
+    }
+
     /// The cell to try next, or the answer for the client. `None` if all are out of reach for the moment.
-    pub(super) fn best(&self, cells: &Cells) -> Option<Result<CellId, Refusal>> {
-        let left =
-            cells.serving_model(self.model.as_deref()).filter(|it| !self.excluded.contains(&it.id));
-        let (reachable, unreachable): (Vec<_>, Vec<_>) = left.partition(|cell| cell.is_reachable());
+    pub(crate) fn best(&self, view: &View) -> Option<Result<CellId, Refusal>> {
+        let left = view.serving_model(self.model()).filter(|it| !self.excluded.contains(&it.id));
+        let (reachable, unreachable): (Vec<_>, Vec<_>) = left.partition(|cell| cell.is_reachable);
         let preferred =
-            self.small_account.map(|it| cells.layout.by_preference(it)).unwrap_or_default();
+            self.small_account.map(|it| view.layout.by_preference(it)).unwrap_or_default();
         let standings =
             Vec::from_iter(reachable.into_iter().map(|cell| self.standing(cell, &preferred)));
         // One full cell is asked, since it can say which limit the request has met.
@@ -134,8 +138,8 @@ impl Candidates {
         match (best, &self.refusal) {
             (Some(best), _) => Some(Ok(best.cell)),
             (None, Some(refusal)) => Some(Err(refusal.clone())),
-            (None, None) if !unreachable.is_empty() && !self.has_waited_enough() => None,
-            (None, None) => Some(Err(match (cells.models(), &self.model) {
+            (None, None) if !unreachable.is_empty() && !self.has_waited_enough(view.now) => None,
+            (None, None) => Some(Err(match (view.models(), &self.model) {
                 (served, Some(model)) if !served.contains(model) => Refusal::unknown_model(served),
                 _ => Refusal::Unavailable,
             })),
@@ -145,13 +149,13 @@ impl Candidates {
     /// If the only cells in reach have declined the request, and are still listed as serving its model, this
     /// lets it try them again after the pause that is returned. An operator's order reaches the cells one by
     /// one, so the cell that is to take such requests over may be the last to hear.
-    pub(super) fn return_to_decliners(&mut self, cells: &Cells) -> Option<Duration> {
+    pub(crate) fn return_to_decliners(&mut self, view: &View) -> Option<Duration> {
         let pause = Duration::from_millis(*PAUSES_MS.get(self.pauses)?);
-        let mut listed = cells.serving_model(self.model.as_deref());
-        let is_due = listed.any(|it| self.declined.contains(&it.id) && it.is_reachable())
+        let mut listed = view.serving_model(self.model.as_deref());
+        let is_due = listed.any(|it| self.declined.contains(&it.id) && it.is_reachable)
             && self.refusal.is_none()
-            && self.began.elapsed() + pause < QUORUM_TIMEOUT - LONGEST_DECLINE
-            && !matches!(self.best(cells), Some(Ok(_)));
+            && view.now - self.began + pause < QUORUM_TIMEOUT - LONGEST_DECLINE
+            && !matches!(self.best(view), Some(Ok(_)));
         is_due.then(|| {
             self.excluded = &self.excluded - &std::mem::take(&mut self.declined);
             self.pauses += 1;
@@ -160,47 +164,48 @@ impl Candidates {
     }
 
     /// The pauses count towards the time for which a request waits for cells that are out of reach.
-    fn has_waited_enough(&self) -> bool {
-        self.pauses > 0 && self.began.elapsed() >= QUORUM_TIMEOUT
+    fn has_waited_enough(&self, now: Instant) -> bool {
+        self.pauses > 0 && now - self.began >= QUORUM_TIMEOUT
     }
 
-    fn standing(&self, linked: &LinkedCell, preferred: &[(CellId, usize)]) -> Standing {
-        let anchors = linked.cell.description.anchors.len() as u32;
-        let load = linked.upstream.load().unwrap_or(CellLoad { streams: 0, anchors });
-        let is_full = load.anchors == 0 || linked.upstream.is_full();
+    fn standing(&self, cell: &CellView, preferred: &[(CellId, usize)]) -> Standing {
+        let anchors = cell.anchors;
+        let load = cell.load.unwrap_or(CellLoad { streams: 0, anchors });
+        let is_full = load.anchors == 0 || cell.is_full;
         // After a refusal, room matters more than the prefix cache does.
-        let rank = match (&self.refusal, preferred.iter().position(|&(it, _)| it == linked.id)) {
-            (None, None) => rank(self.affinity, linked.id, anchors),
+        let rank = match (&self.refusal, preferred.iter().position(|&(it, _)| it == cell.id)) {
+            (None, None) => rank(self.affinity, cell.id, anchors),
             (None, Some(position)) => -(position as f64),
             (Some(_), _) => -streams_per_anchor(load),
         };
-        Standing { cell: linked.id, rank, load, is_full }
+        Standing { cell: cell.id, rank, load, is_full }
     }
 
-    pub(super) fn exclude(&mut self, cell: CellId) {
+    pub(crate) fn exclude(&mut self, cell: CellId) {
         self.excluded.insert(cell);
     }
 
     /// Notes a cell's refusal. Fails with it unless the request may move on to another cell.
-    pub(super) fn leave(
+    pub(crate) fn leave(
         &mut self,
         cell: CellId,
         refusal: Refusal,
         budget: &Budget,
+        now: Instant,
     ) -> Result<(), Refusal> {
         self.exclude(cell);
         match refusal {
             Refusal::UnknownModel { .. } => {}
             Refusal::Fenced => _ = self.declined.insert(cell),
             Refusal::Full { limit: Limit::Lease, .. }
-                if self.began.elapsed() > LONGEST_SEARCH_FOR_PLACES =>
+                if now - self.began > LONGEST_SEARCH_FOR_PLACES =>
             {
                 return Err(refusal);
             }
             // This says nothing of the service's load, and any one cell may have the key's places.
             Refusal::Full { limit: Limit::Lease, .. } => _ = self.refusal.get_or_insert(refusal),
             Refusal::Full { .. } => {
-                let full = budget.note_full(cell);
+                let full = budget.note_full(cell, now);
                 if self.excluded.len() >= FREE_ATTEMPTS && !budget.spend() {
                     self.excluded.extend(full);
                 }
@@ -261,12 +266,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn every_cell_is_searched_for_a_keys_places_unless_each_is_slow_to_refuse() {
         for (ms_to_refuse, cells_left) in [(50, 20), (2500, 1)] {
-            let (mut candidates, budget) = (Candidates::of_model(None, 0), Budget::default());
+            let (mut candidates, budget) =
+                (Candidates::of_model(None, 0, Instant::now()), Budget::default());
             for cell in 0..20 {
                 tokio::time::sleep(Duration::from_millis(ms_to_refuse)).await;
                 let no_lease = Refusal::Full { limit: Limit::Lease, retry_after: Duration::ZERO };
                 assert_eq!(
-                    candidates.leave(CellId(cell), no_lease, &budget).is_ok(),
+                    candidates.leave(CellId(cell), no_lease, &budget, Instant::now()).is_ok(),
                     cell < cells_left
                 );
             }
@@ -277,13 +283,13 @@ mod tests {
     async fn with_no_budget_left_a_request_skips_only_the_cells_that_have_just_refused_another() {
         let budget = Budget::default();
         while budget.spend() {}
-        budget.note_full(CellId(3));
+        budget.note_full(CellId(3), Instant::now());
         tokio::time::sleep(FULL_FOR).await;
-        budget.note_full(CellId(4));
-        let mut candidates = Candidates::of_model(None, 0);
+        budget.note_full(CellId(4), Instant::now());
+        let mut candidates = Candidates::of_model(None, 0, Instant::now());
         for cell in 0..3 {
             let full = Refusal::Full { limit: Limit::KvCache, retry_after: Duration::ZERO };
-            assert_eq!(candidates.leave(CellId(cell), full, &budget), Ok(()));
+            assert_eq!(candidates.leave(CellId(cell), full, &budget, Instant::now()), Ok(()));
         }
         assert_eq!(candidates.excluded, [0, 1, 2, 4].map(CellId).into());
     }

@@ -2,7 +2,7 @@
 
 use protocol::{CallerId, CellId, StreamId};
 
-use super::Spare;
+use super::second_attempts::second_number;
 
 /// An idempotency key that begins with this, a cell's number and a hyphen belongs to that cell.
 const KEY_PREFIX: &str = "draftmesh-cell-";
@@ -45,6 +45,26 @@ impl StreamName {
     pub(crate) fn of_response(caller: CallerId, number: u128, location: Location) -> Self {
         let id = stream_id("draftmesh response stream", caller.0, &number.to_le_bytes());
         Self { id, location, twin: None, spare: None }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Spare {
+    /// A second random id.
+    Stream(StreamId),
+    /// The caller of a response, and the number of its first attempt.
+    Response(CallerId, u128),
+}
+
+impl Spare {
+    /// The id of the attempt that follows one in the cell `lost`.
+    pub(super) fn after(self, lost: CellId) -> StreamId {
+        match self {
+            Self::Stream(id) => id,
+            Self::Response(caller, first) => {
+                StreamName::of_response(caller, second_number(first, lost), Location::Any).id
+            }
+        }
     }
 }
 
