@@ -1,7 +1,7 @@
 # Routing as a state machine
 
 ## The problem
-The rules that keep a stream in one cell were written between the `await`s that carried them out, and beside the questions about a chat's privacy. One loop of 58 lines asked the directory, fenced a twin, opened the stream
+The rules that keep a stream in one cell were written between the `await`s that carried them out, and beside the questions about a chat's privacy. One loop of 55 lines asked the directory, fenced a twin, opened the stream
 and moved the claim. The choice of a cell read live links and the clock. So a rule such as "a claim never leaves a cell that has not answered" could be tested only by simulating a whole service.
 
 ## The design

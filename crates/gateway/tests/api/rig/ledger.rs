@@ -12,7 +12,8 @@ use protocol::serving::{
 use protocol::{Position, Privacy, StreamId};
 use serde_json::Value;
 
-use super::{Response, Rig, delivery, opened};
+use super::client::Response;
+use super::scripted::{Rig, delivery, opened};
 
 /// The streams of all scripted anchors. It outlives any one gateway.
 pub(crate) struct Ledger {
