@@ -31,7 +31,6 @@ use crate::node::Node;
 use crate::raft::{LEASE, MAX_LAG, TICK, Types, last_held};
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
-use crate::versions::is_too_old;
 use crate::{Error, Status, lock};
 
 const PING_EVERY: Duration = Duration::from_millis(100);
@@ -93,7 +92,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
                 _ => Awaited::leader_among(metrics.membership_config.voter_ids()),
             },
             Some(_) if stalled => Awaited::Commit,
-            Some(_) if is_too_old(node, metrics.membership_config.membership()) => {
+            Some(_) if node.versions.is_too_old(metrics.membership_config.membership()) => {
                 Awaited::Upgrade(Vec::new())
             }
             Some(_) => Awaited::CatchUp,
@@ -275,7 +274,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
             || !may_vote
             || node.applier.checkpoints.is_in_doubt()
             || is_needed_as_voter(node)
-            || is_too_old(node, node.applier.members().membership())
+            || node.versions.is_too_old(node.applier.members().membership())
         {
             sleep(TICK).await;
             continue;

@@ -33,9 +33,8 @@ use crate::rpc::pulls;
 use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine, removed};
-use crate::{
-    Disk, Error, Settings, Status, divergence, elections, health, operator, purging, versions,
-};
+use crate::versions::{self, Versions};
+use crate::{Disk, Error, Settings, Status, divergence, elections, health, operator, purging};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 /// An order that finds the queue full is dropped, and its sender repeats it.
@@ -68,10 +67,11 @@ pub(crate) async fn start(
     }
     let pledges = Pledges::read(disk.clone()).await?;
     let (orders, ordered) = mpsc::channel(QUEUED_ORDERS);
-    let (machine_versions, oldest_served) = (machine.versions(), machine.oldest_served());
+    let versions =
+        Versions { supported: machine.versions(), oldest_served: machine.oldest_served() };
     let first = data.as_ref().map(|it| it.meta.last_membership.clone());
     for members in first.into_iter().chain([log.summary().members]) {
-        versions::check(&machine_versions, members.membership())?;
+        versions::check(&versions.supported, members.membership())?;
     }
     let (stored, salvage) = (watch::Sender::new(None), machine.salvage());
     let applier = Applier::new(machine, log.clone(), snapshots, io_mode, fatal.clone());
@@ -94,8 +94,7 @@ pub(crate) async fn start(
         log,
         stored: stored.subscribe(),
         connections,
-        machine_versions,
-        oldest_served,
+        versions,
         transfers: Default::default(),
         callers: Default::default(),
         hearing: Default::default(),

@@ -1,7 +1,6 @@
 //! What the parts of one replica share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -16,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ancestry::LogSummary;
 use crate::applier::{Applier, Raft};
-use crate::elections::longer_logs::is_for_copying;
 use crate::error::FatalError;
 use crate::membership::deputy::Appointment;
 use crate::membership::floor::Floor;
@@ -24,19 +22,18 @@ use crate::membership::hearing::Hearing;
 use crate::membership::policy::Member;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
-use crate::raft::{LEASE, MAX_LAG, Types, instant};
+use crate::raft::{LEASE, MAX_LAG, Types, instant, is_for_copying};
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
 use crate::rpc::messages::{Order, Report};
 use crate::storage::Log;
 use crate::storage::pledges::Pledges;
-use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft, versions};
+use crate::versions::Versions;
+use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft};
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
-    pub(crate) machine_versions: RangeInclusive<u32>,
-    /// See [`Machine::OLDEST_SERVED_VERSION`](crate::Machine::OLDEST_SERVED_VERSION).
-    pub(crate) oldest_served: u32,
+    pub(crate) versions: Versions,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
     /// What the disk holds, from when that has been worked out. It is closed when the replica rejoins.
@@ -118,7 +115,7 @@ impl Node {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
         self.log.commits().add_to(&mut extensions);
-        versions::report(self, &mut extensions);
+        self.versions.add_to(&mut extensions);
         if self.is_sound() {
             extensions.0.insert(Report::SOUND, Vec::new());
         }

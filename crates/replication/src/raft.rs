@@ -25,6 +25,8 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(30);
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 /// A replica further behind than this many entries is catching up, not following.
 pub(crate) const MAX_LAG: u64 = 2_000;
+/// The candidate in the ballots under which logs are copied: see `elections::longer_logs`.
+pub(crate) const NO_ONE: AnchorId = AnchorId(u32::MAX);
 
 /// Draws its randomness from a seed that each task inherits from the one that spawned it.
 pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
@@ -63,6 +65,11 @@ pub(crate) struct Written {
 pub(crate) fn instant(at: &TokioInstant) -> Instant {
     let age = at.elapsed();
     Instant::now() - age
+}
+
+/// Whether Raft follows this vote only in order to copy a log, and so has no leader.
+pub(crate) fn is_for_copying(vote: &Vote) -> bool {
+    vote.leader_id.node_id == NO_ONE
 }
 
 /// The last entry that a replica is known to have stored for this leader.

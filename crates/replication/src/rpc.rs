@@ -9,6 +9,7 @@ pub(crate) mod callers;
 pub(crate) mod channel;
 mod client;
 pub(crate) mod connections;
+mod credentials;
 pub(crate) mod dispatch;
 mod gate;
 pub(crate) mod messages;

@@ -17,7 +17,6 @@ use openraft::Membership;
 use protocol::AnchorId;
 
 use crate::membership::policy::Member;
-use crate::node::Node;
 use crate::raft::SnapshotMeta;
 use crate::rpc::messages::Report;
 use crate::{Error, Extensions};
@@ -28,22 +27,36 @@ const EXTENSION: u32 = 30;
 /// The same for [`Machine::VERSION`](crate::Machine::VERSION).
 const NEWEST_EXTENSION: u32 = 35;
 
+/// The versions of the machine that this release has.
+pub(crate) struct Versions {
+    pub(crate) supported: RangeInclusive<u32>,
+    /// See [`Machine::OLDEST_SERVED_VERSION`](crate::Machine::OLDEST_SERVED_VERSION).
+    pub(crate) oldest_served: u32,
+}
+
+impl Versions {
+    pub(crate) fn newest(&self) -> u32 {
+        *self.supported.end()
+    }
+
+    /// Whether `members` belong to a ledger that must be raised before this release serves from it.
+    pub(crate) fn is_too_old(&self, members: &Membership<AnchorId, Member>) -> bool {
+        members.nodes().next().is_some() && in_force(members) < self.oldest_served
+    }
+
+    /// Adds them to the extensions of a report.
+    pub(crate) fn add_to(&self, extensions: &mut Extensions) {
+        extensions.0.insert(NEWEST_EXTENSION, protocol::encode(&self.newest()));
+        extensions.0.insert(EXTENSION, protocol::encode(&self.oldest_served));
+    }
+}
+
 pub(crate) fn in_force(members: &Membership<AnchorId, Member>) -> u32 {
     members.nodes().map(|(_, member)| member.version).max().unwrap_or_default()
 }
 
 pub(crate) fn of_snapshot(meta: &SnapshotMeta) -> u32 {
     in_force(meta.last_membership.membership())
-}
-
-/// Whether `members` belong to a ledger that must be raised before this release serves from it.
-pub(crate) fn is_too_old(node: &Node, members: &Membership<AnchorId, Member>) -> bool {
-    members.nodes().next().is_some() && in_force(members) < node.oldest_served
-}
-
-pub(crate) fn report(node: &Node, extensions: &mut Extensions) {
-    extensions.0.insert(NEWEST_EXTENSION, protocol::encode(node.machine_versions.end()));
-    extensions.0.insert(EXTENSION, protocol::encode(&node.oldest_served));
 }
 
 /// A release that does not say serves from any ledger that it can read.

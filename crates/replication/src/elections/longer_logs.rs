@@ -22,20 +22,13 @@ use tokio::time::sleep;
 use crate::applier::Raft;
 use crate::membership::silence::other_voters;
 use crate::node::Node;
-use crate::raft::{Ballot, LEASE, Types, Vote};
+use crate::raft::{Ballot, LEASE, NO_ONE, Types, Vote};
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Fetch, LogEnd, Reply, Request};
 
-/// The candidate in the ballots under which logs are copied.
-pub(crate) const NO_ONE: AnchorId = AnchorId(u32::MAX);
 /// A voter that could win an election has begun one by then.
 const STRANDED_AFTER: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Whether Raft follows this vote only in order to copy a log, and so has no leader.
-pub(crate) fn is_for_copying(vote: &Vote) -> bool {
-    vote.leader_id.node_id == NO_ONE
-}
 
 /// Copies the longest log of a quorum, whenever that has had neither a leader nor an election for a while.
 pub(crate) async fn copy_when_stranded(node: &Node, raft: &Raft) -> Infallible {

@@ -139,8 +139,8 @@ async fn begin(node: &Node, founding: Founding) -> Result<(), Error> {
     let Founding { ancestry, members, command, .. } = founding;
     let (own, ballot) = (node.log.summary(), ancestry.start.leader_id);
     let version = match own.last {
-        Some(_) => versions::in_force(own.members.membership()).max(node.oldest_served),
-        None => *node.machine_versions.end(),
+        Some(_) => versions::in_force(own.members.membership()).max(node.versions.oldest_served),
+        None => node.versions.newest(),
     };
     // A recovery may ask for a later version, which its command needs.
     let members = versions::stamped(&members, version.max(versions::in_force(&members)));

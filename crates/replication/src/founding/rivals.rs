@@ -93,7 +93,7 @@ async fn watch_absent_members(node: &Node) {
         };
         let members = metrics.membership_config.membership();
         let is_upgrading = metrics.membership_config.log_id().is_some()
-            && versions::in_force(members) < *node.machine_versions.end();
+            && versions::in_force(members) < node.versions.newest();
         let asks_all = std::mem::replace(&mut was_upgrading, is_upgrading) || is_upgrading;
         let asked =
             members.nodes().filter(|(id, _)| is_absent(**id) || (asks_all && **id != metrics.id));

@@ -133,7 +133,7 @@ async fn make(
         }
         // Release 0.3 takes any lock for a witness's, and would let two old disks resume together.
         Change::LockWithoutTheDead
-            if versions::in_force(members.membership()) < *node.machine_versions.end() =>
+            if versions::in_force(members.membership()) < node.versions.newest() =>
         {
             return false;
         }

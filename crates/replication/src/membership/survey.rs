@@ -167,7 +167,7 @@ impl<'a> Survey<'a> {
         };
         self.unchanged = boots(&reports) == boots(&self.reports);
         (self.reports, self.learners) = (reports, learners);
-        versions::check(&node.machine_versions, self.best.members.membership())?;
+        versions::check(&node.versions.supported, self.best.members.membership())?;
         self.stuck = self.awaited().is_some();
         let is_copying = !node.log.summary().is_whole() && lock(&node.former).is_some();
         if is_copying && is_gone && self.next().is_none() && self.missing().is_empty() {

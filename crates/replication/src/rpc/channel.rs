@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::gate::{Claim, Credentials};
+use super::credentials::{Claim, Credentials};
 use super::messages::{Answer, Call, MAX_CALLS, Reply, Report, Request};
 use crate::raft::LEASE;
 use crate::storage::Log;
@@ -41,6 +41,12 @@ pub(crate) async fn introduce(links: &Links, address: &Address) -> Result<Report
         Some(Reply::Report(report)) => Ok(*report),
         _ => Err(link::Error::Stranger),
     }
+}
+
+/// The request that supports a `claim` of the replica which has this `log`.
+pub(super) fn credentials_for(claim: Claim, log: &Log, settings: &Settings) -> Request {
+    let (commits, log) = log.commits_and_outline();
+    Request::Credentials(Box::new(Credentials { claim, boot_id: settings.seed, commits, log }))
 }
 
 /// The way from this replica to one other, and what has lately happened on it.
@@ -167,11 +173,11 @@ impl Route {
             if !caller.is_closed() {
                 number += 1;
                 lock(unanswered).insert(number, caller);
-                let unsupported = Claim::of(&request)
-                    .filter(|claim| lock(supported).replace(*claim) != Some(*claim));
+                let unsupported =
+                    request.claim().filter(|claim| lock(supported).replace(*claim) != Some(*claim));
                 let (to, model, ledger) = (self.to, self.settings.model, self.log.ledger());
                 let credentials =
-                    unsupported.map(|claim| Credentials::request(claim, &self.log, &self.settings));
+                    unsupported.map(|claim| credentials_for(claim, &self.log, &self.settings));
                 for request in credentials.into_iter().chain([request]) {
                     calls
                         .send(&Call { number, to, model, ledger, from: from.take(), request })

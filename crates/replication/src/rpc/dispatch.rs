@@ -14,7 +14,7 @@ use crate::membership::{deputy, handover, requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::reads;
-use crate::versions::{is_too_old, raise};
+use crate::versions::raise;
 use crate::{Status, Unavailable, elections};
 
 /// A request made during an election waits this long for its result.
@@ -33,7 +33,7 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
     let Some(Status { leader: Some(leader), term, .. }) = led else {
         return Err(Unavailable);
     };
-    if is_too_old(node, &node.members.borrow()) {
+    if node.versions.is_too_old(&node.members.borrow()) {
         sleep(PAUSE_AFTER_REFUSAL).await;
         return Err(Unavailable);
     }

@@ -5,55 +5,12 @@
 //! repeats it, with fresh credentials. A replica that keeps refusing its leader soon makes a survey, and
 //! `membership::rollbacks` then says what becomes of its disk.
 
-use serde::{Deserialize, Serialize};
-
-use crate::commits::{Commits, Outline};
+use crate::commits::Commits;
+use crate::lock;
 use crate::node::Node;
 use crate::raft::Ballot;
+use crate::rpc::credentials::{Claim, Credentials};
 use crate::rpc::messages::Request;
-use crate::storage::Log;
-use crate::{Settings, lock};
-
-/// What a caller wants, under which ballot.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Claim {
-    /// To change the receiver's log.
-    Lead(Ballot),
-    PreVote(Ballot),
-    Vote(Ballot),
-    /// To take the receiver's log in place of its own.
-    Copy(Ballot),
-}
-
-impl Claim {
-    pub(super) fn of(request: &Request) -> Option<Self> {
-        match request {
-            Request::Append(append) => Some(Self::Lead(append.vote.leader_id)),
-            Request::Install(vote, ..) => Some(Self::Lead(vote.leader_id)),
-            Request::PreVote(request) => Some(Self::PreVote(request.vote.leader_id)),
-            Request::Vote(request) => Some(Self::Vote(request.vote.leader_id)),
-            Request::Fetch(fetch) => Some(Self::Copy(fetch.vote.leader_id)),
-            _ => None,
-        }
-    }
-}
-
-/// What a caller says of its log, in support of a claim.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Credentials {
-    claim: Claim,
-    boot_id: u64,
-    commits: Commits,
-    log: Outline,
-}
-
-impl Credentials {
-    /// The request that supports a `claim` of the replica which has this `log`.
-    pub(super) fn request(claim: Claim, log: &Log, settings: &Settings) -> Request {
-        let (commits, log) = log.commits_and_outline();
-        Request::Credentials(Box::new(Self { claim, boot_id: settings.seed, commits, log }))
-    }
-}
 
 /// The check on what another replica asks over one link.
 pub(super) struct Gate<'a> {
@@ -67,7 +24,7 @@ impl<'a> Gate<'a> {
     }
 
     pub(super) fn admits(&self, request: &Request) -> bool {
-        Claim::of(request).is_none_or(|claim| self.admitted == Some(claim))
+        request.claim().is_none_or(|claim| self.admitted == Some(claim))
     }
 
     pub(super) fn examine(&mut self, caller: &Credentials) {

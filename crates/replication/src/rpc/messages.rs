@@ -19,8 +19,7 @@ use crate::extensions::Extensions;
 use crate::machine::Digest;
 use crate::membership::policy::Member;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
-use crate::rpc::gate::Credentials;
-use crate::rpc::pulls::Pull;
+use crate::rpc::credentials::{Claim, Credentials};
 use crate::storage::pledges::Pledge;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
@@ -105,6 +104,20 @@ pub(crate) enum Request {
     Pull(Pull),
 }
 
+impl Request {
+    /// What the caller's credentials must support, if this request needs any.
+    pub(super) fn claim(&self) -> Option<Claim> {
+        match self {
+            Self::Append(append) => Some(Claim::Lead(append.vote.leader_id)),
+            Self::Install(vote, ..) => Some(Claim::Lead(vote.leader_id)),
+            Self::PreVote(request) => Some(Claim::PreVote(request.vote.leader_id)),
+            Self::Vote(request) => Some(Claim::Vote(request.vote.leader_id)),
+            Self::Fetch(fetch) => Some(Claim::Copy(fetch.vote.leader_id)),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Report(Box<Report>),
@@ -150,6 +163,14 @@ pub(crate) struct Fetch {
     pub(crate) last: Option<LogId>,
     /// Its entries before this index are committed, or have just been fetched.
     pub(crate) from: u64,
+}
+
+/// Asks for a snapshot of more entries than the member `by` has `applied`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    pub(super) by: AnchorId,
+    pub(super) ballot: Option<Ballot>,
+    pub(super) applied: u64,
 }
 
 /// What a replica says of itself.

@@ -12,25 +12,17 @@ use futures::StreamExt;
 use link::{Purpose, Sender};
 use openraft::async_runtime::WatchReceiver;
 use protocol::{Address, AnchorId};
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::channel::credentials_for;
 use super::client::in_chunks;
-use super::gate::{Claim, Credentials, Gate};
-use super::messages::{Answer, Call, Reply, Request};
+use super::credentials::Claim;
+use super::gate::Gate;
+use super::messages::{Answer, Call, Pull, Reply, Request};
 use super::transfer::Transfer;
 use crate::Unavailable;
-use crate::elections::longer_logs::NO_ONE;
 use crate::node::Node;
-use crate::raft::{Ballot, Snapshot, SnapshotData, Vote};
-
-/// Asks for a snapshot of more entries than the member `by` has `applied`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Pull {
-    by: AnchorId,
-    ballot: Option<Ballot>,
-    applied: u64,
-}
+use crate::raft::{NO_ONE, Snapshot, SnapshotData, Vote};
 
 /// Fetches a snapshot whenever the ledger has served for half an interval of compaction without this replica.
 pub(crate) async fn run(node: &Node) -> Infallible {
@@ -111,6 +103,6 @@ pub(super) async fn supply(node: &Node, pull: Pull, answers: &mut Sender<Answer>
     };
     futures::try_join!(encoding, sending).ok()?;
     let claim = Claim::Lead(vote.leader_id);
-    send(Credentials::request(claim, &node.log, &node.settings)).await.ok()?;
+    send(credentials_for(claim, &node.log, &node.settings)).await.ok()?;
     send(Request::Install(vote, meta, digest)).await.ok()
 }

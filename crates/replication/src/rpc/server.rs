@@ -11,8 +11,8 @@ use crate::membership::deputy;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::gate::Gate;
-use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
-use crate::rpc::pulls::{self, Pull};
+use crate::rpc::messages::{Answer, Call, MAX_CALLS, Pull, Reply, Request};
+use crate::rpc::pulls;
 use crate::rpc::transfer::Transfer;
 
 /// Answers until the link fails.

@@ -13,7 +13,7 @@ use link::Links;
 use protocol::{Address, AnchorId};
 use tokio::time::{sleep, timeout};
 
-use super::{in_force, is_too_old, oldest_served_by};
+use super::{in_force, oldest_served_by};
 use crate::node::Node;
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::Report;
@@ -45,13 +45,13 @@ pub async fn check_other_members(
 pub(crate) async fn watch(node: &Node) -> Error {
     let (id, mut members) = (node.settings.id, node.members.subscribe());
     loop {
-        _ = members.wait_for(|members| is_too_old(node, members)).await;
+        _ = members.wait_for(|members| node.versions.is_too_old(members)).await;
         let others = BTreeSet::from_iter(
             (members.borrow().nodes().filter(|(other, _)| **other != id))
                 .map(|(other, member)| node.connections.address(*other, member).clone()),
         );
-        let holdouts = find(id, others, node.oldest_served, &node.connections.links).await;
-        if !holdouts.is_empty() && is_too_old(node, &members.borrow()) {
+        let holdouts = find(id, others, node.versions.oldest_served, &node.connections.links).await;
+        if !holdouts.is_empty() && node.versions.is_too_old(&members.borrow()) {
             return Error::Holdouts(holdouts);
         }
         sleep(ASK_EVERY).await;

@@ -32,7 +32,7 @@ pub(crate) async fn offer(node: &Node) -> Option<u32> {
         return None;
     }
     node.log.flush().await;
-    Some(*node.machine_versions.end())
+    Some(node.versions.newest())
 }
 
 /// Raises the version by one whenever every member, learners included, says that it can run the next.
@@ -45,9 +45,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
         sleep(ASK_EVERY).await;
         let (status, members) = (*node.status.borrow(), node.applier.members());
         let next = in_force(members.membership()) + 1;
-        let is_required = next <= node.oldest_served;
+        let is_required = next <= node.versions.oldest_served;
         let leads = (status.serving || is_required) && status.leader == Some(node.settings.id);
-        if !leads || !node.machine_versions.contains(&next) {
+        if !leads || !node.versions.supported.contains(&next) {
             leading_since = Instant::now();
             continue;
         }
