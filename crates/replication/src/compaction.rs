@@ -49,7 +49,7 @@ async fn finish_first_wait(node: &Node, wait: Duration) {
     let step = (node.settings.compact_every / STEPS_PER_INTERVAL).max(raft::TICK);
     loop {
         sleep(step).await;
-        if node.status.borrow().serving && node.log.add_compaction_wait(step) > wait {
+        if node.cluster.status().serving && node.log.add_compaction_wait(step) > wait {
             return;
         }
     }

@@ -54,7 +54,7 @@ pub(crate) async fn digest(node: &Node) -> Error {
         let latest = reached.borrow_and_update().clone();
         if let Some(checkpoint) = latest {
             let (state, started) = (checkpoint.state.clone(), Instant::now());
-            let digest = match node.connections.io_mode.run(move || state.digest()).await {
+            let digest = match node.cluster.connections.io_mode.run(move || state.digest()).await {
                 Ok(digest) => digest,
                 Err(error) => return Error::Unreadable(error.to_string()),
             };
@@ -118,10 +118,10 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
 /// That replica is about to come back empty. Raft sends a snapshot only once the log has lost its start,
 /// so it would be sent the same commands again, and a faulty release would repeat its mistake.
 async fn compact_if_contradicted(node: &Node, raft: &Raft, index: u64, digest: Digest) {
-    if node.log.snapshot_end().is_some() || node.status.borrow().leader != Some(node.settings.id) {
+    if node.log.snapshot_end().is_some() || node.cluster.status().leader != Some(node.settings.id) {
         return;
     }
-    let members = Vec::from_iter(node.members.borrow().nodes().map(|(id, _)| *id));
+    let members = Vec::from_iter(node.cluster.members().nodes().map(|(id, _)| *id));
     let ask = |id| timeout(LEASE, ask_member(node, id, Request::Digest(index)));
     let mut calls = FuturesUnordered::from_iter(members.into_iter().map(ask));
     while let Some(reply) = calls.next().await {
@@ -144,7 +144,7 @@ fn interval(node: &Node) -> Duration {
 async fn log_checkpoint_when_due(node: &Node, raft: &Raft) {
     let (settings, checkpoints) = (&node.settings, &node.applier.checkpoints);
     let interval = interval(node);
-    let leads = || node.status.borrow().leader == Some(settings.id);
+    let leads = || node.cluster.status().leader == Some(settings.id);
     let mut unchecked = node.applier.unchecked_bytes();
     let most_bytes = settings.compact_after_bytes / CHECKPOINTS_PER_COMPACTION as usize;
     _ = timeout(interval, unchecked.wait_for(|bytes| *bytes > most_bytes && leads())).await;

@@ -61,17 +61,18 @@ pub(crate) async fn replace_dead_leaders(
             retry = random.random_range(RETRY_AFTER..2 * RETRY_AFTER);
         }
         let is_overdue = match (heard, voted) {
-            (Some(heard), _) => !node.delays().is_within(lease, heard),
+            (Some(heard), _) => !node.cluster.delays().is_within(lease, heard),
             // No pre-vote can be sent until the ballot is saved.
             _ if *lock(&node.stale_candidate) == Some(vote) => !node.log.is_saving_ballot(),
-            (None, Some(voted)) => !node.delays().is_within(retry, voted),
+            (None, Some(voted)) => !node.cluster.delays().is_within(retry, voted),
             // At the start there is no leader to wait for. If the others have one, they refuse.
             (None, None) => true,
         };
         let has_crashed = heard.is_some_and(|at| at.elapsed() > MISSED_HEARTBEAT)
-            && node.connections.has_crashed(vote.leader_id.node_id);
+            && node.cluster.connections.has_crashed(vote.leader_id.node_id);
         last_heard = heard.or(last_heard);
-        let is_early = last_heard.is_some_and(|at| node.delays().is_within(lease + LEASE, at));
+        let is_early =
+            last_heard.is_some_and(|at| node.cluster.delays().is_within(lease + LEASE, at));
         if is_early && node.log.write_time() > SLOW_WRITE {
             if has_crashed {
                 end_lease(node, raft, vote).await;
@@ -106,7 +107,10 @@ async fn end_lease(node: &Node, raft: &Raft, vote: Vote) {
 fn lapsed_vote(node: &Node, raft: &Raft) -> Option<Vote> {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
-    let is_leased = node.contact(&metrics).is_some_and(|at| node.delays().uptime_since(at) < LEASE);
+    let is_leased = node
+        .cluster
+        .contact(&metrics)
+        .is_some_and(|at| node.cluster.delays().uptime_since(at) < LEASE);
     (!is_leased).then_some(metrics.vote)
 }
 

@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 use self::reach::Reach;
 use self::slow_quorum::SlowQuorum;
 use crate::applier::Raft;
-use crate::membership::{description, policy, rejoin, silence};
+use crate::membership::{description, policy, rejoin};
 use crate::node::Node;
 use crate::raft::{LEASE, MAX_LAG, TICK, Types, last_held};
 use crate::rpc::dispatch::ask_member;
@@ -54,8 +54,9 @@ const QUIET_FOR: Duration = LEASE.saturating_mul(2);
 /// Keeps the status up to date, until Raft stops. This task only ever stops the replica serving;
 /// [`resume`] starts it again.
 pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
-    let within =
-        |limit, at: Option<Instant>| at.is_some_and(|at| node.delays().is_within(limit, at));
+    let within = |limit, at: Option<Instant>| {
+        at.is_some_and(|at| node.cluster.delays().is_within(limit, at))
+    };
     let (metrics, mut heard, mut leadership) = (raft.metrics(), None, Leadership::new());
     let mut minority = Minority { since: Instant::now() };
     let (mut committed, mut last_commit) = (0, Instant::now());
@@ -66,7 +67,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         if let Err(fatal) = &metrics.running_state {
             return Error::Stopped(fatal.to_string());
         }
-        heard = heard.max(node.contact(&metrics));
+        heard = heard.max(node.cluster.contact(&metrics));
         if replace(&mut committed, metrics.cluster_committed.next_index()) < committed {
             last_commit = last_look;
         }
@@ -77,7 +78,8 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             || confirmed.is_some_and(|at| at.elapsed() < MAX_STALENESS);
         let current =
             !lagging && advances && within(LEASE, heard) && within(MAX_STALENESS, confirmed);
-        let leader = metrics.current_leader.filter(|_| within(LEASE, node.contact(&metrics)));
+        let leader =
+            metrics.current_leader.filter(|_| within(LEASE, node.cluster.contact(&metrics)));
         minority.review(node, &metrics);
         let stalled = leadership.review(node, &metrics, leader == Some(metrics.id));
         node.stalled.store(stalled, Ordering::Relaxed);
@@ -98,17 +100,17 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             Some(_) => Awaited::CatchUp,
         };
         drop(metrics);
-        node.change_status(|old| Status {
+        node.cluster.change_status(|old| Status {
             leader,
             term,
             serving: old.serving && current && !node.applier.checkpoints.is_in_doubt(),
             ..old
         });
-        let serving = node.status.borrow().serving;
+        let serving = node.cluster.status().serving;
         let veto = node.is_vetoed.load(Ordering::Relaxed).then_some(Awaited::Keys);
-        node.set_awaited(veto.or((!serving).then_some(awaited)));
-        node.publish_crashed();
-        node.metrics.allowance_seconds.set(node.delays().allowance().as_secs_f64());
+        node.cluster.set_awaited(veto.or((!serving).then_some(awaited)));
+        node.cluster.publish_crashed();
+        node.metrics.allowance_seconds.set(node.cluster.delays().allowance().as_secs_f64());
     }
 }
 
@@ -121,17 +123,17 @@ struct Minority {
 
 impl Minority {
     fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>) {
-        let is_recent = |at| node.delays().is_within(LEASE, at);
+        let is_recent = |at| node.cluster.delays().is_within(LEASE, at);
         let others = metrics.membership_config.nodes().filter(|(id, _)| **id != metrics.id);
-        let answered = others.filter_map(|(id, _)| node.last_answer(metrics, *id)).max();
-        let quorum = node.contact(metrics);
-        if !answered.is_some_and(is_recent) || node.connections.is_muted() {
+        let answered = others.filter_map(|(id, _)| node.cluster.last_answer(metrics, *id)).max();
+        let quorum = node.cluster.contact(metrics);
+        if !answered.is_some_and(is_recent) || node.cluster.connections.is_muted() {
             self.since = Instant::now();
         } else if let since = quorum.map_or(self.since, |at| at.max(self.since))
             && !is_recent(since)
             && answered > Some(since + LEASE / 2)
         {
-            node.connections.mute_for(QUIET_FOR + node.delays().allowance());
+            node.cluster.connections.mute_for(QUIET_FOR + node.cluster.delays().allowance());
         }
     }
 }
@@ -188,7 +190,7 @@ impl Leadership {
         // It vouches for no one once it has stalled by the clock, but steps down only if its own
         // machine's stalls do not explain that. A successor on the same host would do no better.
         let stalled = self.progressed.elapsed() > MAX_STALL;
-        let stuck = !node.delays().is_within(MAX_STALL, self.progressed);
+        let stuck = !node.cluster.delays().is_within(MAX_STALL, self.progressed);
 
         let voters = || metrics.membership_config.voter_ids();
         let stored = Vec::from_iter(voters().map(|id| last_held(metrics, id).next_index()));
@@ -197,12 +199,14 @@ impl Leadership {
 
         let most =
             |are: &dyn Fn(&AnchorId) -> bool| 2 * voters().filter(are).count() > voters().count();
-        let is_recent = |at| node.delays().is_within(UNREACHED_AFTER, at);
-        let calls =
-            |id: &AnchorId| *id == metrics.id || node.callers.last_ping(*id).is_some_and(is_recent);
+        let is_recent = |at| node.cluster.delays().is_within(UNREACHED_AFTER, at);
+        let calls = |id: &AnchorId| {
+            *id == metrics.id || node.cluster.callers.last_ping(*id).is_some_and(is_recent)
+        };
         self.reach.observe(!is_recent(self.since) && !most(&calls), Instant::now());
         node.is_unreached.store(self.reach.is_unreached(), Ordering::Relaxed);
-        let others_follow = most(&|id| *id != metrics.id && node.is_followed_by(metrics, *id));
+        let others_follow =
+            most(&|id| *id != metrics.id && node.cluster.is_following(metrics, *id));
         // If commits wait only for another voter, as for one that is copying the ledger, a successor's would too.
         let awaits_own_disk = last_held(metrics, metrics.id).next_index() <= committed;
         if (others_follow && (stuck || self.reach.take_silence(Instant::now())))
@@ -210,7 +214,7 @@ impl Leadership {
         {
             let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
             tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
-            node.connections.mute_for(STEP_ASIDE_FOR);
+            node.cluster.connections.mute_for(STEP_ASIDE_FOR);
             *self = Self { reach: take(&mut self.reach), ..Self::new() };
         }
         stalled
@@ -221,11 +225,12 @@ impl Leadership {
 pub(crate) async fn consult_when_stalled(node: &Node) -> Infallible {
     loop {
         sleep(PING_EVERY).await;
-        let asked = node.stalled.load(Ordering::Relaxed).then(|| silence::other_voters(node));
+        let asked = node.stalled.load(Ordering::Relaxed).then(|| node.cluster.other_voters());
         let ask = |(id, _)| ask_member(node, id, Request::QuorumWithout(node.settings.id));
         let answers = FuturesUnordered::from_iter(asked.into_iter().flatten().map(ask));
         let agreeing = answers.any(|answer| ready(answer.is_some()));
-        let is_dispensable = node.delays().timeout(MAX_STALENESS, agreeing).await == Some(true);
+        let is_dispensable =
+            node.cluster.delays().timeout(MAX_STALENESS, agreeing).await == Some(true);
         node.is_dispensable.store(is_dispensable, Ordering::Relaxed);
     }
 }
@@ -236,10 +241,13 @@ pub(crate) async fn ping(node: &Node) -> Infallible {
     let mut unreached: Option<(Instant, u64)> = None;
     loop {
         sleep(PING_EVERY).await;
-        let (leader, asked) = (node.status.borrow().leader, Instant::now());
+        let (leader, asked) = (node.cluster.status().leader, Instant::now());
         let Some(leader) = leader else { continue };
-        let reply =
-            node.delays().timeout(MAX_STALENESS, ask_member(node, leader, Request::Ping)).await;
+        let reply = node
+            .cluster
+            .delays()
+            .timeout(MAX_STALENESS, ask_member(node, leader, Request::Ping))
+            .await;
         let has_applied = |(_, count): &mut (Instant, u64)| node.applier.count() >= *count;
         let mut reached = unreached.take_if(has_applied);
         if let Some(Some(Reply::Applied(count))) = reply {
@@ -257,7 +265,7 @@ fn confirm(node: &Node, at: Instant) {
 
 /// Begins service whenever this replica has a leader and has caught up with it.
 pub(crate) async fn resume(node: &Node) -> Infallible {
-    let (mut status, mut has_flushed) = (node.status.subscribe(), false);
+    let (mut status, mut has_flushed) = (node.cluster.watch_status(), false);
     loop {
         _ = status.wait_for(|status| status.leader.is_some() && !status.serving).await;
         let may_vote = node.log.is_caught_up();
@@ -269,7 +277,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
         if rejoin::catch_up(node).await.is_err() {
             continue;
         }
-        if !node.delays().is_within(MAX_STALENESS, asked)
+        if !node.cluster.delays().is_within(MAX_STALENESS, asked)
             || asked.elapsed() > MAX_STANDSTILL
             || !may_vote
             || node.applier.checkpoints.is_in_doubt()
@@ -281,7 +289,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
         }
         confirm(node, asked);
         node.log.change_rivalry(|rivalry| rivalry.has_served = true);
-        node.change_status(|old| Status { serving: old.leader.is_some(), ..old });
+        node.cluster.change_status(|old| Status { serving: old.leader.is_some(), ..old });
     }
 }
 

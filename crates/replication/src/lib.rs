@@ -21,6 +21,7 @@
 mod ancestry;
 mod applier;
 mod checkpoints;
+mod cluster;
 mod command;
 mod commits;
 mod compaction;

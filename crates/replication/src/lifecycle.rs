@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
+use crate::cluster::Cluster;
 use crate::compaction::compact;
 use crate::error::FatalError;
 use crate::founding::orders::{self, Orders};
@@ -75,7 +76,7 @@ pub(crate) async fn start(
     }
     let (stored, salvage) = (watch::Sender::new(None), machine.salvage());
     let applier = Applier::new(machine, log.clone(), snapshots, io_mode, fatal.clone());
-    let members = watch::Sender::default();
+    let (members, metrics) = (watch::Sender::default(), Metrics::new());
     let connections = Connections {
         settings: settings.clone(),
         links,
@@ -93,11 +94,9 @@ pub(crate) async fn start(
         disk,
         log,
         stored: stored.subscribe(),
-        connections,
+        cluster: Cluster::new(connections, members, metrics.clone()),
         versions,
         transfers: Default::default(),
-        callers: Default::default(),
-        hearing: Default::default(),
         orders,
         pledges,
         is_founding: Default::default(),
@@ -116,19 +115,14 @@ pub(crate) async fn start(
         was_member: Default::default(),
         served_elsewhere: Default::default(),
         former: Default::default(),
-        awaited: Default::default(),
         rivals: Default::default(),
         other_models: Default::default(),
-        crashed: Default::default(),
         failure: FatalError::default(),
         raft: OnceLock::new(),
         floor: Floor::default(),
         needs_commit: Default::default(),
         is_cut_back: Default::default(),
-        status: watch::Sender::default(),
-        members,
-        listings: Default::default(),
-        metrics: Metrics::new(),
+        metrics,
         fatal,
         stop,
         applier,
@@ -152,7 +146,7 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup, salvage: Salvage
         never = found_if_asked(&node) => match never {},
     };
     node.stop.cancel();
-    node.change_status(|old| Status { term: old.term, ..Status::default() });
+    node.cluster.change_status(|old| Status { term: old.term, ..Status::default() });
     if let Some(error) = error {
         let has_entries = node.log.last().is_some();
         let discarded = match error {
@@ -180,7 +174,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
     let Startup { snapshot, stored, mut ordered } = startup;
     rejoin_and_restore(node, snapshot, stored, &mut ordered).await?;
     let (connections, log, applier) =
-        (node.connections.clone(), node.log.clone(), node.applier.clone());
+        (node.cluster.connections.clone(), node.log.clone(), node.applier.clone());
     let raft = Raft::new(node.settings.id, raft::config(), connections, log, applier).await;
     let raft = raft.map_err(|error| Error::Stopped(error.to_string()))?;
     let raft = node.raft.get_or_init(|| raft);
@@ -241,8 +235,8 @@ async fn rejoin_and_restore(
 /// so they also go once the ledger has run for an interval of compaction, with this replica or without it. An
 /// outage does not count, since nothing is erased or expires in one.
 async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
-    let has_others = || node.members.borrow().voter_ids().count() > 1;
-    let (mut serving, mut led) = (node.status.subscribe(), node.status.subscribe());
+    let has_others = || node.cluster.members().voter_ids().count() > 1;
+    let (mut serving, mut led) = (node.cluster.watch_status(), node.cluster.watch_status());
     let mut served_elsewhere = node.served_elsewhere.subscribe();
     let overdue = async {
         for _ in 0..QUARANTINE_STEPS {
@@ -266,7 +260,7 @@ async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
 /// Logs what the replica is waiting for, if the wait lasts longer than an election, and repeats
 /// that now and then.
 async fn log_waits(node: &Node) -> Infallible {
-    let mut awaited = node.awaited.subscribe();
+    let mut awaited = node.cluster.watch_awaited();
     loop {
         _ = awaited.wait_for(Option::is_some).await;
         sleep(LOG_WAITS_EVERY).await;
@@ -279,7 +273,7 @@ async fn found_if_asked(node: &Node) -> Infallible {
     let settings = &node.settings;
     if settings.found && !settings.is_lone() {
         let addresses = Vec::from_iter(settings.anchors.values().cloned());
-        let (links, command) = (&node.connections.links, settings.founding_command.clone());
+        let (links, command) = (&node.cluster.connections.links, settings.founding_command.clone());
         let command = |_| std::future::ready(Ok(command.clone()));
         _ = operator::found(links, &addresses, &[], command, Duration::MAX).await;
     }
@@ -290,7 +284,7 @@ async fn follow_membership(node: &Node, raft: &Raft) -> Infallible {
     let mut metrics = raft.server_metrics();
     loop {
         let members = metrics.borrow_watched().membership_config.clone();
-        node.set_members(&members);
+        node.cluster.set_members(&members);
         if metrics.changed().await.is_err() {
             return std::future::pending().await;
         }

@@ -6,6 +6,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+/// Clones share their values.
+#[derive(Clone)]
 pub(crate) struct Metrics {
     pub(crate) leader: Gauge,
     pub(crate) term: Gauge,

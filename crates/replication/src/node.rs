@@ -1,35 +1,26 @@
 //! What the parts of one replica share.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
 
-use link::Delays;
-use openraft::{LogIdOptionExt, Membership, RaftMetrics};
 use protocol::AnchorId;
-use protocol::cluster::Awaited;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::ancestry::LogSummary;
 use crate::applier::{Applier, Raft};
+use crate::cluster::Cluster;
 use crate::error::FatalError;
 use crate::membership::deputy::Appointment;
 use crate::membership::floor::Floor;
-use crate::membership::hearing::Hearing;
-use crate::membership::policy::Member;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
-use crate::raft::{LEASE, MAX_LAG, Types, instant, is_for_copying};
-use crate::rpc::callers::Callers;
-use crate::rpc::connections::Connections;
 use crate::rpc::messages::{Order, Report};
 use crate::storage::Log;
 use crate::storage::pledges::Pledges;
 use crate::versions::Versions;
-use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft};
+use crate::{Disk, Extensions, Settings, lock, raft};
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
@@ -38,11 +29,9 @@ pub(crate) struct Node {
     pub(crate) log: Log,
     /// What the disk holds, from when that has been worked out. It is closed when the replica rejoins.
     pub(crate) stored: watch::Receiver<Option<Stored>>,
-    pub(crate) connections: Connections,
+    pub(crate) cluster: Cluster,
     /// How many snapshots have begun to arrive.
     pub(crate) transfers: AtomicU64,
-    pub(crate) callers: Callers,
-    pub(crate) hearing: Hearing,
     /// The way to `founding::orders`.
     pub(crate) orders: mpsc::Sender<(Order, oneshot::Sender<()>)>,
     pub(crate) pledges: Pledges,
@@ -61,7 +50,6 @@ pub(crate) struct Node {
     pub(crate) needs_commit: AtomicBool,
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(crate) is_cut_back: watch::Sender<bool>,
-    pub(crate) status: watch::Sender<Status>,
     /// The latest deputy of this replica, if it is a witness.
     pub(crate) appointment: Mutex<Option<Appointment>>,
     /// The `boot_id` and the ballot of the last leader that was found to have this replica's commits.
@@ -87,16 +75,10 @@ pub(crate) struct Node {
     pub(crate) served_elsewhere: watch::Sender<bool>,
     /// The log that was set aside in this run, until its files have been deleted.
     pub(crate) former: Mutex<Option<LogSummary>>,
-    pub(crate) awaited: watch::Sender<Option<Awaited>>,
     /// The replicas that have lately called this one, and whose logs are rivals of its own.
     pub(crate) rivals: watch::Sender<Vec<AnchorId>>,
     /// The voters that have another model, while this replica has no leader.
     pub(crate) other_models: Mutex<Vec<AnchorId>>,
-    pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
-    /// The membership as of the last entry in the log. Until Raft runs, as the others report it.
-    pub(crate) members: watch::Sender<Membership<AnchorId, Member>>,
-    /// The same membership, in the form that other crates use.
-    pub(crate) listings: watch::Sender<BTreeMap<AnchorId, Listing>>,
     pub(crate) metrics: Metrics,
     /// Any part raises this to stop the replica.
     pub(crate) fatal: FatalError,
@@ -107,12 +89,8 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub(crate) fn delays(&self) -> &Delays {
-        self.connections.links.delays()
-    }
-
     pub(crate) fn report(&self) -> Report {
-        let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
+        let serving = self.cluster.status().serving && !self.is_vetoed.load(Ordering::Relaxed);
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
         self.log.commits().add_to(&mut extensions);
         self.versions.add_to(&mut extensions);
@@ -150,85 +128,4 @@ impl Node {
     pub(crate) async fn until_whole(&self) {
         _ = self.is_cut_back.subscribe().wait_for(|is_cut_back| !is_cut_back).await;
     }
-
-    pub(crate) fn set_awaited(&self, awaited: Option<Awaited>) {
-        self.awaited.send_if_modified(|old| std::mem::replace(old, awaited) != *old);
-    }
-
-    pub(crate) fn set_members(&self, members: &raft::Members) {
-        let new = members.membership();
-        // This is called for every message from the leader, and hardly ever has news.
-        if *self.members.borrow() == *new {
-            return;
-        }
-        self.members.send_replace(new.clone());
-        self.metrics.voters.set(new.voter_ids().count() as i64);
-        let listings = members.nodes().map(|(id, member)| {
-            let voter = members.voter_ids().any(|voter| voter == *id);
-            let (address, site) = (member.address.clone(), member.site.clone());
-            (*id, Listing { address, site, voter, witness: member.witness })
-        });
-        let listings: BTreeMap<_, _> = listings.collect();
-        self.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);
-    }
-
-    pub(crate) fn publish_crashed(&self) {
-        let crashed = self.connections.crashed();
-        self.crashed.send_if_modified(|old| std::mem::replace(old, crashed) != *old);
-    }
-
-    pub(crate) fn change_status(&self, change: impl FnOnce(Status) -> Status) {
-        self.status.send_if_modified(|status| {
-            let old = std::mem::replace(status, change(*status));
-            if let Some(leader) = status.leader.filter(|_| status.leader != old.leader) {
-                tracing::info!(term = status.term, "{leader} leads the ledger");
-            }
-            if status.is_deputy && !old.is_deputy {
-                tracing::warn!("the witness still leads, so this anchor places the streams for it");
-            }
-            self.metrics.leader.set((status.leader == Some(self.settings.id)).into());
-            self.metrics.term.set(status.term as i64);
-            *status != old
-        });
-    }
-
-    pub(crate) fn leads(&self) -> bool {
-        self.status.borrow().leader == Some(self.settings.id)
-    }
-
-    /// When a replica was last known to answer this leader's heartbeats.
-    pub(crate) fn last_answer(
-        &self,
-        metrics: &RaftMetrics<Types>,
-        id: AnchorId,
-    ) -> Option<Instant> {
-        let sent = (*metrics.heartbeat.as_ref()?.get(&id)?)?;
-        Some(allow_for(self.connections.round_trip(id), instant(&sent)))
-    }
-
-    /// When the present leader was last known to lead: from its quorum, or from its own messages.
-    pub(crate) fn contact(&self, metrics: &RaftMetrics<Types>) -> Option<Instant> {
-        if !metrics.state.is_leader() {
-            let heard = metrics.last_leader_contact.as_deref().map(instant);
-            return heard.filter(|_| !is_for_copying(&metrics.vote));
-        }
-        let others = metrics.membership_config.voter_ids().filter(|id| *id != metrics.id);
-        let Some(longest) = others.map(|id| self.connections.round_trip(id)).max() else {
-            return Some(Instant::now());
-        };
-        metrics.last_quorum_acked.as_deref().map(|sent| allow_for(longest, instant(sent)))
-    }
-
-    /// Whether a replica answers this leader's heartbeats, and has nearly all its entries.
-    pub(crate) fn is_followed_by(&self, metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
-        let held = raft::last_held(metrics, id).next_index();
-        let near = held > 0 && held + MAX_LAG > metrics.last_applied.next_index();
-        near && self.last_answer(metrics, id).is_some_and(|at| at.elapsed() < LEASE)
-    }
-}
-
-/// The time from which a follower's silence counts. Raft records when the last answered heartbeat was
-/// `sent`, and sends the next only after that answer, so two round trips pass before it has a later one.
-fn allow_for(round_trip: Duration, sent: Instant) -> Instant {
-    Instant::now().min(sent + 2 * round_trip.min(LEASE))
 }

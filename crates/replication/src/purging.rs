@@ -44,13 +44,13 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
 /// given up, so that the log's memory at most doubles.
 fn last_unneeded(node: &Node, raft: &Raft, stored: u64) -> u64 {
     let metrics = raft.metrics().borrow_watched().clone();
-    let mut receivers = lock(&node.connections.snapshots_sent);
+    let mut receivers = lock(&node.cluster.connections.snapshots_sent);
     receivers.retain(|id, end| {
         let held = last_held(&metrics, *id).index();
         *end = held.map_or(*end, |held| held.max(*end));
         held < Some(stored)
             && metrics.state.is_leader()
-            && node.connections.has_answered_within(*id, SILENT_AFTER)
+            && node.cluster.connections.has_answered_within(*id, SILENT_AFTER)
             && node.log.bytes_between(*end, stored) < node.settings.compact_after_bytes
     });
     receivers.values().copied().fold(stored, u64::min)

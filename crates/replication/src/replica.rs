@@ -100,17 +100,17 @@ impl<M: Machine> Replica<M> {
 
     /// The delays that this replica's node has lately seen.
     pub fn delays(&self) -> &Delays {
-        self.node.delays()
+        self.node.cluster.delays()
     }
 
     /// Watches this replica's status.
     pub fn status(&self) -> watch::Receiver<Status> {
-        self.node.status.subscribe()
+        self.node.cluster.watch_status()
     }
 
     /// Watches what this replica is waiting for, if it cannot serve yet.
     pub fn awaited(&self) -> watch::Receiver<Option<Awaited>> {
-        self.node.awaited.subscribe()
+        self.node.cluster.watch_awaited()
     }
 
     /// The ledger that this replica holds, if any. It does not change once the replica has served.
@@ -131,7 +131,7 @@ impl<M: Machine> Replica<M> {
 
     /// The latest committed membership, while this replica serves.
     pub fn membership(&self) -> Option<MembershipId> {
-        let ledger = self.ledger().filter(|_| self.node.status.borrow().serving)?;
+        let ledger = self.ledger().filter(|_| self.node.cluster.status().serving)?;
         let entry = (*self.node.applier.members().log_id())?;
         let (term, index) = (entry.leader_id.term, entry.index);
         Some(MembershipId { ledger, term, index, replaced: self.replaced() })
@@ -151,7 +151,7 @@ impl<M: Machine> Replica<M> {
     /// connections. A replica that is merely silent is not included, since it may only be stalled.
     /// The leader knows this of every replica. A follower can be relied on only for its leader.
     pub fn crashed(&self) -> watch::Receiver<BTreeSet<AnchorId>> {
-        self.node.crashed.subscribe()
+        self.node.cluster.watch_crashed()
     }
 
     /// Whether a witness has answered this replica in the last few seconds, as a member of its ledger.
@@ -165,7 +165,7 @@ impl<M: Machine> Replica<M> {
         let Some(metrics) = self.node.raft.get().map(Raft::metrics) else { return BTreeMap::new() };
         let metrics = metrics.borrow_watched();
         let stored = metrics.replication.iter().flatten();
-        let following = stored.filter(|(id, _)| self.node.is_followed_by(&metrics, **id));
+        let following = stored.filter(|(id, _)| self.node.cluster.is_following(&metrics, **id));
         following.map(|(id, last)| (*id, last.next_index())).collect()
     }
 
@@ -175,7 +175,7 @@ impl<M: Machine> Replica<M> {
         let Some(metrics) = self.node.raft.get().map(Raft::metrics) else { return false };
         let (metrics, settings) = (metrics.borrow_watched(), &self.node.settings);
         let mut consulted = metrics.membership_config.nodes().filter(|(_, it)| it.consulted);
-        let is_present = |id| id == settings.id || self.node.is_followed_by(&metrics, id);
+        let is_present = |id| id == settings.id || self.node.cluster.is_following(&metrics, id);
         metrics.state.is_leader()
             && (settings.trust_disk
                 || any_quorum_resumes(metrics.membership_config.membership())
@@ -195,7 +195,7 @@ impl<M: Machine> Replica<M> {
 
     /// Watches the cluster's membership.
     pub fn listings(&self) -> watch::Receiver<BTreeMap<AnchorId, Listing>> {
-        self.node.listings.subscribe()
+        self.node.cluster.watch_listings()
     }
 
     /// Whether enough replicas would be left for [`Self::remove`] to accept this one.
@@ -224,7 +224,7 @@ impl<M: Machine> Replica<M> {
     }
 
     async fn ask_leader(&self, request: Request) -> Option<Reply> {
-        let leader = self.node.status.borrow().leader?;
+        let leader = self.node.cluster.status().leader?;
         ask_member(&self.node, leader, request).await
     }
 

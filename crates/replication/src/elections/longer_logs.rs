@@ -20,7 +20,6 @@ use protocol::AnchorId;
 use tokio::time::sleep;
 
 use crate::applier::Raft;
-use crate::membership::silence::other_voters;
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, NO_ONE, Types, Vote};
 use crate::rpc::dispatch::ask_member;
@@ -32,11 +31,11 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Copies the longest log of a quorum, whenever that has had neither a leader nor an election for a while.
 pub(crate) async fn copy_when_stranded(node: &Node, raft: &Raft) -> Infallible {
-    let mut status = node.status.subscribe();
+    let mut status = node.cluster.watch_status();
     loop {
         _ = status.wait_for(|status| status.leader.is_none()).await;
         let before = own_end(node);
-        sleep(STRANDED_AFTER + node.delays().allowance()).await;
+        sleep(STRANDED_AFTER + node.cluster.delays().allowance()).await;
         let is_unchanged = |before: &LogEnd| !before.is_voting && own_end(node) == Some(*before);
         if let Some(own) = before.filter(is_unchanged)
             && let Some((source, highest)) = find_source(node, own).await
@@ -52,17 +51,17 @@ pub(crate) async fn copy_when_stranded(node: &Node, raft: &Raft) -> Infallible {
 pub(crate) fn own_end(node: &Node) -> Option<LogEnd> {
     let (log, is_voting) = (node.log.summary(), node.log.is_saving_ballot());
     let end = LogEnd { ballot: log.ballot, last: log.last, is_voting };
-    node.status.borrow().leader.is_none().then_some(end)
+    node.cluster.status().leader.is_none().then_some(end)
 }
 
 /// The voter to copy from, and the highest ballot of the quorum. The new ballot would depose any leader, so
 /// there is no source unless a quorum says that it has none.
 async fn find_source(node: &Node, own: LogEnd) -> Option<(AnchorId, Ballot)> {
-    node.members.borrow().voter_ids().find(|id| *id == node.settings.id)?;
-    let others = other_voters(node);
+    node.cluster.members().voter_ids().find(|id| *id == node.settings.id)?;
+    let others = node.cluster.other_voters();
     let calls = others.keys().map(async |&id| {
         let call = ask_member(node, id, Request::LogEnd);
-        match node.delays().timeout(ANSWER_TIMEOUT, call).await?? {
+        match node.cluster.delays().timeout(ANSWER_TIMEOUT, call).await?? {
             Reply::LogEnd(end) => Some((id, end)),
             _ => None,
         }
@@ -104,9 +103,10 @@ pub(crate) async fn supply(
         let leader_commit = applied.min(entries.last().map(|entry| entry.log_id));
         return Some(AppendEntriesRequest { vote, prev_log_id, entries, leader_commit });
     }
-    let (member, snapshot) = (other_voters(node).remove(&by)?, raft.get_snapshot().await.ok()??);
+    let (member, snapshot) =
+        (node.cluster.other_voters().remove(&by)?, raft.get_snapshot().await.ok()??);
     let end = snapshot.meta.last_log_id.filter(|end| Some(*end) >= prev_log_id)?;
-    let mut client = node.connections.clone().new_client(by, &member).await;
+    let mut client = node.cluster.connections.clone().new_client(by, &member).await;
     client.full_snapshot(vote, snapshot, pending(), RPCOption::new(LEASE)).await.ok()?;
     Some(AppendEntriesRequest {
         vote,

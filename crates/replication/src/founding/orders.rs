@@ -115,7 +115,7 @@ pub(crate) async fn found(node: &Node, founding: Founding) -> Result<bool, Error
     let calls = others.map(async |(id, boot_id)| {
         let member = founding.members.get_node(id).expect("every survivor is a member");
         let order = Request::Order(*boot_id, Box::new(Order::Pledge(founding.ancestry.clone())));
-        node.connections.get(*id, member).control.call(order).await.is_ok()
+        node.cluster.connections.get(*id, member).control.call(order).await.is_ok()
     });
     let pledged = timeout(PLEDGE_TIMEOUT, join_all(calls)).await;
     let is_founded = pledged.is_ok_and(|pledged| !pledged.contains(&false));

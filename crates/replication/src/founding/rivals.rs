@@ -43,9 +43,10 @@ async fn watch_callers(node: &Node) {
         if node.log.rivalry().stops(node.log.ledger()) {
             return;
         }
-        let mut asked = node.callers.of_other_ledgers(CALL_COUNTS_FOR);
+        let mut asked = node.cluster.callers.of_other_ledgers(CALL_COUNTS_FOR);
         asked.extend(std::mem::take(&mut rivals).into_keys());
-        let ask = async |address| (introduce(&node.connections.links, &address).await, address);
+        let ask =
+            async |address| (introduce(&node.cluster.connections.links, &address).await, address);
         let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
         while let Some((report, address)) = answers.next().await {
             let Ok(report) = report else { continue };
@@ -53,7 +54,7 @@ async fn watch_callers(node: &Node) {
             if both.is_none_or(|(own, its)| own == its || own.cluster != its.cluster) {
                 continue;
             }
-            let (own, has_leader) = (node.report(), node.status.borrow().leader.is_some());
+            let (own, has_leader) = (node.report(), node.cluster.status().leader.is_some());
             let is_left_behind =
                 !has_leader && own.summary.is_whole() && successor(&own, &[&report]).is_some();
             let is_stopped = must_stop(node, &report);
@@ -89,7 +90,9 @@ async fn watch_absent_members(node: &Node) {
         let Some(raft) = node.raft.get() else { continue };
         let metrics = raft.metrics().borrow_watched().clone();
         let is_absent = |id| {
-            metrics.state.is_leader() && id != metrics.id && !node.is_followed_by(&metrics, id)
+            metrics.state.is_leader()
+                && id != metrics.id
+                && !node.cluster.is_following(&metrics, id)
         };
         let members = metrics.membership_config.membership();
         let is_upgrading = metrics.membership_config.log_id().is_some()
@@ -99,7 +102,7 @@ async fn watch_absent_members(node: &Node) {
             members.nodes().filter(|(id, _)| is_absent(**id) || (asks_all && **id != metrics.id));
         let mut answers = FuturesUnordered::new();
         for (id, member) in asked {
-            answers.push(node.connections.get(*id, member).control.call(Request::Report));
+            answers.push(node.cluster.connections.get(*id, member).control.call(Request::Report));
         }
         while let Some(answer) = answers.next().await {
             if matches!(answer, Ok(Reply::Report(report)) if must_stop(node, &report)) {
@@ -110,7 +113,7 @@ async fn watch_absent_members(node: &Node) {
 }
 
 fn must_stop(node: &Node, other: &Report) -> bool {
-    let (log, is_served) = (node.log.summary(), node.status.borrow().serving);
+    let (log, is_served) = (node.log.summary(), node.cluster.status().serving);
     node.log.change_rivalry(|rivalry| {
         rivalry.copy_choices(log.ledger(), other);
         rivalry.note_replacement(&log, &other.summary);

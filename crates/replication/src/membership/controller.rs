@@ -34,7 +34,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
     let mut last_followed = Instant::now();
     loop {
         sleep(BETWEEN_CHANGES).await;
-        let leader = node.status.borrow().leader;
+        let leader = node.cluster.status().leader;
         if leader != Some(node.settings.id) {
             (led_since, listed_since) = (Instant::now(), BTreeMap::new());
             last_followed = leader.map_or(last_followed, |_| led_since);
@@ -86,7 +86,7 @@ fn inspect(
         let silence = heard.get(id).copied().flatten().map_or(Duration::MAX, |at| at.elapsed());
         match silence.min(listed_since[id].elapsed()) {
             _ if *id == node.settings.id => Health::Leading,
-            _ if node.is_followed_by(metrics, *id) => Health::Following,
+            _ if node.cluster.is_following(metrics, *id) => Health::Following,
             _ if votes(id) => absent.get(id).copied().unwrap_or(Health::Behind),
             silence if silence > node.settings.replace_after => Health::Lost,
             _ => Health::Behind,
@@ -166,7 +166,7 @@ async fn can_commit_without(
     demoted: AnchorId,
 ) -> bool {
     let metrics = raft.metrics();
-    let follows = || node.is_followed_by(&metrics.borrow_watched(), demoted);
+    let follows = || node.cluster.is_following(&metrics.borrow_watched(), demoted);
     // No earlier entry counts, even an uncommitted one: a follower may have stored it before its disk hung.
     let (followed, last_index) = (follows(), metrics.borrow_watched().last_log_index);
     let has_stored =
@@ -174,7 +174,7 @@ async fn can_commit_without(
     let have_most_stored = || 2 * remaining.iter().filter(has_stored).count() > remaining.len();
     let has_returned = || !followed && follows();
     let waiting = async {
-        while node.leads() && !have_most_stored() && !has_returned() {
+        while node.cluster.is_led_here() && !have_most_stored() && !has_returned() {
             sleep(TICK).await;
         }
     };

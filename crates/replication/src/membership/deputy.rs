@@ -38,7 +38,7 @@ pub(crate) struct Appointment {
 
 fn appointment(node: &Node) -> Option<Appointment> {
     let latest = *lock(&node.appointment);
-    latest.filter(|it| it.renewed.elapsed() < APPOINTED_FOR && node.leads())
+    latest.filter(|it| it.renewed.elapsed() < APPOINTED_FOR && node.cluster.is_led_here())
 }
 
 /// The model that other replicas must have for this one to work with them, if it matters.
@@ -50,7 +50,7 @@ pub(crate) fn required_model(node: &Node) -> Option<Fingerprint> {
 /// as after a forced recovery, need none, since no anchor could otherwise come to vote again.
 pub(crate) fn is_lacking(node: &Node) -> bool {
     let votes_beside_an_anchor = || {
-        let members = node.members.borrow();
+        let members = node.cluster.members();
         members.voter_ids().any(|id| members.get_node(&id).is_some_and(|it| !it.witness))
     };
     required_model(node).is_none() && votes_beside_an_anchor()
@@ -63,11 +63,14 @@ pub(crate) fn appoint(node: &Node, raft: &Raft, deputy: AnchorId, model: Fingerp
     let voters = || metrics.membership_config.voter_ids();
     let agrees = |id: &AnchorId| {
         *id == node.settings.id
-            || (node.is_followed_by(&metrics, *id) && node.callers.accepts_model(*id, model))
+            || (node.cluster.is_following(&metrics, *id)
+                && node.cluster.callers.accepts_model(*id, model))
     };
     let is_granted = match appointment(node) {
         Some(present) => (present.deputy, present.model) == (deputy, model),
-        None => node.leads() && 2 * voters().filter(agrees).count() > voters().count(),
+        None => {
+            node.cluster.is_led_here() && 2 * voters().filter(agrees).count() > voters().count()
+        }
     };
     if is_granted {
         *lock(&node.appointment) = Some(Appointment { deputy, model, renewed: Instant::now() });
@@ -77,7 +80,7 @@ pub(crate) fn appoint(node: &Node, raft: &Raft, deputy: AnchorId, model: Fingerp
 
 /// Asks to be the deputy whenever a witness leads for longer than a handover takes.
 pub(crate) async fn volunteer(node: &Node) -> Infallible {
-    let (mut status, mut members) = (node.status.subscribe(), node.members.subscribe());
+    let (mut status, mut members) = (node.cluster.watch_status(), node.cluster.watch_members());
     loop {
         let leader = status.borrow_and_update().leader;
         members.mark_unchanged();
@@ -94,7 +97,7 @@ pub(crate) async fn volunteer(node: &Node) -> Infallible {
             _ = status.wait_for(|now| now.leader != leader) => {}
             () = serve_under(node, witness, model) => {}
         }
-        node.change_status(|old| Status { is_deputy: false, ..old });
+        node.cluster.change_status(|old| Status { is_deputy: false, ..old });
     }
 }
 
@@ -109,12 +112,12 @@ async fn serve_under(node: &Node, witness: AnchorId, model: Fingerprint) {
             return;
         }
         renewed = asked;
-        node.change_status(|old| Status { is_deputy: true, ..old });
-        if node.status.borrow().serving {
+        node.cluster.change_status(|old| Status { is_deputy: true, ..old });
+        if node.cluster.status().serving {
             served = asked;
         }
         sleep(RENEW_EVERY).await;
     }
-    node.change_status(|old| Status { is_deputy: false, ..old });
+    node.cluster.change_status(|old| Status { is_deputy: false, ..old });
     sleep(2 * APPOINTED_FOR).await;
 }

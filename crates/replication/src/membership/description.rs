@@ -26,10 +26,10 @@ pub(crate) fn is_mislisted(settings: &Settings, members: &Membership<AnchorId, M
 
 /// Has the leader correct the membership whenever this replica is mislisted.
 pub(crate) async fn announce(node: &Node) -> Infallible {
-    let (settings, mut members) = (&node.settings, node.members.subscribe());
+    let (settings, mut members) = (&node.settings, node.cluster.watch_members());
     loop {
         while is_mislisted(settings, &members.borrow_and_update()) {
-            let leader = node.status.borrow().leader;
+            let leader = node.cluster.status().leader;
             if let Some(leader) = leader {
                 ask_member(node, leader, Request::Describe(settings.id, of(settings))).await;
             }

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Status;
 use crate::applier::Raft;
-use crate::membership::silence::{is_connected, other_voters};
+use crate::membership::silence::is_connected;
 use crate::node::Node;
 use crate::raft::{HEARTBEAT, TICK, last_held};
 use crate::rpc::dispatch::ask_member;
@@ -41,10 +41,10 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
 
 /// If this replica leads, has another voter take over, if one can.
 pub(crate) async fn transfer(node: &Node) {
-    let Some(raft) = node.raft.get().filter(|_| node.leads()) else { return };
+    let Some(raft) = node.raft.get().filter(|_| node.cluster.is_led_here()) else { return };
     let (metrics, mut ranked) =
         (raft.metrics().borrow_watched().clone(), Vec::from_iter(candidates(node)));
-    ranked.sort_by_key(|&id| (node.is_followed_by(&metrics, id), last_held(&metrics, id)));
+    ranked.sort_by_key(|&id| (node.cluster.is_following(&metrics, id), last_held(&metrics, id)));
     // The voter with the most entries is asked first, but the others do not wait long for its answer.
     let offers = (0..).zip(ranked.into_iter().rev()).map(async |(place, id)| {
         sleep(HEARTBEAT * place).await;
@@ -58,10 +58,10 @@ pub(crate) async fn transfer(node: &Node) {
 
 /// Hands the leadership on whenever this replica has it and should not keep it.
 pub(crate) async fn pass_on(node: &Node, raft: &Raft) -> Infallible {
-    let (mut status, mut backoffs) = (node.status.subscribe(), BTreeMap::new());
+    let (mut status, mut backoffs) = (node.cluster.watch_status(), BTreeMap::new());
     loop {
         let leader = status.borrow_and_update().leader;
-        if !node.leads() {
+        if !node.cluster.is_led_here() {
             let is_settled = timeout(SETTLED_AFTER, status.changed()).await.is_err();
             if is_settled && leader.is_some() {
                 backoffs.clear();
@@ -87,7 +87,7 @@ async fn await_successor(
     raft: &Raft,
     backoffs: &BTreeMap<AnchorId, Duration>,
 ) -> Option<AnchorId> {
-    let (mut status, mut members) = (node.status.subscribe(), node.members.subscribe());
+    let (mut status, mut members) = (node.cluster.watch_status(), node.cluster.watch_members());
     let mut offers = FuturesUnordered::from_iter(candidates(node).map(async |id| {
         if let Some(backoff) = backoffs.get(&id) {
             sleep(*backoff).await;
@@ -119,12 +119,12 @@ pub(super) fn is_fit(node: &Node) -> bool {
 
 /// Whether this replica is fit to lead, and it and a quorum can call one another.
 pub(crate) async fn could_lead(node: &Node) -> bool {
-    is_fit(node) && !node.connections.is_muted() && reaches_quorum(node, None).await
+    is_fit(node) && !node.cluster.connections.is_muted() && reaches_quorum(node, None).await
 }
 
 /// Whether this replica and a quorum can call one another, not counting the voter that is `left_out`.
 pub(crate) async fn reaches_quorum(node: &Node, left_out: Option<AnchorId>) -> bool {
-    let mut others = other_voters(node);
+    let mut others = node.cluster.other_voters();
     let needed = others.len().div_ceil(2);
     others.retain(|id, _| Some(*id) != left_out);
     let calls = others.iter().map(|(id, member)| is_connected(node, *id, member));
@@ -134,7 +134,7 @@ pub(crate) async fn reaches_quorum(node: &Node, left_out: Option<AnchorId>) -> b
 
 /// The other voters that have a model. Those that are leaving count only if there is no other.
 fn candidates(node: &Node) -> impl Iterator<Item = AnchorId> + use<> {
-    let mut voters = other_voters(node);
+    let mut voters = node.cluster.other_voters();
     voters.retain(|_, it| !it.witness);
     let one_stays = voters.values().any(|it| !it.leaving);
     voters.retain(|_, it| !(it.leaving && one_stays));
@@ -158,5 +158,5 @@ async fn is_ready(node: &Node, raft: &Raft, id: AnchorId) -> bool {
 async fn transfer_to(node: &Node, raft: &Raft, successor: AnchorId) {
     _ = raft.trigger().transfer_leader(successor).await;
     let succeeded = |now: &Status| now.leader.is_some_and(|id| id != node.settings.id);
-    _ = timeout(TRANSFER_TIMEOUT, node.status.subscribe().wait_for(succeeded)).await;
+    _ = timeout(TRANSFER_TIMEOUT, node.cluster.watch_status().wait_for(succeeded)).await;
 }

@@ -168,7 +168,7 @@ async fn lower_floor(node: &Node) -> Error {
             Ok(_) => return Error::Recovering,
             Err(refusal) => return refusal,
         }
-        if node.status.borrow().leader.is_some() {
+        if node.cluster.status().leader.is_some() {
             leaderless_since = Instant::now();
         } else if leaderless_since.elapsed() >= AWAIT_LONGEST_LOG_FOR {
             if node.settings.trust_disk && survey.may_trust_disk() {
@@ -185,7 +185,7 @@ async fn lower_floor(node: &Node) -> Error {
 /// ask, because the leader does not tell it but only stops calling. It also resolves if most voters serve
 /// another model, which a replica with a trusted disk cannot know if it has started before them.
 pub(crate) async fn await_removal(node: &Node) -> Error {
-    let mut status = node.status.subscribe();
+    let mut status = node.cluster.watch_status();
     loop {
         if status.borrow().leader.is_some() {
             lock(&node.other_models).clear();
@@ -218,7 +218,7 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
 /// Whether this running replica has no leader, and has writes that others have gone on without. Its state
 /// then differs from theirs for a good reason, and must be kept.
 pub(crate) async fn has_lost_writes(node: &Node) -> bool {
-    if node.status.borrow().leader.is_some() {
+    if node.cluster.status().leader.is_some() {
         return false;
     }
     let mut survey = Survey::new(node);
@@ -237,7 +237,7 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
         }
         if survey.is_outnumbered() {
             if node.raft.get().is_none() {
-                node.set_awaited(Some(Awaited::Model(survey.other_models())));
+                node.cluster.set_awaited(Some(Awaited::Model(survey.other_models())));
             }
             sleep(BETWEEN_SURVEYS).await;
             continue;
@@ -300,8 +300,8 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
             Some(_) => BETWEEN_SURVEYS,
         };
         if awaited.is_some() && node.raft.get().is_none() {
-            node.set_awaited(awaited);
-            node.set_members(&survey.best().members);
+            node.cluster.set_awaited(awaited);
+            node.cluster.set_members(&survey.best().members);
         }
         sleep(pause).await;
     }
@@ -343,9 +343,9 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
         description: description::of(&node.settings),
     };
     let calls = survey.voters().into_iter().map(|(voter, member)| {
-        let connection = node.connections.get(voter, &member);
+        let connection = node.cluster.connections.get(voter, &member);
         let call = connection.control.call(Request::Register(asker.clone()));
-        node.delays().timeout(REGISTRATION_TIMEOUT, call)
+        node.cluster.delays().timeout(REGISTRATION_TIMEOUT, call)
     });
     for reply in join_all(calls).await {
         let Some(Ok(Reply::Registered(registered))) = reply else { continue };

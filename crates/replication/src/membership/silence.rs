@@ -40,14 +40,8 @@ fn attempt_time(settings: &Settings) -> Duration {
     settings.replace_after / 10
 }
 
-pub(crate) fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
-    let members = node.members.borrow();
-    let others = members.voter_ids().filter(|id| *id != node.settings.id);
-    others.filter_map(|id| Some((id, members.get_node(&id)?.clone()))).collect()
-}
-
 fn other_witnesses(node: &Node) -> BTreeMap<AnchorId, Member> {
-    let members = node.members.borrow();
+    let members = node.cluster.members();
     let others = members.nodes().filter(|(id, member)| member.witness && **id != node.settings.id);
     others.map(|(id, member)| (*id, member.clone())).collect()
 }
@@ -58,24 +52,24 @@ pub(crate) fn hears(node: &Node, id: AnchorId) -> bool {
 }
 
 fn was_heard_within(node: &Node, id: AnchorId, time: Duration) -> bool {
-    matches!(lock(&node.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < time)
+    matches!(lock(&node.cluster.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < time)
 }
 
-/// Keeps [`Node::hearing`] up to date for every witness, and for every voter while this replica votes.
+/// Keeps [`Cluster::hearing`] up to date for every witness, and for every voter while this replica votes.
 pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
     loop {
         sleep(attempt_time(&node.settings) / 2).await;
-        let votes = node.members.borrow().voter_ids().any(|id| id == node.settings.id);
-        let mut others = if votes { other_voters(node) } else { BTreeMap::new() };
+        let votes = node.cluster.members().voter_ids().any(|id| id == node.settings.id);
+        let mut others = if votes { node.cluster.other_voters() } else { BTreeMap::new() };
         others.extend(other_witnesses(node));
-        lock(&node.hearing.0).retain(|id, _| others.contains_key(id));
+        lock(&node.cluster.hearing.0).retain(|id, _| others.contains_key(id));
         let calls = others.iter().map(async |(&id, member)| {
-            lock(&node.hearing.0).entry(id).or_insert(Heard::NotSince(Instant::now()));
+            lock(&node.cluster.hearing.0).entry(id).or_insert(Heard::NotSince(Instant::now()));
             // Between a leader and its followers, Raft's heartbeats say as much as a call would.
-            let leads = node.status.borrow().leader == Some(id);
-            let follows = node.is_followed_by(&raft.metrics().borrow_watched(), id);
+            let leads = node.cluster.status().leader == Some(id);
+            let follows = node.cluster.is_following(&raft.metrics().borrow_watched(), id);
             if leads || follows || answers(node, id, member).await {
-                lock(&node.hearing.0).insert(id, Heard::At(Instant::now()));
+                lock(&node.cluster.hearing.0).insert(id, Heard::At(Instant::now()));
             }
         });
         join_all(calls).await;
@@ -84,7 +78,8 @@ pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
 
 /// Whether a voter can be reached now, and takes part in this ledger.
 async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
-    let (connection, time) = (node.connections.get(id, member), attempt_time(&node.settings));
+    let (connection, time) =
+        (node.cluster.connections.get(id, member), attempt_time(&node.settings));
     // Either voter may lead next, and dialling only then would add three round trips to a failover.
     connection.bulk.dial_ahead();
     let calling = async {
@@ -98,7 +93,7 @@ async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
 /// Whether a voter answers now, and has lately called this one too, as every voter does that can.
 pub(super) async fn is_connected(node: &Node, id: AnchorId, member: &Member) -> bool {
     let lately = 3 * attempt_time(&node.settings);
-    answers(node, id, member).await && node.callers.called_within(id, lately)
+    answers(node, id, member).await && node.cluster.callers.called_within(id, lately)
 }
 
 /// Whether the voter's silence would be too short even after one more attempt to reach it.
@@ -108,21 +103,21 @@ fn was_heard_lately(node: &Node, id: AnchorId) -> bool {
 
 /// Whether this replica might wait for every other voter after a restart.
 fn would_await_all(node: &Node) -> bool {
-    !node.settings.trust_disk && !any_quorum_resumes(&node.members.borrow())
+    !node.settings.trust_disk && !any_quorum_resumes(&node.cluster.members())
 }
 
 /// Whether a voter's process may have ended, so that a restart of this replica would stop the service.
 /// It would not with five voters, of whom three would go on.
 fn may_have_ended(node: &Node, id: AnchorId) -> bool {
-    let voters = node.members.borrow().voter_ids().count();
-    would_await_all(node) && (3..5).contains(&voters) && node.connections.has_hung_up(id)
+    let voters = node.cluster.members().voter_ids().count();
+    would_await_all(node) && (3..5).contains(&voters) && node.cluster.connections.has_hung_up(id)
 }
 
 /// Returns once a voter whose process has ended has had its time to come back. That counts from its last call, so
 /// a slow election does not put off the demotion which makes the others' restarts safe.
 async fn time_to_restart(node: &Node, id: AnchorId) {
     sleep(LEASE).await;
-    while node.callers.called_within(id, NOTICED_WITHIN + attempt_time(&node.settings)) {
+    while node.cluster.callers.called_within(id, NOTICED_WITHIN + attempt_time(&node.settings)) {
         sleep(TICK).await;
     }
 }
@@ -132,9 +127,9 @@ async fn time_to_restart(node: &Node, id: AnchorId) {
 /// It always tries once more, since the silence may have been its own pause, or a partition that has
 /// just healed.
 pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
-    let member = other_voters(node).remove(&id)?;
-    let (links, time) = (&node.connections.links, attempt_time(&node.settings));
-    let address = node.connections.address(id, &member);
+    let member = node.cluster.other_voters().remove(&id)?;
+    let (links, time) = (&node.cluster.connections.links, attempt_time(&node.settings));
+    let address = node.cluster.connections.address(id, &member);
     let refuses = async || may_have_ended(node, id) && links.is_refused(address, LEASE / 4).await;
     let did_refuse = refuses().await;
     if !did_refuse && was_heard_lately(node, id) {
@@ -149,8 +144,9 @@ pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
         }
     };
     let ((), is_listening) = try_join(stays_silent, port.map(Ok)).await.ok()?;
-    let has_ended = did_refuse && refuses().await && !node.callers.called_within(id, time);
-    let time = lock(&node.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
+    let has_ended = did_refuse && refuses().await && !node.cluster.callers.called_within(id, time);
+    let time =
+        lock(&node.cluster.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
     let is_stopping = node.is_stopping.load(Ordering::Relaxed);
     let trusts_disk = node.settings.trust_disk;
     Some(Silence { time, is_listening, has_ended, trusts_disk, is_stopping })
@@ -160,10 +156,10 @@ pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
 /// since this replica's restart would wait for that voter. Gives up after a few seconds.
 pub(crate) async fn prepare_to_stop(node: &Node) {
     node.is_stopping.store(true, Ordering::Relaxed);
-    let mut silent = lock(&node.hearing.0).clone();
+    let mut silent = lock(&node.cluster.hearing.0).clone();
     silent.retain(|_, heard| heard.silence() >= node.settings.replace_after);
-    let is_awaited = |id| node.members.borrow().get_node(id).is_some_and(|it| it.consulted);
-    let can_change = || would_await_all(node) && node.status.borrow().leader.is_some();
+    let is_awaited = |id| node.cluster.members().get_node(id).is_some_and(|it| it.consulted);
+    let can_change = || would_await_all(node) && node.cluster.status().leader.is_some();
     let deadline = Instant::now() + 4 * attempt_time(&node.settings);
     while silent.keys().any(is_awaited) && can_change() && Instant::now() < deadline {
         sleep(HEARTBEAT).await;
@@ -176,10 +172,11 @@ fn missed_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
     if !node.has_slow_quorum.load(Ordering::Relaxed) {
         return BTreeMap::new();
     }
-    let is_recent = |at| node.delays().is_within(2 * attempt_time(&node.settings), at);
+    let is_recent = |at| node.cluster.delays().is_within(2 * attempt_time(&node.settings), at);
     let answers =
-        |id| node.last_answer(&raft.metrics().borrow_watched(), id).is_some_and(is_recent);
-    let missed = other_voters(node).into_iter().filter(|(id, it)| !it.leaving && !answers(*id));
+        |id| node.cluster.last_answer(&raft.metrics().borrow_watched(), id).is_some_and(is_recent);
+    let missed =
+        node.cluster.other_voters().into_iter().filter(|(id, it)| !it.leaving && !answers(*id));
     missed.map(|(id, _)| (id, Health::Missed)).collect()
 }
 
@@ -190,9 +187,9 @@ pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId
     if !missed.is_empty() {
         return missed;
     }
-    let mut doubted = other_voters(node);
+    let mut doubted = node.cluster.other_voters();
     doubted.retain(|&id, member| {
-        let follows = node.is_followed_by(&raft.metrics().borrow_watched(), id);
+        let follows = node.cluster.is_following(&raft.metrics().borrow_watched(), id);
         !follows && !member.leaving && (may_have_ended(node, id) || !was_heard_lately(node, id))
     });
     let verdicts = doubted.into_keys().map(async |id| Some((id, judge(node, id).await?)));
@@ -202,11 +199,19 @@ pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId
 /// A voter is absent if all the others say that its process has ended, or if most voters say that it
 /// has long been silent and none says that it is not.
 async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
-    let (voters, others) = (Vec::from_iter(node.members.borrow().voter_ids()), other_voters(node));
+    let (voters, others) =
+        (Vec::from_iter(node.cluster.members().voter_ids()), node.cluster.other_voters());
     let questions = voters.iter().filter(|voter| **voter != id).map(async |&voter| {
         let question = async {
             let Some(member) = others.get(&voter) else { return Some(testify(node, id).await) };
-            match node.connections.get(voter, member).control.call(Request::Silence(id)).await {
+            match node
+                .cluster
+                .connections
+                .get(voter, member)
+                .control
+                .call(Request::Silence(id))
+                .await
+            {
                 Ok(Reply::Silence(silence)) => Some(silence),
                 _ => None,
             }

@@ -134,7 +134,7 @@ impl<'a> Survey<'a> {
         asked.extend(sources.filter_map(|id| Some((id, self.best.members.get_node(&id)?.clone()))));
         asked.remove(&node.settings.id);
         let calls = asked.iter().map(async |(id, member)| {
-            match node.connections.get(*id, member).control.call(Request::Report).await {
+            match node.cluster.connections.get(*id, member).control.call(Request::Report).await {
                 Ok(Reply::Report(report)) => Some((*id, *report)),
                 _ => None,
             }
@@ -143,10 +143,11 @@ impl<'a> Survey<'a> {
         leads.extend(node.log.rivalry().obstacles(self.best.ledger()).map(|it| it.address.clone()));
         if self.stuck || self.is_alone() {
             leads.extend(node.settings.join.iter().cloned());
-            let callers = node.callers.addresses().into_iter();
+            let callers = node.cluster.callers.addresses().into_iter();
             leads.extend(callers.filter(|(id, _)| !self.reports.contains_key(id)).map(|it| it.1));
         }
-        let introductions = leads.iter().map(|address| introduce(&node.connections.links, address));
+        let introductions =
+            leads.iter().map(|address| introduce(&node.cluster.connections.links, address));
         let (reports, introductions, unasked) =
             join3(join_all(calls), join_all(introductions), self.other_learners(&asked)).await;
         let mut reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
@@ -193,7 +194,7 @@ impl<'a> Survey<'a> {
         let is_left = |id: &AnchorId| *id != node.settings.id && !asked.contains_key(id);
         let learners = self.best.members.nodes().filter(|(id, _)| is_left(id));
         let calls = learners.map(async |(id, member)| {
-            let call = node.connections.get(*id, member).control.call(Request::Report);
+            let call = node.cluster.connections.get(*id, member).control.call(Request::Report);
             let Ok(Ok(Reply::Report(report))) = timeout(LEASE, call).await else { return None };
             let is_apart = report.summary.ledger().is_some_and(|its| its != own);
             let has_lost_disk = report.summary.last.is_none()

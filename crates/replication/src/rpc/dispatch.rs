@@ -27,13 +27,13 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 
 /// Has the leader commit a proposal or confirm a read, and waits for the local machine to get there.
 pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Bytes, Unavailable> {
-    let mut status = node.status.subscribe();
+    let mut status = node.cluster.watch_status();
     let led = status.wait_for(|status| status.leader.is_some());
     let led = timeout(WAIT_FOR_LEADER, led).await.ok().and_then(|led| led.ok().map(|led| *led));
     let Some(Status { leader: Some(leader), term, .. }) = led else {
         return Err(Unavailable);
     };
-    if node.versions.is_too_old(&node.members.borrow()) {
+    if node.versions.is_too_old(&node.cluster.members()) {
         sleep(PAUSE_AFTER_REFUSAL).await;
         return Err(Unavailable);
     }
@@ -62,7 +62,7 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
         return ask_raft(node, request).await;
     }
     let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
-    let connection = node.connections.get(id, members.get_node(&id)?);
+    let connection = node.cluster.connections.get(id, members.get_node(&id)?);
     let is_bulk = matches!(request, Request::Propose(_) | Request::Ping | Request::Fetch(_));
     if is_bulk { connection.bulk } else { connection.control }.call(request).await.ok()
 }
@@ -100,7 +100,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         {
             return None;
         }
-        Request::Ping => Reply::Applied(node.leads().then(|| node.applier.count())?),
+        Request::Ping => Reply::Applied(node.cluster.is_led_here().then(|| node.applier.count())?),
         Request::CouldLead => {
             handover::could_lead(node).boxed().await.then_some(Reply::Received)?
         }

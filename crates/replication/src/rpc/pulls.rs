@@ -30,16 +30,17 @@ pub(crate) async fn run(node: &Node) -> Infallible {
         let applied = node.applier.count();
         sleep(node.settings.compact_every / 2).await;
         let is_left_behind = node.applier.count() == applied
-            && node.status.borrow().leader.is_none()
+            && node.cluster.status().leader.is_none()
             && *node.served_elsewhere.borrow();
         // An empty log has no text to lose.
         if !is_left_behind || node.log.last().is_none() {
             continue;
         }
-        let members = node.members.borrow().clone();
+        let members = node.cluster.members().clone();
         for (&id, member) in members.nodes().filter(|(id, _)| **id != node.settings.id) {
             let mut transfer = Transfer::new(node);
-            let pulled = pull(node, id, node.connections.address(id, member), &mut transfer).await;
+            let pulled =
+                pull(node, id, node.cluster.connections.address(id, member), &mut transfer).await;
             transfer.abandon().await;
             if pulled.is_some() {
                 tracing::warn!("no leader reaches this anchor, so it copied the ledger from {id}");
@@ -50,7 +51,7 @@ pub(crate) async fn run(node: &Node) -> Infallible {
 }
 
 async fn pull(node: &Node, to: AnchorId, at: &Address, transfer: &mut Transfer<'_>) -> Option<()> {
-    let link = node.connections.links.dial(at, Purpose::Replication).await.ok()?;
+    let link = node.cluster.connections.links.dial(at, Purpose::Replication).await.ok()?;
     let (mut calls, mut answers) = link.split::<Call, Answer>();
     let (by, ballot, applied) = (node.settings.id, node.log.ballot(), node.applier.count());
     let (model, ledger) = (node.settings.model, node.log.ledger());
@@ -73,7 +74,7 @@ async fn pull(node: &Node, to: AnchorId, at: &Address, transfer: &mut Transfer<'
 
 /// Sends this replica's snapshot, if it serves and the snapshot is of use.
 pub(super) async fn supply(node: &Node, pull: Pull, answers: &mut Sender<Answer>) -> Option<()> {
-    let is_member = node.members.borrow().get_node(&pull.by).is_some_and(|it| !it.leaving);
+    let is_member = node.cluster.members().get_node(&pull.by).is_some_and(|it| !it.leaving);
     let raft = node.raft.get().filter(|_| is_member && node.report().serving)?;
     let Snapshot { meta, snapshot: SnapshotData::Own(state, digest) } =
         raft.get_snapshot().await.ok()??
@@ -93,7 +94,7 @@ pub(super) async fn supply(node: &Node, pull: Pull, answers: &mut Sender<Answer>
         answers.send(&answer).await.map_err(|_| Unavailable)
     };
     send(Request::Chunk(Bytes::new())).await.ok()?;
-    let (encoding, chunks) = in_chunks(&node.connections, state, digest, last.index);
+    let (encoding, chunks) = in_chunks(&node.cluster.connections, state, digest, last.index);
     let sending = async {
         let mut chunks = pin!(chunks);
         while let Some(chunk) = chunks.next().await {

@@ -17,7 +17,7 @@ use crate::rpc::messages::{Reply, Request};
 /// What to ask the leader, for a read that has just begun.
 pub(crate) fn request(node: &Node) -> Request {
     // Until a replica serves, it may have forgotten a vote that it cast before it restarted.
-    let is_serving = node.status.borrow().serving;
+    let is_serving = node.cluster.status().serving;
     match node.log.summary().ballot {
         Some(ballot) if is_serving => Request::SecondedRead(node.settings.id, ballot),
         _ => Request::ReadIndex,

@@ -64,11 +64,11 @@ async fn take_calls<'a>(
         let mut call = calls.recv().await?;
         caller = call.from.take().or(caller);
         let is_apart = call.ledger.is_some() && call.ledger != node.log.ledger();
-        caller
-            .as_ref()
-            .inspect(|(id, address)| node.callers.record(*id, address, is_apart, call.model));
+        caller.as_ref().inspect(|(id, address)| {
+            node.cluster.callers.record(*id, address, is_apart, call.model)
+        });
         if let (Some((id, _)), Request::Ping) = (&caller, &call.request) {
-            node.callers.record_ping(*id);
+            node.cluster.callers.record_ping(*id);
         }
         if let Request::Credentials(credentials) = &call.request {
             if is_ours(node, &call) {

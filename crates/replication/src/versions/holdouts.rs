@@ -43,14 +43,15 @@ pub async fn check_other_members(
 
 /// Resolves if such members turn up while the ledger is still too old.
 pub(crate) async fn watch(node: &Node) -> Error {
-    let (id, mut members) = (node.settings.id, node.members.subscribe());
+    let (id, mut members) = (node.settings.id, node.cluster.watch_members());
     loop {
         _ = members.wait_for(|members| node.versions.is_too_old(members)).await;
         let others = BTreeSet::from_iter(
             (members.borrow().nodes().filter(|(other, _)| **other != id))
-                .map(|(other, member)| node.connections.address(*other, member).clone()),
+                .map(|(other, member)| node.cluster.connections.address(*other, member).clone()),
         );
-        let holdouts = find(id, others, node.versions.oldest_served, &node.connections.links).await;
+        let holdouts =
+            find(id, others, node.versions.oldest_served, &node.cluster.connections.links).await;
         if !holdouts.is_empty() && node.versions.is_too_old(&members.borrow()) {
             return Error::Holdouts(holdouts);
         }

@@ -43,7 +43,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
     let mut leading_since = Instant::now();
     loop {
         sleep(ASK_EVERY).await;
-        let (status, members) = (*node.status.borrow(), node.applier.members());
+        let (status, members) = (node.cluster.status(), node.applier.members());
         let next = in_force(members.membership()) + 1;
         let is_required = next <= node.versions.oldest_served;
         let leads = (status.serving || is_required) && status.leader == Some(node.settings.id);
@@ -75,9 +75,10 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
 }
 
 async fn is_worth_awaiting(node: &Node, id: AnchorId, member: &Member, since: Instant) -> bool {
-    let is_starting = match node.connections.get(id, member).control.call(Request::Report).await {
-        Ok(Reply::Report(it)) => it.summary.ledger() == node.log.ledger() && !it.awaits_choice,
-        _ => false,
-    };
+    let is_starting =
+        match node.cluster.connections.get(id, member).control.call(Request::Report).await {
+            Ok(Reply::Report(it)) => it.summary.ledger() == node.log.ledger() && !it.awaits_choice,
+            _ => false,
+        };
     since.elapsed() < if is_starting { AWAIT_STARTING_FOR } else { AWAIT_SILENT_FOR }
 }
