@@ -60,7 +60,7 @@ pub(crate) async fn digest(node: &Node) -> Error {
             };
             let took = started.elapsed();
             // This digest may make another replica give up its log.
-            node.until_whole().await;
+            node.standing.until_whole().await;
             checkpoints.set_digest(checkpoint, digest, took);
         }
         _ = reached.changed().await;

@@ -12,6 +12,7 @@
 //! source says so. `plan` works out a founding, `orders` carries it out, and `meeting` says which ledger
 //! a replica follows. If neither of two ledgers gives way, `precedence` says which may go on.
 
+pub(crate) mod foundings;
 pub(crate) mod meeting;
 pub(crate) mod orders;
 pub(crate) mod plan;

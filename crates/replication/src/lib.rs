@@ -25,6 +25,7 @@ mod cluster;
 mod command;
 mod commits;
 mod compaction;
+mod condition;
 mod divergence;
 mod elections;
 mod error;

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,18 +11,21 @@ use link::Links;
 use openraft::async_runtime::WatchReceiver;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
 use crate::cluster::Cluster;
 use crate::compaction::compact;
+use crate::condition::{Condition, Role};
 use crate::error::FatalError;
-use crate::founding::orders::{self, Orders};
+use crate::founding::foundings::{Foundings, Orders};
+use crate::founding::orders;
 use crate::founding::rivals;
+use crate::health::Monitor;
 use crate::machine::{ErasedMachine, Salvage};
-use crate::membership::floor::Floor;
+use crate::membership::standing::Standing;
 use crate::membership::{controller, deputy, description, handover, rejoin, silence};
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -35,11 +37,9 @@ use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine, removed};
 use crate::versions::{self, Versions};
-use crate::{Disk, Error, Settings, Status, divergence, elections, health, operator, purging};
+use crate::{Disk, Error, Settings, Status, divergence, elections, operator, purging};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
-/// An order that finds the queue full is dropped, and its sender repeats it.
-const QUEUED_ORDERS: usize = 4;
 /// The time that files have spent in quarantine is counted in this many steps.
 const QUARANTINE_STEPS: u32 = 100;
 
@@ -49,6 +49,7 @@ struct Startup {
     /// See [`Node::stored`].
     stored: watch::Sender<Option<Stored>>,
     ordered: Orders,
+    role: watch::Sender<Role>,
 }
 
 pub(crate) async fn start(
@@ -66,8 +67,7 @@ pub(crate) async fn start(
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
-    let pledges = Pledges::read(disk.clone()).await?;
-    let (orders, ordered) = mpsc::channel(QUEUED_ORDERS);
+    let (foundings, ordered) = Foundings::new(Pledges::read(disk.clone()).await?);
     let versions =
         Versions { supported: machine.versions(), oldest_served: machine.oldest_served() };
     let first = data.as_ref().map(|it| it.meta.last_membership.clone());
@@ -89,6 +89,8 @@ pub(crate) async fn start(
         snapshots_sent: Arc::default(),
         muted_until: Arc::default(),
     };
+    let role = watch::Sender::default();
+    let condition = Condition::new(role.subscribe(), settings.is_witness());
     let node = Arc::new(Node {
         settings,
         disk,
@@ -97,37 +99,20 @@ pub(crate) async fn start(
         cluster: Cluster::new(connections, members, metrics.clone()),
         versions,
         transfers: Default::default(),
-        orders,
-        pledges,
-        is_founding: Default::default(),
-        awaits_choice: Default::default(),
-        keeps_lost_writes: Default::default(),
-        is_vetoed: Default::default(),
+        foundings,
+        condition,
         appointment: Default::default(),
         followed: Default::default(),
         stale_candidate: Default::default(),
-        confirmed: Default::default(),
-        is_unreached: Default::default(),
-        has_slow_quorum: Default::default(),
-        stalled: Default::default(),
-        is_dispensable: Default::default(),
-        is_stopping: Default::default(),
-        was_member: Default::default(),
-        served_elsewhere: Default::default(),
-        former: Default::default(),
-        rivals: Default::default(),
-        other_models: Default::default(),
         failure: FatalError::default(),
         raft: OnceLock::new(),
-        floor: Floor::default(),
-        needs_commit: Default::default(),
-        is_cut_back: Default::default(),
+        standing: Standing::default(),
         metrics,
         fatal,
         stop,
         applier,
     });
-    let startup = Startup { snapshot: data, stored, ordered };
+    let startup = Startup { snapshot: data, stored, ordered, role };
     tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, startup, salvage)));
     Ok(node)
 }
@@ -171,7 +156,7 @@ async fn void_disk(node: &Node, cause: &Error, salvage: Salvage) -> io::Result<(
 }
 
 async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
-    let Startup { snapshot, stored, mut ordered } = startup;
+    let Startup { snapshot, stored, mut ordered, role } = startup;
     rejoin_and_restore(node, snapshot, stored, &mut ordered).await?;
     let (connections, log, applier) =
         (node.cluster.connections.clone(), node.log.clone(), node.applier.clone());
@@ -185,26 +170,28 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         let electing = elections::replace_dead_leaders(node, raft, for_elections).map(Ok);
         try_join(electing, orders::clean_up(node)).await.map(|(never, ())| never)
     };
+    let (rivals, other_models) = (watch::Sender::default(), watch::Sender::default());
+    let health = Monitor::new(node, rivals.subscribe(), other_models.subscribe());
     tokio::select! {
         biased;
-        error = health::watch(node, raft) => Err(error),
+        error = health.watch(raft, role) => Err(error),
         refused = campaigning => refused,
-        removed = rejoin::await_removal(node) => Err(removed),
-        overtaken = rivals::watch(node) => Err(overtaken),
+        removed = rejoin::await_removal(node, other_models) => Err(removed),
+        overtaken = rivals::watch(node, rivals) => Err(overtaken),
         restart = orders::await_restart(node, &mut ordered) => restart,
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
         never = elections::longer_logs::copy_when_stranded(node, raft) => Ok(never),
         never = versions::raise::run(node, raft) => Ok(never),
-        never = health::ping(node) => Ok(never),
-        never = health::consult_when_stalled(node) => Ok(never),
+        never = health.ping() => Ok(never),
+        never = health.consult_when_stalled() => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
         never = silence::listen(node, raft) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
         never = description::announce(node) => Ok(never),
         never = handover::pass_on(node, raft) => Ok(never),
         never = deputy::volunteer(node) => Ok(never),
-        never = health::resume(node) => Ok(never),
+        never = health.resume() => Ok(never),
         never = pulls::run(node) => Ok(never),
         never = purging::run(node, raft) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
@@ -223,7 +210,7 @@ async fn rejoin_and_restore(
     let rejoining = rejoin::prepare(node, ordered).inspect(|_| rejoined.cancel());
     let (rebuilt, ()) = try_join(rebuilding, rejoining).await?;
     stored.send_replace(None);
-    node.was_member.store(true, Ordering::Relaxed);
+    node.standing.set_member();
     // Until Raft runs, a log either keeps all its entries or is set aside as a whole.
     if node.log.last().is_some() {
         node.applier.go_on_from(rebuilt?).await;
@@ -237,7 +224,7 @@ async fn rejoin_and_restore(
 async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
     let has_others = || node.cluster.members().voter_ids().count() > 1;
     let (mut serving, mut led) = (node.cluster.watch_status(), node.cluster.watch_status());
-    let mut served_elsewhere = node.served_elsewhere.subscribe();
+    let mut served_elsewhere = node.standing.served_elsewhere();
     let overdue = async {
         for _ in 0..QUARANTINE_STEPS {
             tokio::select! {

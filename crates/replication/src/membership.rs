@@ -10,7 +10,7 @@
 pub(crate) mod controller;
 pub(crate) mod deputy;
 pub(crate) mod description;
-pub(crate) mod floor;
+mod floor;
 pub(crate) mod handover;
 pub(crate) mod hearing;
 mod last_copies;
@@ -23,4 +23,5 @@ pub(crate) mod rollbacks;
 pub(crate) mod service_mark;
 pub(crate) mod silence;
 pub(crate) mod spread;
+pub(crate) mod standing;
 mod survey;

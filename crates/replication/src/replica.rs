@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use link::{Delays, Link, Links, MAX_MESSAGE_BYTES};
 use openraft::LogIdOptionExt;
@@ -126,7 +125,7 @@ impl<M: Machine> Replica<M> {
     /// While it is vetoed, a replica waits for a forced recovery: it tells the others and the operator
     /// that it does not serve, and admits no newcomer. Its owner must serve nothing meanwhile.
     pub fn set_vetoed(&self, is_vetoed: bool) {
-        self.node.is_vetoed.store(is_vetoed, Ordering::Relaxed);
+        self.node.condition.set_vetoed(is_vetoed);
     }
 
     /// The latest committed membership, while this replica serves.
@@ -185,6 +184,7 @@ impl<M: Machine> Replica<M> {
     /// Tells the others that this replica is about to be stopped, so that its restart need not wait
     /// for a voter that has long been hung. It takes up to four seconds if there is one.
     pub async fn prepare_to_stop(&self) {
+        self.node.condition.set_stopping();
         silence::prepare_to_stop(&self.node).await;
     }
 
@@ -230,7 +230,7 @@ impl<M: Machine> Replica<M> {
 
     /// Whether this replica has been a member at any time since it started.
     pub fn has_been_member(&self) -> bool {
-        self.node.was_member.load(Ordering::Relaxed)
+        self.node.standing.was_member()
     }
 
     /// Resolves if the replica stops. See [`Error::needs_restart`].

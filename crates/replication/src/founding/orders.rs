@@ -11,10 +11,11 @@ use futures::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt};
 use protocol::cluster::LedgerId;
 use protocol::{Address, ClusterId};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::ancestry::Ancestry;
+use crate::founding::foundings::Orders;
 use crate::founding::meeting::may_pledge;
 use crate::founding::plan::{founders, founding};
 use crate::founding::precedence::Rivalry;
@@ -30,15 +31,12 @@ const LONE_CLUSTER: ClusterId = ClusterId(0);
 /// How long a source waits for pledges. Two sources could otherwise wait for each other.
 const PLEDGE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Orders that have arrived, each with the means to say that it has been obeyed.
-pub(crate) type Orders = mpsc::Receiver<(Order, oneshot::Sender<()>)>;
-
 /// Answers an order once it has been obeyed. One for an earlier run is ignored, since the replica may
 /// have served or been erased since the operator saw it.
 pub(crate) async fn receive(node: &Node, boot_id: u64, order: Order) -> Option<Reply> {
     let (obeyed, outcome) = oneshot::channel();
     if boot_id == node.settings.seed {
-        node.orders.try_send((order, obeyed)).ok()?;
+        node.foundings.orders.try_send((order, obeyed)).ok()?;
         return outcome.await.ok().map(|()| Reply::Received);
     }
     None
@@ -86,7 +84,7 @@ pub(crate) async fn choose(node: &Node, ledger: LedgerId, address: Address) -> R
     }
     node.log.set_chosen(has_lost.then_some((ledger, address))).await;
     if has_lost {
-        node.pledges.clear().await?;
+        node.foundings.pledges.clear().await?;
     }
     Ok(has_lost)
 }
@@ -94,7 +92,8 @@ pub(crate) async fn choose(node: &Node, ledger: LedgerId, address: Address) -> R
 async fn pledge(node: &Node, next: &Ancestry) -> Result<bool, Error> {
     let pledge = Pledge { source: next.start.leader_id.node_id, generation: next.id.generation };
     let is_allowed = may_pledge(&node.report(), next);
-    if is_allowed && node.pledges.add(pledge).await? && pledge.source == node.settings.id {
+    if is_allowed && node.foundings.pledges.add(pledge).await? && pledge.source == node.settings.id
+    {
         tracing::info!(cluster = %next.id.cluster, ledger = %next.id, "beginning a ledger");
     }
     Ok(is_allowed)
@@ -110,7 +109,7 @@ pub(crate) async fn found(node: &Node, founding: Founding) -> Result<bool, Error
         // The next start takes back the log that the order was made for.
         return Err(Error::Recovering);
     }
-    node.is_founding.store(true, Ordering::Relaxed);
+    node.foundings.is_founding.store(true, Ordering::Relaxed);
     let others = founding.survivors.iter().filter(|(id, _)| **id != own.id);
     let calls = others.map(async |(id, boot_id)| {
         let member = founding.members.get_node(id).expect("every survivor is a member");
@@ -122,7 +121,7 @@ pub(crate) async fn found(node: &Node, founding: Founding) -> Result<bool, Error
     if is_founded {
         begin(node, founding).await?;
     }
-    node.is_founding.store(false, Ordering::Relaxed);
+    node.foundings.is_founding.store(false, Ordering::Relaxed);
     Ok(is_founded)
 }
 
@@ -150,7 +149,7 @@ async fn begin(node: &Node, founding: Founding) -> Result<(), Error> {
         entries.map(|(index, payload)| Entry { log_id: LogId::new(ballot, index), payload });
     tracing::info!(ledger = %ancestry.id, "founded a ledger");
     if own.is_inherited {
-        *lock(&node.former) = Some(own);
+        *lock(&node.foundings.former) = Some(own);
     }
     Ok(node.log.begin(&node.disk, ancestry, entries.collect()).await?)
 }
@@ -158,7 +157,7 @@ async fn begin(node: &Node, founding: Founding) -> Result<(), Error> {
 /// Sets the log aside, so that this replica copies the ledger `next` from its start.
 pub(crate) async fn move_to(node: &Node, next: Ancestry) -> Result<(), Error> {
     tracing::warn!(ledger = %next.id, "this anchor sets its ledger aside, and copies another");
-    *lock(&node.former) = Some(node.log.summary());
+    *lock(&node.foundings.former) = Some(node.log.summary());
     Ok(node.log.set_aside(&node.disk, next).await?)
 }
 
@@ -169,6 +168,6 @@ pub(crate) async fn clean_up(node: &Node) -> Result<(), Error> {
     let ancestry = node.log.summary().ancestry.expect("a log with an entry has a ledger");
     node.applier.reaches(ancestry.start.index).await;
     node.log.delete_former(&node.disk).await?;
-    *lock(&node.former) = None;
-    Ok(node.pledges.clear().await?)
+    *lock(&node.foundings.former) = None;
+    Ok(node.foundings.pledges.clear().await?)
 }

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use protocol::cluster::Awaited;
 use protocol::{Address, AnchorId};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::founding::meeting::successor;
@@ -23,11 +24,12 @@ const BETWEEN_INQUIRIES: Duration = Duration::from_millis(500);
 const CALL_COUNTS_FOR: Duration = Duration::from_secs(2);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
-/// Resolves if this replica must restart, to follow another ledger or to wait for an operator.
-pub(crate) async fn watch(node: &Node) -> Error {
+/// Resolves if this replica must restart, to follow another ledger or to wait for an operator. Meanwhile it
+/// reports as `rivals` the replicas that have lately called this one, and whose logs are rivals of its own.
+pub(crate) async fn watch(node: &Node, rivals: watch::Sender<Vec<AnchorId>>) -> Error {
     tokio::select! {
         biased;
-        () = watch_callers(node) => {}
+        () = watch_callers(node, rivals) => {}
         () = watch_absent_members(node) => {}
     }
     node.log.flush().await;
@@ -35,7 +37,7 @@ pub(crate) async fn watch(node: &Node) -> Error {
 }
 
 /// Looks at the replicas that call from other ledgers, and warns the operator of those that are rivals.
-async fn watch_callers(node: &Node) {
+async fn watch_callers(node: &Node, found: watch::Sender<Vec<AnchorId>>) {
     let (mut rivals, mut warned) = (BTreeMap::<Address, AnchorId>::new(), None::<Instant>);
     loop {
         sleep(BETWEEN_LOOKS).await;
@@ -74,7 +76,7 @@ async fn watch_callers(node: &Node) {
             warned = Some(Instant::now());
         }
         node.metrics.rivals.set(ids.len() as i64);
-        node.rivals.send_replace(ids);
+        found.send_replace(ids);
     }
 }
 

@@ -16,7 +16,6 @@ use protocol::AnchorId;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::applier::Raft;
-use crate::membership::handover::is_fit;
 use crate::node::Node;
 use crate::raft::LEASE;
 use crate::rpc::dispatch::ask_member;
@@ -105,7 +104,7 @@ pub(crate) async fn volunteer(node: &Node) -> Infallible {
 async fn serve_under(node: &Node, witness: AnchorId, model: Fingerprint) {
     sleep(LEASE).await;
     let (mut renewed, mut served) = (Instant::now(), Instant::now());
-    while is_fit(node) && served.elapsed() < GIVE_UP_AFTER {
+    while node.condition.is_fit() && served.elapsed() < GIVE_UP_AFTER {
         let (asked, request) = (Instant::now(), Request::Deputize(node.settings.id, model));
         let answer = timeout_at(renewed + APPOINTED_FOR, ask_member(node, witness, request)).await;
         if !matches!(answer, Ok(Some(_))) {

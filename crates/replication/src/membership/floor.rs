@@ -16,12 +16,12 @@ impl Floor {
         last >= *lock(&self.0)
     }
 
-    pub(crate) fn lower(&self, to: Option<LogId>) {
+    pub(super) fn lower(&self, to: Option<LogId>) {
         let mut floor = lock(&self.0);
         *floor = to.min(*floor);
     }
 
-    pub(crate) fn set(&self, floor: Option<LogId>) {
+    pub(super) fn set(&self, floor: Option<LogId>) {
         *lock(&self.0) = floor;
     }
 }

@@ -10,7 +10,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::ready;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -66,10 +65,10 @@ pub(crate) async fn pass_on(node: &Node, raft: &Raft) -> Infallible {
             if is_settled && leader.is_some() {
                 backoffs.clear();
             }
-        } else if is_fit(node) {
+        } else if node.condition.is_fit() {
             sleep(BETWEEN_CHECKS).await;
         } else if let Some(successor) = await_successor(node, raft, &backoffs).await {
-            if node.is_unreached.load(Ordering::Relaxed) {
+            if node.condition.role().is_unreached() {
                 tracing::warn!(
                     "this anchor leaves the leadership to the other voters: they cannot reach its port"
                 );
@@ -98,7 +97,7 @@ async fn await_successor(
         id
     }));
     let becoming_fit = async {
-        while !is_fit(node) {
+        while !node.condition.is_fit() {
             sleep(BETWEEN_CHECKS).await;
         }
     };
@@ -111,15 +110,11 @@ async fn await_successor(
     }
 }
 
-/// Whether this replica could do a leader's work, if it could win an election.
-pub(super) fn is_fit(node: &Node) -> bool {
-    let hindrances = [&node.is_vetoed, &node.is_unreached];
-    !node.settings.is_witness() && !hindrances.iter().any(|it| it.load(Ordering::Relaxed))
-}
-
 /// Whether this replica is fit to lead, and it and a quorum can call one another.
 pub(crate) async fn could_lead(node: &Node) -> bool {
-    is_fit(node) && !node.cluster.connections.is_muted() && reaches_quorum(node, None).await
+    node.condition.is_fit()
+        && !node.cluster.connections.is_muted()
+        && reaches_quorum(node, None).await
 }
 
 /// Whether this replica and a quorum can call one another, not counting the voter that is `left_out`.

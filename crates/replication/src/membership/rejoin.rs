@@ -28,25 +28,27 @@
 //!
 //! The models in `tests/models` check the rule, and show that it fails with any part left out.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
-use protocol::Address;
 use protocol::cluster::{Awaited, LedgerId};
+use protocol::{Address, AnchorId};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::ancestry::Ancestry;
-use crate::founding::orders::{self, Orders};
+use crate::founding::foundings::Orders;
+use crate::founding::orders;
 use crate::founding::plan;
 use crate::membership::rollbacks::Writes;
+use crate::membership::standing::Hold;
 use crate::membership::survey::{Admission, Survey};
 use crate::membership::{description, last_copies};
 use crate::node::Node;
 use crate::rpc::dispatch::through_leader;
 use crate::rpc::messages::{Founding, Order, Registered, Registration, Reply, Request};
-use crate::{Error, Settings, Unavailable, lock};
+use crate::{Error, Settings, Unavailable};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
@@ -115,28 +117,28 @@ pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Err
     if has_lost_log {
         node.log.set_cut_back();
     }
-    node.is_cut_back.send_replace(node.log.summary().is_cut_back);
+    node.standing.is_cut_back.send_replace(node.log.summary().is_cut_back);
     node.log.raise_ballot(ballot);
-    node.floor.set(floor);
+    node.standing.floor.set(floor);
     Ok(())
 }
 
 /// Returns once this replica may campaign.
 pub(crate) async fn reach_floor(node: &Node) -> Result<(), Error> {
     let reached = async {
-        while !node.floor.admits(node.log.last()) {
+        while !node.standing.floor.admits(node.log.last()) {
             sleep(BETWEEN_ROUNDS).await;
         }
     };
     tokio::select! {
         biased;
-        () = reached => node.floor.set(None),
+        () = reached => node.standing.floor.set(None),
         refusal = lower_floor(node) => return Err(refusal),
     }
     node.log.set_caught_up();
-    if *node.is_cut_back.borrow() {
+    if *node.standing.is_cut_back.borrow() {
         node.log.flush().await;
-        node.is_cut_back.send_replace(false);
+        node.standing.is_cut_back.send_replace(false);
     }
     Ok(())
 }
@@ -144,11 +146,11 @@ pub(crate) async fn reach_floor(node: &Node) -> Result<(), Error> {
 /// Returns once this replica has applied all that was committed before the call, and any later commit
 /// that it needs before it may serve.
 pub(crate) async fn catch_up(node: &Node) -> Result<(), Unavailable> {
-    if !node.needs_commit.load(Ordering::Relaxed) {
+    if !node.standing.needs_commit() {
         return through_leader(node, Request::ReadIndex).await.map(drop);
     }
     through_leader(node, Request::ProposeBlank).await?;
-    node.needs_commit.store(false, Ordering::Relaxed);
+    node.standing.set_needs_commit(false);
     Ok(())
 }
 
@@ -164,7 +166,7 @@ async fn lower_floor(node: &Node) -> Error {
         sleep(BETWEEN_SURVEYS).await;
         let mut survey = Survey::new(node);
         match next_step(node, &mut survey).await {
-            Ok(Step::TakePart(Admission { floor, .. })) => node.floor.lower(floor),
+            Ok(Step::TakePart(Admission { floor, .. })) => node.standing.floor.lower(floor),
             Ok(_) => return Error::Recovering,
             Err(refusal) => return refusal,
         }
@@ -172,10 +174,10 @@ async fn lower_floor(node: &Node) -> Error {
             leaderless_since = Instant::now();
         } else if leaderless_since.elapsed() >= AWAIT_LONGEST_LOG_FOR {
             if node.settings.trust_disk && survey.may_trust_disk() {
-                node.floor.lower(None);
+                node.standing.floor.lower(None);
             } else if let Some(floor) = survey.floor_of_a_quorum() {
-                node.needs_commit.store(true, Ordering::Relaxed);
-                node.floor.lower(Some(floor));
+                node.standing.set_needs_commit(true);
+                node.standing.floor.lower(Some(floor));
             }
         }
     }
@@ -184,11 +186,16 @@ async fn lower_floor(node: &Node) -> Error {
 /// Resolves if this replica is removed, or is left behind by a forced recovery or a rollback. It has to
 /// ask, because the leader does not tell it but only stops calling. It also resolves if most voters serve
 /// another model, which a replica with a trusted disk cannot know if it has started before them.
-pub(crate) async fn await_removal(node: &Node) -> Error {
+///
+/// While there is no leader, it reports the voters that have `other_models`.
+pub(crate) async fn await_removal(
+    node: &Node,
+    other_models: watch::Sender<Vec<AnchorId>>,
+) -> Error {
     let mut status = node.cluster.watch_status();
     loop {
         if status.borrow().leader.is_some() {
-            lock(&node.other_models).clear();
+            other_models.send_replace(Vec::new());
         }
         _ = status.wait_for(|status| status.leader.is_none()).await;
         sleep(LEADERLESS_FOR).await;
@@ -205,7 +212,7 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
                 if survey.refusal() == Some(Error::OtherModel) {
                     return Err(Error::OtherModel);
                 }
-                *lock(&node.other_models) = survey.other_models();
+                other_models.send_replace(survey.other_models());
                 register(node, &survey, false).await
             };
             if let Err(refusal) = asking.await {
@@ -264,9 +271,10 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
         }
         let trusted = settings.trust_disk && started.elapsed() > TRUST_DISK_AFTER;
         let is_stopped = !survey.may_go_on() && node.raft.get().is_none();
-        node.awaits_choice.store(is_stopped, Ordering::Relaxed);
-        let is_lost = matches!(survey.writes, Writes::LostBy(_));
-        node.keeps_lost_writes.store(is_stopped && is_lost, Ordering::Relaxed);
+        node.standing.set_hold(is_stopped.then_some(match survey.writes {
+            Writes::LostBy(_) => Hold::LostWrites,
+            _ => Hold::OtherLedger,
+        }));
         let step = match () {
             () if matches!(survey.writes, Writes::GivenUp) => return Err(Error::GivenUp),
             () if is_superseded => return Err(Error::Superseded),
@@ -289,7 +297,7 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
             && since.elapsed() >= delay(node, survey)
         {
             if let Step::TakePart(Admission { is_partial: true, .. }) = step {
-                node.needs_commit.store(true, Ordering::Relaxed);
+                node.standing.set_needs_commit(true);
             }
             return Ok(step);
         }
@@ -312,7 +320,7 @@ fn delay(node: &Node, survey: &Survey) -> Duration {
     let ledger = survey.best().ancestry.as_ref();
     let is_kept = |generation| ledger.is_some_and(|it| it.includes(generation));
     match () {
-        () if !node.pledges.given().iter().all(|it| is_kept(it.generation)) => AWAIT_ORDER_FOR,
+        () if !node.foundings.pledges().iter().all(|it| is_kept(it.generation)) => AWAIT_ORDER_FOR,
         // Only a replica that has been told its cluster can have grown.
         () if survey.is_alone() && node.settings.cluster.is_some() => LISTEN_FOR,
         () => Duration::ZERO,
@@ -369,7 +377,7 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
 /// already. Any later removal then holds for it: see `requests`.
 async fn record_joining(node: &Node, index: Option<u64>) {
     if node.log.joining_since().is_none() {
-        node.was_member.store(true, Ordering::Relaxed);
+        node.standing.set_member();
         node.log.set_joining_since(index).await;
     }
 }

@@ -11,7 +11,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -147,7 +146,7 @@ pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
     let has_ended = did_refuse && refuses().await && !node.cluster.callers.called_within(id, time);
     let time =
         lock(&node.cluster.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
-    let is_stopping = node.is_stopping.load(Ordering::Relaxed);
+    let is_stopping = node.condition.is_stopping();
     let trusts_disk = node.settings.trust_disk;
     Some(Silence { time, is_listening, has_ended, trusts_disk, is_stopping })
 }
@@ -155,7 +154,6 @@ pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
 /// Has the leader take the vote of any voter that keeps it only because its process still exists,
 /// since this replica's restart would wait for that voter. Gives up after a few seconds.
 pub(crate) async fn prepare_to_stop(node: &Node) {
-    node.is_stopping.store(true, Ordering::Relaxed);
     let mut silent = lock(&node.cluster.hearing.0).clone();
     silent.retain(|_, heard| heard.silence() >= node.settings.replace_after);
     let is_awaited = |id| node.cluster.members().get_node(id).is_some_and(|it| it.consulted);
@@ -169,7 +167,7 @@ pub(crate) async fn prepare_to_stop(node: &Node) {
 /// The voters that do not answer this leader, if commits wait for a slow one in their place. The others are
 /// not asked, since requests are being refused, whoever else may hear those voters.
 fn missed_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
-    if !node.has_slow_quorum.load(Ordering::Relaxed) {
+    if !node.condition.role().has_slow_quorum() {
         return BTreeMap::new();
     }
     let is_recent = |at| node.cluster.delays().is_within(2 * attempt_time(&node.settings), at);

@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
-use crate::{Error, lock, versions};
+use crate::{Error, versions};
 
 /// How long a survey of locked voters waits for all of them. Hearing all is safe even if two disks are
 /// old, so it is worth a short wait.
@@ -129,7 +129,7 @@ impl<'a> Survey<'a> {
             // A learner may show that the log is old.
             asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
         }
-        let sources = node.pledges.given().into_iter().map(|pledge| pledge.source);
+        let sources = node.foundings.pledges().into_iter().map(|pledge| pledge.source);
         let sources = sources.chain(self.unsettled.iter().copied());
         asked.extend(sources.filter_map(|id| Some((id, self.best.members.get_node(&id)?.clone()))));
         asked.remove(&node.settings.id);
@@ -170,7 +170,7 @@ impl<'a> Survey<'a> {
         (self.reports, self.learners) = (reports, learners);
         versions::check(&node.versions.supported, self.best.members.membership())?;
         self.stuck = self.awaited().is_some();
-        let is_copying = !node.log.summary().is_whole() && lock(&node.former).is_some();
+        let is_copying = !node.log.summary().is_whole() && node.foundings.former().is_some();
         if is_copying && is_gone && self.next().is_none() && self.missing().is_empty() {
             // No voter has the ledger any more, so the next start takes back the log that was set aside.
             return Err(Error::Recovering);
@@ -241,7 +241,7 @@ impl<'a> Survey<'a> {
         self.is_served = self.serving.iter().any(|it| it.summary.ledger() == self.best.ledger());
         self.writes = Writes::of(&own, answers);
         let is_listed = self.best.members.get_node(&own.id).is_some();
-        node.served_elsewhere.send_replace(self.is_served && is_listed);
+        node.standing.served_elsewhere.send_replace(self.is_served && is_listed);
         node.log.change_rivalry(|rivalry| {
             for answer in answers {
                 rivalry.copy_choices(own.summary.ledger().or(ours), answer);
@@ -292,7 +292,7 @@ impl<'a> Survey<'a> {
     pub(super) fn may_trust_disk(&self) -> bool {
         let node = self.node;
         node.log.is_caught_up()
-            && node.pledges.given().is_empty()
+            && node.foundings.pledges().is_empty()
             && !self.best.is_inherited
             && !self.is_outdated()
     }

@@ -1,6 +1,5 @@
 //! How a request reaches Raft: on this replica, or on whichever leads.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,7 +45,7 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
         };
         node.applier.reaches(index).await;
         // An operator who sees this replica answer may go on to empty another's disk.
-        node.until_whole().await;
+        node.standing.until_whole().await;
         Ok(outcome)
     };
     tokio::select! {
@@ -87,7 +86,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         }
         Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
         Request::Ping | Request::ReadIndex | Request::SecondedRead(..)
-            if node.stalled.load(Ordering::Relaxed) || node.applier.checkpoints.is_in_doubt() =>
+            if node.condition.role().is_stalled() || node.applier.checkpoints.is_in_doubt() =>
         {
             return None;
         }
@@ -110,7 +109,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         Request::Deputize(id, model) => {
             deputy::appoint(node, raft, id, model).then_some(Reply::Received)?
         }
-        Request::Register(_) if node.is_vetoed.load(Ordering::Relaxed) => return None,
+        Request::Register(_) if node.condition.is_vetoed() => return None,
         Request::Register(asker) => {
             Reply::Registered(requests::register(node, raft, asker).boxed().await?)
         }
@@ -125,13 +124,13 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         Request::Probe => node.log.ballot_durable().await.map(|()| Reply::Received).ok()?,
         Request::Silence(id) => Reply::Silence(silence::testify(node, id).boxed().await),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
-        Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
+        Request::PreVote(request) if node.standing.floor.admits(request.last_log_id) => {
             Reply::Voted(elections::pre_vote(node, raft, request).boxed().await?)
         }
-        Request::Vote(request) if node.floor.admits(request.last_log_id) => {
+        Request::Vote(request) if node.standing.floor.admits(request.last_log_id) => {
             Reply::Voted(elections::vote(node, raft, request).boxed().await?)
         }
-        Request::TransferLeader(request) if node.floor.admits(node.log.last()) => {
+        Request::TransferLeader(request) if node.standing.floor.admits(node.log.last()) => {
             Reply::LeaderTransferred(raft.handle_transfer_leader(request).await.ok()?)
         }
         Request::PreVote(_) | Request::Vote(_) | Request::TransferLeader(_) => return None,

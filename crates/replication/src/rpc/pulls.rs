@@ -31,7 +31,7 @@ pub(crate) async fn run(node: &Node) -> Infallible {
         sleep(node.settings.compact_every / 2).await;
         let is_left_behind = node.applier.count() == applied
             && node.cluster.status().leader.is_none()
-            && *node.served_elsewhere.borrow();
+            && *node.standing.served_elsewhere().borrow();
         // An empty log has no text to lose.
         if !is_left_behind || node.log.last().is_none() {
             continue;

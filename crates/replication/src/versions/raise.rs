@@ -1,7 +1,6 @@
 //! The leader's task that moves the ledger to the next version.
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,6 +12,7 @@ use super::{in_force, stamped};
 use crate::applier::Raft;
 use crate::membership::controller::unchanged;
 use crate::membership::policy::Member;
+use crate::membership::standing::Hold;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
@@ -28,7 +28,7 @@ const AWAIT_STARTING_FOR: Duration = Duration::from_secs(60);
 /// writes which the others have lost is ready, since only a raised ledger can record an operator's acceptance.
 pub(crate) async fn offer(node: &Node) -> Option<u32> {
     let has_rejoined = node.raft.get().is_some() && !node.log.commits().has_unrecorded_end();
-    if !has_rejoined && !node.keeps_lost_writes.load(Ordering::Relaxed) {
+    if !has_rejoined && node.standing.hold() != Some(Hold::LostWrites) {
         return None;
     }
     node.log.flush().await;

@@ -1,0 +1,74 @@
+//! How far a replica has got in rejoining. `rejoin` and its surveys keep this up to date.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tokio::sync::watch;
+
+use crate::lock;
+use crate::membership::floor::Floor;
+use crate::raft::LogId;
+
+/// Why a replica takes no part in its ledger until an operator has chosen that one.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Hold {
+    /// It has met another ledger, or has been told to copy one.
+    OtherLedger,
+    /// Others have gone on without its writes.
+    LostWrites,
+}
+
+#[derive(Default)]
+pub(crate) struct Standing {
+    hold: Mutex<Option<Hold>>,
+    pub(crate) floor: Floor,
+    needs_commit: AtomicBool,
+    was_member: AtomicBool,
+    /// Whether the log is marked as cut back, in memory or on the disk.
+    pub(super) is_cut_back: watch::Sender<bool>,
+    pub(super) served_elsewhere: watch::Sender<bool>,
+}
+
+impl Standing {
+    pub(crate) fn hold(&self) -> Option<Hold> {
+        *lock(&self.hold)
+    }
+
+    pub(super) fn set_hold(&self, hold: Option<Hold>) {
+        *lock(&self.hold) = hold;
+    }
+
+    /// Whether a log that ends with `last` has made up for all that the disk may have lacked at the start.
+    pub(crate) fn is_sound(&self, last: Option<LogId>) -> bool {
+        self.floor.admits(last) && !self.needs_commit()
+    }
+
+    /// Whether a survey has left out a voter, and this replica has seen no commit of its own since.
+    pub(super) fn needs_commit(&self) -> bool {
+        self.needs_commit.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn set_needs_commit(&self, needs_commit: bool) {
+        self.needs_commit.store(needs_commit, Ordering::Relaxed);
+    }
+
+    /// Whether the others have admitted this replica since it started, or it has asked to be added.
+    pub(crate) fn was_member(&self) -> bool {
+        self.was_member.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_member(&self) {
+        self.was_member.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns once the log would not count as lost after a restart.
+    pub(crate) async fn until_whole(&self) {
+        _ = self.is_cut_back.subscribe().wait_for(|is_cut_back| !is_cut_back).await;
+    }
+
+    /// Watches whether the latest survey found a ledger that serves and lists this replica. One is made whenever
+    /// there is no leader.
+    pub(crate) fn served_elsewhere(&self) -> watch::Receiver<bool> {
+        self.served_elsewhere.subscribe()
+    }
+}
