@@ -5,18 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::Delays;
+use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, Membership, RaftMetrics};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::applier::Raft;
 use crate::membership::hearing::Hearing;
 use crate::membership::policy::{Listing, Member};
 use crate::metrics::Metrics;
 use crate::raft::{self, LEASE, MAX_LAG, Types, instant, is_for_copying};
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
+use crate::rpc::messages::{Reply, Request};
 use crate::{Settings, Status};
 
 pub(crate) struct Cluster {
@@ -132,6 +135,19 @@ impl Cluster {
             self.metrics.term.set(status.term as i64);
             *status != old
         });
+    }
+
+    /// Takes a request to a member other than this replica.
+    pub(crate) async fn ask_other(
+        &self,
+        raft: &Raft,
+        id: AnchorId,
+        request: Request,
+    ) -> Option<Reply> {
+        let members = raft.server_metrics().borrow_watched().membership_config.clone();
+        let connection = self.connections.get(id, members.get_node(&id)?);
+        let is_bulk = matches!(request, Request::Propose(_) | Request::Ping | Request::Fetch(_));
+        if is_bulk { connection.bulk } else { connection.control }.call(request).await.ok()
     }
 
     /// Whether this replica is the leader.

@@ -73,10 +73,9 @@ impl<'a> Monitor<'a> {
     /// Keeps the status and the `role` up to date, until Raft stops. This task only ever stops the
     /// replica serving; [`Self::resume`] starts it again.
     pub(crate) async fn watch(&self, raft: &Raft, role: watch::Sender<Role>) -> Error {
-        let node = self.node;
-        let within = |limit, at: Option<Instant>| {
-            at.is_some_and(|at| node.cluster.delays().is_within(limit, at))
-        };
+        let (node, cluster) = (self.node, &self.node.cluster);
+        let within =
+            |limit, at: Option<Instant>| at.is_some_and(|at| cluster.delays().is_within(limit, at));
         let (metrics, mut heard, mut leadership) = (raft.metrics(), None, Leadership::new());
         let mut minority = Minority::new();
         let (mut committed, mut last_commit) = (0, Instant::now());
@@ -87,7 +86,7 @@ impl<'a> Monitor<'a> {
             if let Err(fatal) = &metrics.running_state {
                 return Error::Stopped(fatal.to_string());
             }
-            heard = heard.max(node.cluster.contact(&metrics));
+            heard = heard.max(cluster.contact(&metrics));
             if replace(&mut committed, metrics.cluster_committed.next_index()) < committed {
                 last_commit = last_look;
             }
@@ -99,11 +98,11 @@ impl<'a> Monitor<'a> {
             let current =
                 !lagging && advances && within(LEASE, heard) && within(MAX_STALENESS, confirmed);
             let leader =
-                metrics.current_leader.filter(|_| within(LEASE, node.cluster.contact(&metrics)));
-            minority.review(&node.cluster, &metrics);
+                metrics.current_leader.filter(|_| within(LEASE, cluster.contact(&metrics)));
+            minority.review(cluster, &metrics);
             let (leads, is_dispensable) =
                 (leader == Some(metrics.id), self.is_dispensable.load(Ordering::Relaxed));
-            leadership.review(&node.cluster, &metrics, leads, is_dispensable, &role);
+            leadership.review(cluster, &metrics, leads, is_dispensable, &role);
             let term = metrics.current_term;
             let awaited = match leader {
                 _ if node.applier.checkpoints.is_in_doubt() => Awaited::Agreement,
@@ -121,31 +120,31 @@ impl<'a> Monitor<'a> {
                 Some(_) => Awaited::CatchUp,
             };
             drop(metrics);
-            node.cluster.change_status(|old| Status {
+            cluster.change_status(|old| Status {
                 leader,
                 term,
                 serving: old.serving && current && !node.applier.checkpoints.is_in_doubt(),
                 ..old
             });
-            let serving = node.cluster.status().serving;
+            let serving = cluster.status().serving;
             let veto = node.condition.is_vetoed().then_some(Awaited::Keys);
-            node.cluster.set_awaited(veto.or((!serving).then_some(awaited)));
-            node.cluster.publish_crashed();
-            node.metrics.allowance_seconds.set(node.cluster.delays().allowance().as_secs_f64());
+            cluster.set_awaited(veto.or((!serving).then_some(awaited)));
+            cluster.publish_crashed();
+            node.metrics.allowance_seconds.set(cluster.delays().allowance().as_secs_f64());
         }
     }
 
     /// Keeps [`Self::is_dispensable`] up to date. A voter that this leader cannot reach may still reach the others.
     pub(crate) async fn consult_when_stalled(&self) -> Infallible {
-        let node = self.node;
+        let (node, cluster) = (self.node, &self.node.cluster);
         loop {
             sleep(PING_EVERY).await;
-            let asked = node.condition.role().is_stalled().then(|| node.cluster.other_voters());
+            let asked = node.condition.role().is_stalled().then(|| cluster.other_voters());
             let ask = |(id, _)| ask_member(node, id, Request::QuorumWithout(node.settings.id));
             let answers = FuturesUnordered::from_iter(asked.into_iter().flatten().map(ask));
             let agreeing = answers.any(|answer| ready(answer.is_some()));
             let is_dispensable =
-                node.cluster.delays().timeout(MAX_STALENESS, agreeing).await == Some(true);
+                cluster.delays().timeout(MAX_STALENESS, agreeing).await == Some(true);
             self.is_dispensable.store(is_dispensable, Ordering::Relaxed);
         }
     }
@@ -153,14 +152,13 @@ impl<'a> Monitor<'a> {
     /// Pings the leader regularly. It never waits for the local machine to apply entries, or a slow
     /// follower would look to the leader as if it were cut off.
     pub(crate) async fn ping(&self) -> Infallible {
-        let node = self.node;
+        let (node, cluster) = (self.node, &self.node.cluster);
         let mut unreached: Option<(Instant, u64)> = None;
         loop {
             sleep(PING_EVERY).await;
-            let (leader, asked) = (node.cluster.status().leader, Instant::now());
+            let (leader, asked) = (cluster.status().leader, Instant::now());
             let Some(leader) = leader else { continue };
-            let reply = node
-                .cluster
+            let reply = cluster
                 .delays()
                 .timeout(MAX_STALENESS, ask_member(node, leader, Request::Ping))
                 .await;
@@ -181,8 +179,8 @@ impl<'a> Monitor<'a> {
 
     /// Begins service whenever this replica has a leader and has caught up with it.
     pub(crate) async fn resume(&self) -> Infallible {
-        let node = self.node;
-        let (mut status, mut has_flushed) = (node.cluster.watch_status(), false);
+        let (node, cluster) = (self.node, &self.node.cluster);
+        let (mut status, mut has_flushed) = (cluster.watch_status(), false);
         loop {
             _ = status.wait_for(|status| status.leader.is_some() && !status.serving).await;
             let may_vote = node.log.is_caught_up();
@@ -194,7 +192,7 @@ impl<'a> Monitor<'a> {
             if rejoin::catch_up(node).await.is_err() {
                 continue;
             }
-            if !node.cluster.delays().is_within(MAX_STALENESS, asked)
+            if !cluster.delays().is_within(MAX_STALENESS, asked)
                 || asked.elapsed() > MAX_STANDSTILL
                 || !may_vote
                 || node.applier.checkpoints.is_in_doubt()
@@ -206,7 +204,7 @@ impl<'a> Monitor<'a> {
             }
             self.confirm(asked);
             node.log.change_rivalry(|rivalry| rivalry.has_served = true);
-            node.cluster.change_status(|old| Status { serving: old.leader.is_some(), ..old });
+            cluster.change_status(|old| Status { serving: old.leader.is_some(), ..old });
         }
     }
 }

@@ -8,6 +8,7 @@
 //! - `storage` holds the log and the snapshots. Raft itself never waits for the disk. Its outgoing
 //!   messages are held back until the disk has what they promise.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
+//! - `cluster` is this replica's view of the members and the leader, which most of the rest need.
 //! - `commits` records what a replica has applied, so that it follows no leader that lacks any of it.
 //! - `membership` says who votes, and when a restarted replica may vote again.
 //! - `founding` begins a ledger, and `ancestry` says when a log of one ledger gives way to another.
@@ -16,7 +17,7 @@
 //!   becomes a snapshot.
 //! - `versions` lets two releases run one ledger while they are swapped.
 //! - [`operator`] founds a cluster, forces one to resume, and chooses between two ledgers.
-//! - `lifecycle` runs them all, and `node` is what they share.
+//! - `node` puts them together, and `lifecycle` runs them all.
 
 mod ancestry;
 mod applier;

@@ -19,12 +19,14 @@ use crate::applier::{Applier, Raft};
 use crate::cluster::Cluster;
 use crate::compaction::compact;
 use crate::condition::{Condition, Role};
+use crate::elections::{Elections, longer_logs};
 use crate::error::FatalError;
 use crate::founding::foundings::{Foundings, Orders};
 use crate::founding::orders;
 use crate::founding::rivals;
 use crate::health::Monitor;
 use crate::machine::{ErasedMachine, Salvage};
+use crate::membership::appointment::Appointments;
 use crate::membership::standing::Standing;
 use crate::membership::{controller, deputy, description, handover, rejoin, silence};
 use crate::metrics::Metrics;
@@ -32,12 +34,14 @@ use crate::node::Node;
 use crate::preview::Stored;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
+use crate::rpc::gate::Gates;
 use crate::rpc::pulls;
+use crate::rpc::transfer::Transfers;
 use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine, removed};
 use crate::versions::{self, Versions};
-use crate::{Disk, Error, Settings, Status, divergence, elections, operator, purging};
+use crate::{Disk, Error, Settings, Status, divergence, operator, purging};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 /// The time that files have spent in quarantine is counted in this many steps.
@@ -92,25 +96,25 @@ pub(crate) async fn start(
     let role = watch::Sender::default();
     let condition = Condition::new(role.subscribe(), settings.is_witness());
     let node = Arc::new(Node {
+        cluster: Cluster::new(connections, members, metrics.clone()),
+        standing: Standing::default(),
+        condition,
+        foundings,
+        elections: Elections::new(log.clone()),
+        appointments: Appointments::default(),
+        gates: Gates::new(log.clone()),
+        transfers: Transfers::new(disk.clone(), log.clone(), fatal.clone()),
         settings,
+        versions,
         disk,
         log,
         stored: stored.subscribe(),
-        cluster: Cluster::new(connections, members, metrics.clone()),
-        versions,
-        transfers: Default::default(),
-        foundings,
-        condition,
-        appointment: Default::default(),
-        followed: Default::default(),
-        stale_candidate: Default::default(),
-        failure: FatalError::default(),
+        applier,
         raft: OnceLock::new(),
-        standing: Standing::default(),
         metrics,
         fatal,
+        failure: FatalError::default(),
         stop,
-        applier,
     });
     let startup = Startup { snapshot: data, stored, ordered, role };
     tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, startup, salvage)));
@@ -126,8 +130,8 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup, salvage: Salvage
         error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, startup) => Some(error),
         Err(error) = end_quarantine(&node) => Some(error),
-        error = versions::holdouts::watch(&node) => Some(error),
-        never = log_waits(&node) => match never {},
+        error = versions::holdouts::watch(&node.cluster, &node.versions) => Some(error),
+        never = log_waits(&node.cluster) => match never {},
         never = found_if_asked(&node) => match never {},
     };
     node.stop.cancel();
@@ -158,16 +162,18 @@ async fn void_disk(node: &Node, cause: &Error, salvage: Salvage) -> io::Result<(
 async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
     let Startup { snapshot, stored, mut ordered, role } = startup;
     rejoin_and_restore(node, snapshot, stored, &mut ordered).await?;
-    let (connections, log, applier) =
-        (node.cluster.connections.clone(), node.log.clone(), node.applier.clone());
-    let raft = Raft::new(node.settings.id, raft::config(), connections, log, applier).await;
+    let Node { cluster, condition, log, applier, versions, .. } = node;
+    let connections = cluster.connections.clone();
+    let raft =
+        Raft::new(node.settings.id, raft::config(), connections, log.clone(), applier.clone())
+            .await;
     let raft = raft.map_err(|error| Error::Stopped(error.to_string()))?;
     let raft = node.raft.get_or_init(|| raft);
     let mut random = SmallRng::seed_from_u64(node.settings.seed);
     let for_elections = SmallRng::from_rng(&mut random);
     let campaigning = async {
         rejoin::reach_floor(node).await?;
-        let electing = elections::replace_dead_leaders(node, raft, for_elections).map(Ok);
+        let electing = node.elections.replace_dead_leaders(cluster, raft, for_elections).map(Ok);
         try_join(electing, orders::clean_up(node)).await.map(|(never, ())| never)
     };
     let (rivals, other_models) = (watch::Sender::default(), watch::Sender::default());
@@ -181,20 +187,20 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         restart = orders::await_restart(node, &mut ordered) => restart,
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
-        never = elections::longer_logs::copy_when_stranded(node, raft) => Ok(never),
+        never = longer_logs::copy_when_stranded(cluster, log, applier, raft) => Ok(never),
         never = versions::raise::run(node, raft) => Ok(never),
         never = health.ping() => Ok(never),
         never = health.consult_when_stalled() => Ok(never),
-        never = follow_membership(node, raft) => Ok(never),
-        never = silence::listen(node, raft) => Ok(never),
-        never = controller::run(node, raft) => Ok(never),
+        never = follow_membership(cluster, raft) => Ok(never),
+        never = silence::listen(cluster, raft) => Ok(never),
+        never = controller::run(cluster, condition, applier, versions, raft) => Ok(never),
         never = description::announce(node) => Ok(never),
-        never = handover::pass_on(node, raft) => Ok(never),
+        never = handover::pass_on(cluster, condition, raft) => Ok(never),
         never = deputy::volunteer(node) => Ok(never),
         never = health.resume() => Ok(never),
         never = pulls::run(node) => Ok(never),
-        never = purging::run(node, raft) => Ok(never),
-        never = compact(node, raft, random) => Ok(never),
+        never = purging::run(&cluster.connections, log, raft) => Ok(never),
+        never = compact(cluster, log, &applier.checkpoints, raft, random) => Ok(never),
     }
 }
 
@@ -246,8 +252,8 @@ async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
 
 /// Logs what the replica is waiting for, if the wait lasts longer than an election, and repeats
 /// that now and then.
-async fn log_waits(node: &Node) -> Infallible {
-    let mut awaited = node.cluster.watch_awaited();
+async fn log_waits(cluster: &Cluster) -> Infallible {
+    let mut awaited = cluster.watch_awaited();
     loop {
         _ = awaited.wait_for(Option::is_some).await;
         sleep(LOG_WAITS_EVERY).await;
@@ -267,11 +273,11 @@ async fn found_if_asked(node: &Node) -> Infallible {
     std::future::pending().await
 }
 
-async fn follow_membership(node: &Node, raft: &Raft) -> Infallible {
+async fn follow_membership(cluster: &Cluster, raft: &Raft) -> Infallible {
     let mut metrics = raft.server_metrics();
     loop {
         let members = metrics.borrow_watched().membership_config.clone();
-        node.cluster.set_members(&members);
+        cluster.set_members(&members);
         if metrics.changed().await.is_err() {
             return std::future::pending().await;
         }

@@ -6,7 +6,6 @@ use openraft::EntryPayload;
 use tokio::sync::watch;
 
 use crate::Machine;
-use crate::node::Node;
 use crate::raft::Entry;
 use crate::storage::Log;
 
@@ -20,9 +19,8 @@ pub struct Lookahead<M> {
 }
 
 impl<M: Machine> Lookahead<M> {
-    /// It begins at the first entry that has not been applied.
-    pub(crate) fn new(node: &Node) -> Self {
-        let (log, next) = (node.log.clone(), node.applier.count());
+    /// It begins at the entry `next`.
+    pub(crate) fn new(log: Log, next: u64) -> Self {
         Self { appends: log.appends(), log, next, machine: PhantomData }
     }
 

@@ -7,6 +7,7 @@
 //! `deputy` covers for a witness that cannot, and `description` has the log record what a replica says of itself.
 //! `last_copies` says whether a replica may give up its disk.
 
+pub(crate) mod appointment;
 pub(crate) mod controller;
 pub(crate) mod deputy;
 pub(crate) mod description;

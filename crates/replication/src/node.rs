@@ -1,7 +1,9 @@
-//! What the parts of one replica share.
+//! The parts of one replica, put together.
+//!
+//! No part imports this file. It is taken whole only by code that starts the parts, passes requests to them, or
+//! needs a [`Report`], to which most of them contribute.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -9,16 +11,19 @@ use tokio_util::sync::CancellationToken;
 use crate::applier::{Applier, Raft};
 use crate::cluster::Cluster;
 use crate::condition::Condition;
+use crate::elections::Elections;
 use crate::error::FatalError;
 use crate::founding::foundings::Foundings;
-use crate::membership::deputy::Appointment;
+use crate::membership::appointment::Appointments;
 use crate::membership::standing::Standing;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
+use crate::rpc::gate::Gates;
 use crate::rpc::messages::Report;
+use crate::rpc::transfer::Transfers;
 use crate::storage::Log;
 use crate::versions::Versions;
-use crate::{Disk, Extensions, Settings, raft};
+use crate::{Disk, Extensions, Settings};
 
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
@@ -28,19 +33,15 @@ pub(crate) struct Node {
     /// What the disk holds, from when that has been worked out. It is closed when the replica rejoins.
     pub(crate) stored: watch::Receiver<Option<Stored>>,
     pub(crate) cluster: Cluster,
-    /// How many snapshots have begun to arrive.
-    pub(crate) transfers: AtomicU64,
-    pub(crate) foundings: Foundings,
     pub(crate) standing: Standing,
     pub(crate) condition: Condition,
+    pub(crate) foundings: Foundings,
+    pub(crate) elections: Elections,
+    pub(crate) appointments: Appointments,
+    pub(crate) gates: Gates,
+    pub(crate) transfers: Transfers,
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
-    /// The latest deputy of this replica, if it is a witness.
-    pub(crate) appointment: Mutex<Option<Appointment>>,
-    /// The `boot_id` and the ballot of the last leader that was found to have this replica's commits.
-    pub(crate) followed: Mutex<Option<(u64, raft::Ballot)>>,
-    /// The vote last asked of this replica by a candidate whose log was behind its own.
-    pub(crate) stale_candidate: Mutex<Option<raft::Vote>>,
     pub(crate) metrics: Metrics,
     /// Any part raises this to stop the replica.
     pub(crate) fatal: FatalError,

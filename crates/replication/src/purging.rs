@@ -13,15 +13,16 @@ use tokio::time::sleep;
 
 use crate::applier::Raft;
 use crate::lock;
-use crate::node::Node;
 use crate::raft::{HEARTBEAT, last_held};
+use crate::rpc::connections::Connections;
+use crate::storage::Log;
 
 /// Nothing is kept for a replica that has answered nothing for this long.
 const SILENT_AFTER: Duration = Duration::from_secs(30);
 /// How often the entries that are being kept are measured.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
-pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
+pub(crate) async fn run(connections: &Connections, log: &Log, raft: &Raft) -> Infallible {
     let metrics = raft.metrics();
     loop {
         sleep(HEARTBEAT).await;
@@ -30,7 +31,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
             (metrics.snapshot.index(), metrics.purged.index())
         };
         let Some(stored) = stored.filter(|_| stored > purged) else { continue };
-        let end = last_unneeded(node, raft, stored);
+        let end = last_unneeded(connections, log, raft, stored);
         if Some(end) > purged {
             _ = raft.trigger().purge_log(end).await;
         }
@@ -42,16 +43,16 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
 
 /// The last entry, up to `stored`, that no receiver of a snapshot still needs. One that falls too far behind is
 /// given up, so that the log's memory at most doubles.
-fn last_unneeded(node: &Node, raft: &Raft, stored: u64) -> u64 {
+fn last_unneeded(connections: &Connections, log: &Log, raft: &Raft, stored: u64) -> u64 {
     let metrics = raft.metrics().borrow_watched().clone();
-    let mut receivers = lock(&node.cluster.connections.snapshots_sent);
+    let mut receivers = lock(&connections.snapshots_sent);
     receivers.retain(|id, end| {
         let held = last_held(&metrics, *id).index();
         *end = held.map_or(*end, |held| held.max(*end));
         held < Some(stored)
             && metrics.state.is_leader()
-            && node.cluster.connections.has_answered_within(*id, SILENT_AFTER)
-            && node.log.bytes_between(*end, stored) < node.settings.compact_after_bytes
+            && connections.has_answered_within(*id, SILENT_AFTER)
+            && log.bytes_between(*end, stored) < connections.settings.compact_after_bytes
     });
     receivers.values().copied().fold(stored, u64::min)
 }

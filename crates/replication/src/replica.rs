@@ -79,12 +79,13 @@ impl<M: Machine> Replica<M> {
 
     /// Returns once the local machine holds everything committed before the call.
     pub async fn catch_up(&self) -> Result<(), Unavailable> {
-        through_leader(&self.node, reads::request(&self.node)).await.map(drop)
+        let request = reads::request(&self.node.cluster, &self.node.log);
+        through_leader(&self.node, request).await.map(drop)
     }
 
     /// A reader of the commands that this replica logs, from the first that it has yet to apply.
     pub fn lookahead(&self) -> Lookahead<M> {
-        Lookahead::new(&self.node)
+        Lookahead::new(self.node.log.clone(), self.node.applier.count())
     }
 
     /// Gives what the disk held at the start to `read`, on a thread that may block. Does nothing once the
@@ -155,7 +156,7 @@ impl<M: Machine> Replica<M> {
 
     /// Whether a witness has answered this replica in the last few seconds, as a member of its ledger.
     pub fn hears(&self, witness: AnchorId) -> bool {
-        silence::hears(&self.node, witness)
+        silence::hears(&self.node.cluster, witness)
     }
 
     /// If this replica leads, how many entries each replica that follows it has on disk. A count
@@ -185,12 +186,14 @@ impl<M: Machine> Replica<M> {
     /// for a voter that has long been hung. It takes up to four seconds if there is one.
     pub async fn prepare_to_stop(&self) {
         self.node.condition.set_stopping();
-        silence::prepare_to_stop(&self.node).await;
+        silence::prepare_to_stop(&self.node.cluster).await;
     }
 
     /// If this replica leads, has another take over if one can. It takes up to two seconds.
     pub async fn transfer_leadership(&self) {
-        handover::transfer(&self.node).await;
+        if let Some(raft) = self.node.raft.get() {
+            handover::transfer(&self.node.cluster, raft).await;
+        }
     }
 
     /// Watches the cluster's membership.

@@ -19,49 +19,63 @@ use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use protocol::AnchorId;
 use tokio::time::sleep;
 
-use crate::applier::Raft;
-use crate::node::Node;
+use crate::applier::{Applier, Raft};
+use crate::cluster::Cluster;
 use crate::raft::{Ballot, LEASE, NO_ONE, Types, Vote};
-use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Fetch, LogEnd, Reply, Request};
+use crate::storage::Log;
 
 /// A voter that could win an election has begun one by then.
 const STRANDED_AFTER: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Copies the longest log of a quorum, whenever that has had neither a leader nor an election for a while.
-pub(crate) async fn copy_when_stranded(node: &Node, raft: &Raft) -> Infallible {
-    let mut status = node.cluster.watch_status();
+pub(crate) async fn copy_when_stranded(
+    cluster: &Cluster,
+    log: &Log,
+    applier: &Applier,
+    raft: &Raft,
+) -> Infallible {
+    let mut status = cluster.watch_status();
     loop {
         _ = status.wait_for(|status| status.leader.is_none()).await;
-        let before = own_end(node);
-        sleep(STRANDED_AFTER + node.cluster.delays().allowance()).await;
-        let is_unchanged = |before: &LogEnd| !before.is_voting && own_end(node) == Some(*before);
+        let before = own_end(cluster, log);
+        sleep(STRANDED_AFTER + cluster.delays().allowance()).await;
+        let is_unchanged =
+            |before: &LogEnd| !before.is_voting && own_end(cluster, log) == Some(*before);
         if let Some(own) = before.filter(is_unchanged)
-            && let Some((source, highest)) = find_source(node, own).await
+            && let Some((source, highest)) = find_source(cluster, raft, own).await
             && is_unchanged(&own)
         {
             tracing::info!("no voter can be elected, so this one copies the log of {source}");
-            copy(node, raft, source, Vote::new_committed(highest.term + 1, NO_ONE)).await;
+            copy(
+                cluster,
+                log,
+                applier,
+                raft,
+                source,
+                Vote::new_committed(highest.term + 1, NO_ONE),
+            )
+            .await;
         }
     }
 }
 
 /// `None` if this replica has a leader.
-pub(crate) fn own_end(node: &Node) -> Option<LogEnd> {
-    let (log, is_voting) = (node.log.summary(), node.log.is_saving_ballot());
-    let end = LogEnd { ballot: log.ballot, last: log.last, is_voting };
-    node.cluster.status().leader.is_none().then_some(end)
+pub(crate) fn own_end(cluster: &Cluster, log: &Log) -> Option<LogEnd> {
+    let (summary, is_voting) = (log.summary(), log.is_saving_ballot());
+    let end = LogEnd { ballot: summary.ballot, last: summary.last, is_voting };
+    cluster.status().leader.is_none().then_some(end)
 }
 
 /// The voter to copy from, and the highest ballot of the quorum. The new ballot would depose any leader, so
 /// there is no source unless a quorum says that it has none.
-async fn find_source(node: &Node, own: LogEnd) -> Option<(AnchorId, Ballot)> {
-    node.cluster.members().voter_ids().find(|id| *id == node.settings.id)?;
-    let others = node.cluster.other_voters();
+async fn find_source(cluster: &Cluster, raft: &Raft, own: LogEnd) -> Option<(AnchorId, Ballot)> {
+    cluster.members().voter_ids().find(|id| *id == cluster.settings.id)?;
+    let others = cluster.other_voters();
     let calls = others.keys().map(async |&id| {
-        let call = ask_member(node, id, Request::LogEnd);
-        match node.cluster.delays().timeout(ANSWER_TIMEOUT, call).await?? {
+        let call = cluster.ask_other(raft, id, Request::LogEnd);
+        match cluster.delays().timeout(ANSWER_TIMEOUT, call).await?? {
             Reply::LogEnd(end) => Some((id, end)),
             _ => None,
         }
@@ -74,39 +88,49 @@ async fn find_source(node: &Node, own: LogEnd) -> Option<(AnchorId, Ballot)> {
 }
 
 /// Ends when the source has nothing more, or Raft has moved on to a later vote.
-async fn copy(node: &Node, raft: &Raft, source: AnchorId, vote: Vote) -> Option<Infallible> {
+async fn copy(
+    cluster: &Cluster,
+    log: &Log,
+    applier: &Applier,
+    raft: &Raft,
+    source: AnchorId,
+    vote: Vote,
+) -> Option<Infallible> {
     let mut append: AppendEntriesRequest<Types> =
         AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
     loop {
         let matched = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
         raft.append_entries(append).await.ok()?.ok()?;
-        let (by, last) = (node.settings.id, node.log.summary().last);
-        let from = matched.next_index().max(node.applier.count());
-        append =
-            match ask_member(node, source, Request::Fetch(Fetch { by, vote, last, from })).await? {
-                Reply::Fetched(next) => *next,
-                _ => return None,
-            };
+        let (by, last) = (cluster.settings.id, log.summary().last);
+        let from = matched.next_index().max(applier.count());
+        append = match cluster
+            .ask_other(raft, source, Request::Fetch(Fetch { by, vote, last, from }))
+            .await?
+        {
+            Reply::Fetched(next) => *next,
+            _ => return None,
+        };
     }
 }
 
 /// The next entries for a voter whose log is behind this one. If they have been compacted, this first sends it
 /// the snapshot.
 pub(crate) async fn supply(
-    node: &Node,
+    cluster: &Cluster,
+    log: &Log,
     raft: &Raft,
     Fetch { by, vote, last, from }: Fetch,
 ) -> Option<AppendEntriesRequest<Types>> {
     let applied = raft.metrics().borrow_watched().last_applied;
-    let (prev_log_id, entries) = node.log.continuation_of(last, from, vote.leader_id)?;
+    let (prev_log_id, entries) = log.continuation_of(last, from, vote.leader_id)?;
     if prev_log_id == last || prev_log_id.next_index() <= from {
         let leader_commit = applied.min(entries.last().map(|entry| entry.log_id));
         return Some(AppendEntriesRequest { vote, prev_log_id, entries, leader_commit });
     }
     let (member, snapshot) =
-        (node.cluster.other_voters().remove(&by)?, raft.get_snapshot().await.ok()??);
+        (cluster.other_voters().remove(&by)?, raft.get_snapshot().await.ok()??);
     let end = snapshot.meta.last_log_id.filter(|end| Some(*end) >= prev_log_id)?;
-    let mut client = node.cluster.connections.clone().new_client(by, &member).await;
+    let mut client = cluster.connections.clone().new_client(by, &member).await;
     client.full_snapshot(vote, snapshot, pending(), RPCOption::new(LEASE)).await.ok()?;
     Some(AppendEntriesRequest {
         vote,

@@ -15,27 +15,34 @@ use openraft::{
 use protocol::AnchorId;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::applier::Raft;
+use crate::applier::{Applier, Raft};
+use crate::cluster::Cluster;
+use crate::condition::Condition;
 use crate::membership::handover;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::membership::removals::unlist;
 use crate::membership::silence::absent_voters;
-use crate::node::Node;
 use crate::raft::{LEASE, Members, TICK, Types, last_held};
-use crate::versions;
+use crate::versions::{self, Versions};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// How long a demotion waits for the disks of the remaining voters, before the next change is chosen afresh.
 const AWAIT_DISKS_FOR: Duration = Duration::from_secs(10);
 
 /// Makes one change at a time, for as long as this replica leads.
-pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
+pub(crate) async fn run(
+    cluster: &Cluster,
+    condition: &Condition,
+    applier: &Applier,
+    versions: &Versions,
+    raft: &Raft,
+) -> Infallible {
     let (mut led_since, mut listed_since) = (Instant::now(), BTreeMap::new());
     let mut last_followed = Instant::now();
     loop {
         sleep(BETWEEN_CHANGES).await;
-        let leader = node.cluster.status().leader;
-        if leader != Some(node.settings.id) {
+        let leader = cluster.status().leader;
+        if leader != Some(cluster.settings.id) {
             (led_since, listed_since) = (Instant::now(), BTreeMap::new());
             last_followed = leader.map_or(last_followed, |_| led_since);
             continue;
@@ -45,7 +52,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
         if last_followed.elapsed() <= LEASE {
             continue;
         }
-        let absent = absent_voters(node, raft).await;
+        let absent = absent_voters(cluster, condition, raft).await;
         // A new leader changes nothing until it has had time to hear from every member.
         if led_since.elapsed() <= LEASE {
             continue;
@@ -55,9 +62,11 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
             let members = &metrics.membership_config;
             let since = |id| listed_since.get(id).copied().unwrap_or_else(Instant::now);
             listed_since = members.nodes().map(|(id, _)| (*id, since(id))).collect();
-            let Some(replicas) = inspect(node, &metrics, &listed_since, &absent) else { break };
+            let Some(replicas) = inspect(cluster, applier, &metrics, &listed_since, &absent) else {
+                break;
+            };
             let Some(change) = next_change(&replicas) else { break };
-            if !make(node, raft, members, &replicas, change).await {
+            if !make(cluster, versions, raft, members, &replicas, change).await {
                 break;
             }
             tracing::info!(?change, "changed the membership");
@@ -75,7 +84,8 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
 /// of each, since only a learner's silence after that counts against it. `absent` is what the voters
 /// have found of each other.
 fn inspect(
-    node: &Node,
+    cluster: &Cluster,
+    applier: &Applier,
     metrics: &RaftMetrics<Types>,
     listed_since: &BTreeMap<AnchorId, Instant>,
     absent: &BTreeMap<AnchorId, Health>,
@@ -85,10 +95,10 @@ fn inspect(
     let health = |id: &AnchorId| {
         let silence = heard.get(id).copied().flatten().map_or(Duration::MAX, |at| at.elapsed());
         match silence.min(listed_since[id].elapsed()) {
-            _ if *id == node.settings.id => Health::Leading,
-            _ if node.cluster.is_following(metrics, *id) => Health::Following,
+            _ if *id == cluster.settings.id => Health::Leading,
+            _ if cluster.is_following(metrics, *id) => Health::Following,
             _ if votes(id) => absent.get(id).copied().unwrap_or(Health::Behind),
-            silence if silence > node.settings.replace_after => Health::Lost,
+            silence if silence > cluster.settings.replace_after => Health::Lost,
             _ => Health::Behind,
         }
     };
@@ -96,7 +106,7 @@ fn inspect(
         let Member { consulted, leaving, witness, locked, .. } = *member;
         let (site, voter) = (member.site.clone(), votes(id));
         // A learner that the machine does not accept yet counts as one that is still catching up.
-        let may_vote = voter || witness || node.applier.may_vote(*id);
+        let may_vote = voter || witness || applier.may_vote(*id);
         let health = health(id).min(if may_vote { Health::Leading } else { Health::Behind });
         (*id, MemberState { site, voter, consulted, leaving, witness, locked, health })
     });
@@ -106,7 +116,8 @@ fn inspect(
 /// Proposes one change, and returns whether it was committed. Raft refuses a change until the one
 /// before it has been committed.
 async fn make(
-    node: &Node,
+    cluster: &Cluster,
+    versions: &Versions,
     raft: &Raft,
     members: &Members,
     replicas: &BTreeMap<AnchorId, MemberState>,
@@ -116,7 +127,7 @@ async fn make(
     let mut voters: BTreeSet<_> = members.voter_ids().collect();
     match change {
         Change::TransferLeadership => {
-            handover::transfer(node).await;
+            handover::transfer(cluster, raft).await;
             return false;
         }
         Change::Consult(id) | Change::StopConsulting(id) => {
@@ -127,13 +138,13 @@ async fn make(
         Change::Promote(id) => _ = voters.insert(id),
         Change::Demote(id) => {
             voters.remove(&id);
-            if !can_commit_without(node, raft, &voters, id).await {
+            if !can_commit_without(cluster, raft, &voters, id).await {
                 return false;
             }
         }
         // Release 0.3 takes any lock for a witness's, and would let two old disks resume together.
         Change::LockWithoutTheDead
-            if versions::in_force(members.membership()) < node.versions.newest() =>
+            if versions::in_force(members.membership()) < versions.newest() =>
         {
             return false;
         }
@@ -145,7 +156,7 @@ async fn make(
             return raft.change_membership_if(change, true, unchanged(members)).await.is_ok();
         }
         Change::Remove(id) => {
-            unlist(&mut nodes, id, node.settings.id, members.log_id().next_index());
+            unlist(&mut nodes, id, cluster.settings.id, members.log_id().next_index());
             let change = ChangeMembers::ReplaceAllNodes(nodes);
             return raft.change_membership_if(change, true, unchanged(members)).await.is_ok();
         }
@@ -160,13 +171,13 @@ async fn make(
 ///
 /// It is also false if the `demoted` voter comes back meanwhile, since the reason for its demotion may be gone.
 async fn can_commit_without(
-    node: &Node,
+    cluster: &Cluster,
     raft: &Raft,
     remaining: &BTreeSet<AnchorId>,
     demoted: AnchorId,
 ) -> bool {
     let metrics = raft.metrics();
-    let follows = || node.cluster.is_following(&metrics.borrow_watched(), demoted);
+    let follows = || cluster.is_following(&metrics.borrow_watched(), demoted);
     // No earlier entry counts, even an uncommitted one: a follower may have stored it before its disk hung.
     let (followed, last_index) = (follows(), metrics.borrow_watched().last_log_index);
     let has_stored =
@@ -174,7 +185,7 @@ async fn can_commit_without(
     let have_most_stored = || 2 * remaining.iter().filter(has_stored).count() > remaining.len();
     let has_returned = || !followed && follows();
     let waiting = async {
-        while node.cluster.is_led_here() && !have_most_stored() && !has_returned() {
+        while cluster.is_led_here() && !have_most_stored() && !has_returned() {
             sleep(TICK).await;
         }
     };

@@ -22,10 +22,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::Status;
 use crate::applier::Raft;
+use crate::cluster::Cluster;
+use crate::condition::Condition;
 use crate::membership::silence::is_connected;
-use crate::node::Node;
 use crate::raft::{HEARTBEAT, TICK, last_held};
-use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::Request;
 
 /// The time for finding a successor, and then again for its election.
@@ -39,71 +39,74 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
 
 /// If this replica leads, has another voter take over, if one can.
-pub(crate) async fn transfer(node: &Node) {
-    let Some(raft) = node.raft.get().filter(|_| node.cluster.is_led_here()) else { return };
+pub(crate) async fn transfer(cluster: &Cluster, raft: &Raft) {
+    if !cluster.is_led_here() {
+        return;
+    }
     let (metrics, mut ranked) =
-        (raft.metrics().borrow_watched().clone(), Vec::from_iter(candidates(node)));
-    ranked.sort_by_key(|&id| (node.cluster.is_following(&metrics, id), last_held(&metrics, id)));
+        (raft.metrics().borrow_watched().clone(), Vec::from_iter(candidates(cluster)));
+    ranked.sort_by_key(|&id| (cluster.is_following(&metrics, id), last_held(&metrics, id)));
     // The voter with the most entries is asked first, but the others do not wait long for its answer.
     let offers = (0..).zip(ranked.into_iter().rev()).map(async |(place, id)| {
         sleep(HEARTBEAT * place).await;
-        is_ready(node, raft, id).await.then_some(id)
+        is_ready(cluster, raft, id).await.then_some(id)
     });
     let mut able = FuturesUnordered::from_iter(offers).filter_map(ready);
     if let Ok(Some(successor)) = timeout(TRANSFER_TIMEOUT, able.next()).await {
-        transfer_to(node, raft, successor).await;
+        transfer_to(cluster, raft, successor).await;
     }
 }
 
 /// Hands the leadership on whenever this replica has it and should not keep it.
-pub(crate) async fn pass_on(node: &Node, raft: &Raft) -> Infallible {
-    let (mut status, mut backoffs) = (node.cluster.watch_status(), BTreeMap::new());
+pub(crate) async fn pass_on(cluster: &Cluster, condition: &Condition, raft: &Raft) -> Infallible {
+    let (mut status, mut backoffs) = (cluster.watch_status(), BTreeMap::new());
     loop {
         let leader = status.borrow_and_update().leader;
-        if !node.cluster.is_led_here() {
+        if !cluster.is_led_here() {
             let is_settled = timeout(SETTLED_AFTER, status.changed()).await.is_err();
             if is_settled && leader.is_some() {
                 backoffs.clear();
             }
-        } else if node.condition.is_fit() {
+        } else if condition.is_fit() {
             sleep(BETWEEN_CHECKS).await;
-        } else if let Some(successor) = await_successor(node, raft, &backoffs).await {
-            if node.condition.role().is_unreached() {
+        } else if let Some(successor) = await_successor(cluster, condition, raft, &backoffs).await {
+            if condition.role().is_unreached() {
                 tracing::warn!(
                     "this anchor leaves the leadership to the other voters: they cannot reach its port"
                 );
             }
             let backoff = backoffs.entry(successor).or_default();
             *backoff = (*backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
-            transfer_to(node, raft, successor).await;
+            transfer_to(cluster, raft, successor).await;
         }
     }
 }
 
 /// The first voter that is ready to lead. `None` if the members change first, or none is needed any more.
 async fn await_successor(
-    node: &Node,
+    cluster: &Cluster,
+    condition: &Condition,
     raft: &Raft,
     backoffs: &BTreeMap<AnchorId, Duration>,
 ) -> Option<AnchorId> {
-    let (mut status, mut members) = (node.cluster.watch_status(), node.cluster.watch_members());
-    let mut offers = FuturesUnordered::from_iter(candidates(node).map(async |id| {
+    let (mut status, mut members) = (cluster.watch_status(), cluster.watch_members());
+    let mut offers = FuturesUnordered::from_iter(candidates(cluster).map(async |id| {
         if let Some(backoff) = backoffs.get(&id) {
             sleep(*backoff).await;
         }
-        while !is_ready(node, raft, id).await {
+        while !is_ready(cluster, raft, id).await {
             sleep(BETWEEN_CHECKS).await;
         }
         id
     }));
     let becoming_fit = async {
-        while !node.condition.is_fit() {
+        while !condition.is_fit() {
             sleep(BETWEEN_CHECKS).await;
         }
     };
     tokio::select! {
         biased;
-        _ = status.wait_for(|it| it.leader != Some(node.settings.id)) => None,
+        _ = status.wait_for(|it| it.leader != Some(cluster.settings.id)) => None,
         () = becoming_fit => None,
         _ = members.changed() => None,
         Some(successor) = offers.next() => Some(successor),
@@ -111,25 +114,23 @@ async fn await_successor(
 }
 
 /// Whether this replica is fit to lead, and it and a quorum can call one another.
-pub(crate) async fn could_lead(node: &Node) -> bool {
-    node.condition.is_fit()
-        && !node.cluster.connections.is_muted()
-        && reaches_quorum(node, None).await
+pub(crate) async fn could_lead(cluster: &Cluster, condition: &Condition) -> bool {
+    condition.is_fit() && !cluster.connections.is_muted() && reaches_quorum(cluster, None).await
 }
 
 /// Whether this replica and a quorum can call one another, not counting the voter that is `left_out`.
-pub(crate) async fn reaches_quorum(node: &Node, left_out: Option<AnchorId>) -> bool {
-    let mut others = node.cluster.other_voters();
+pub(crate) async fn reaches_quorum(cluster: &Cluster, left_out: Option<AnchorId>) -> bool {
+    let mut others = cluster.other_voters();
     let needed = others.len().div_ceil(2);
     others.retain(|id, _| Some(*id) != left_out);
-    let calls = others.iter().map(|(id, member)| is_connected(node, *id, member));
+    let calls = others.iter().map(|(id, member)| is_connected(cluster, *id, member));
     let connected = FuturesUnordered::from_iter(calls).filter(|it| ready(*it));
     connected.take(needed).count().await == needed
 }
 
 /// The other voters that have a model. Those that are leaving count only if there is no other.
-fn candidates(node: &Node) -> impl Iterator<Item = AnchorId> + use<> {
-    let mut voters = node.cluster.other_voters();
+fn candidates(cluster: &Cluster) -> impl Iterator<Item = AnchorId> + use<> {
+    let mut voters = cluster.other_voters();
     voters.retain(|_, it| !it.witness);
     let one_stays = voters.values().any(|it| !it.leaving);
     voters.retain(|_, it| !(it.leaving && one_stays));
@@ -137,7 +138,7 @@ fn candidates(node: &Node) -> impl Iterator<Item = AnchorId> + use<> {
 }
 
 /// Whether a voter could win an election. It could not without the whole log, so this waits for that.
-async fn is_ready(node: &Node, raft: &Raft, id: AnchorId) -> bool {
+async fn is_ready(cluster: &Cluster, raft: &Raft, id: AnchorId) -> bool {
     let metrics = raft.metrics();
     let last = metrics.borrow_watched().last_log_index;
     let held = || last_held(&metrics.borrow_watched(), id);
@@ -146,12 +147,12 @@ async fn is_ready(node: &Node, raft: &Raft, id: AnchorId) -> bool {
             sleep(TICK / 5).await;
         }
     };
-    let both = join(ask_member(node, id, Request::CouldLead), copying);
+    let both = join(cluster.ask_other(raft, id, Request::CouldLead), copying);
     matches!(timeout(TRANSFER_TIMEOUT, both).await, Ok((Some(_), ())))
 }
 
-async fn transfer_to(node: &Node, raft: &Raft, successor: AnchorId) {
+async fn transfer_to(cluster: &Cluster, raft: &Raft, successor: AnchorId) {
     _ = raft.trigger().transfer_leader(successor).await;
-    let succeeded = |now: &Status| now.leader.is_some_and(|id| id != node.settings.id);
-    _ = timeout(TRANSFER_TIMEOUT, node.cluster.watch_status().wait_for(succeeded)).await;
+    let succeeded = |now: &Status| now.leader.is_some_and(|id| id != cluster.settings.id);
+    _ = timeout(TRANSFER_TIMEOUT, cluster.watch_status().wait_for(succeeded)).await;
 }

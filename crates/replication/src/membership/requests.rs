@@ -10,10 +10,10 @@ use crate::membership::controller::set_member;
 use crate::membership::policy::Member;
 use crate::membership::removals::{can_spare, is_barred, removed_at};
 use crate::membership::service_mark;
-use crate::node::Node;
 use crate::raft::{LogId, Members};
 use crate::rpc::messages::{Description, Registered, Registration, Removal};
-use crate::versions;
+use crate::storage::Log;
+use crate::{Settings, versions};
 
 /// The most replicas in a cluster, which bounds every list of anchors. It is far more than one
 /// leader could keep up to date.
@@ -21,19 +21,24 @@ const MAX_REPLICAS: usize = 512;
 
 /// The membership, if this replica leads and that membership is committed. Also returns an entry
 /// that covers all that is committed.
-async fn committed_members(node: &Node, raft: &Raft) -> Option<(Members, LogId)> {
+async fn committed_members(log: &Log, raft: &Raft) -> Option<(Members, LogId)> {
     let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-    let (members, committed) = (node.log.summary().members, *read.read_log_id().log_id());
+    let (members, committed) = (log.summary().members, *read.read_log_id().log_id());
     (*members.log_id() <= Some(committed)).then_some((members, committed))
 }
 
 /// Answers a replica that asks whether it is a learner, and adds it if it is new. `None` if this
 /// replica does not lead, or the asker must ask again.
-pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> Option<Registered> {
-    let (members, floor) = committed_members(node, raft).await?;
+pub(crate) async fn register(
+    settings: &Settings,
+    log: &Log,
+    raft: &Raft,
+    asker: Registration,
+) -> Option<Registered> {
+    let (members, floor) = committed_members(log, raft).await?;
     // A lone replica accepts newcomers only if its cluster has an id of its own. Otherwise it has
     // the id that all lone replicas share, and could be confused with any of them.
-    let cannot_grow = node.settings.is_lone() && node.settings.cluster.is_none();
+    let cannot_grow = settings.is_lone() && settings.cluster.is_none();
     let closed = cannot_grow || members.nodes().count() >= MAX_REPLICAS;
     match (members.get_node(&asker.id), asker.address) {
         (Some(Member { consulted: true, .. }), _) => None,
@@ -64,12 +69,12 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
 /// Marks a replica as leaving, unless the membership has changed since the entry `as_of`. A request
 /// that was held up on its way therefore cannot overrule a later [`keep`].
 pub(crate) async fn remove(
-    node: &Node,
+    log: &Log,
     raft: &Raft,
     id: AnchorId,
     as_of: Option<LogId>,
 ) -> Option<Removal> {
-    let (members, _) = committed_members(node, raft).await?;
+    let (members, _) = committed_members(log, raft).await?;
     let member = match members.get_node(&id) {
         None if removed_at(&members, id).is_none() => return Some(Removal::Unknown),
         Some(member) if !member.leaving => member,
@@ -85,8 +90,8 @@ pub(crate) async fn remove(
 
 /// Calls off a replica's removal. Returns false if it is too late, because the replica is no longer
 /// listed or may have been told to stop.
-pub(crate) async fn keep(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool> {
-    let (members, _) = committed_members(node, raft).await?;
+pub(crate) async fn keep(log: &Log, raft: &Raft, id: AnchorId) -> Option<bool> {
+    let (members, _) = committed_members(log, raft).await?;
     let Some(member) = members.get_node(&id).filter(|it| it.consulted || !it.leaving) else {
         return Some(false);
     };
@@ -97,12 +102,12 @@ pub(crate) async fn keep(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool>
 
 /// Records what a replica says of itself.
 pub(crate) async fn describe(
-    node: &Node,
+    log: &Log,
     raft: &Raft,
     id: AnchorId,
     Description { witness, site }: Description,
 ) -> Option<()> {
-    let (members, _) = committed_members(node, raft).await?;
+    let (members, _) = committed_members(log, raft).await?;
     let member = Member { witness, site, ..members.get_node(&id)?.clone() };
     set_member(raft, &members, id, member).await.then_some(())
 }

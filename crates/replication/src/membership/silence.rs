@@ -20,9 +20,10 @@ use protocol::AnchorId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
+use crate::cluster::Cluster;
+use crate::condition::Condition;
 use crate::membership::hearing::Heard;
 use crate::membership::policy::{Health, Member, any_quorum_resumes};
-use crate::node::Node;
 use crate::raft::{HEARTBEAT, LEASE, TICK};
 use crate::rpc::messages::{Reply, Request, Silence};
 use crate::{Settings, lock};
@@ -39,36 +40,37 @@ fn attempt_time(settings: &Settings) -> Duration {
     settings.replace_after / 10
 }
 
-fn other_witnesses(node: &Node) -> BTreeMap<AnchorId, Member> {
-    let members = node.cluster.members();
-    let others = members.nodes().filter(|(id, member)| member.witness && **id != node.settings.id);
+fn other_witnesses(cluster: &Cluster) -> BTreeMap<AnchorId, Member> {
+    let members = cluster.members();
+    let others =
+        members.nodes().filter(|(id, member)| member.witness && **id != cluster.settings.id);
     others.map(|(id, member)| (*id, member.clone())).collect()
 }
 
 /// See [`Replica::hears`](crate::Replica::hears). One round of calls can take an attempt and a half.
-pub(crate) fn hears(node: &Node, id: AnchorId) -> bool {
-    id == node.settings.id || was_heard_within(node, id, 3 * attempt_time(&node.settings))
+pub(crate) fn hears(cluster: &Cluster, id: AnchorId) -> bool {
+    id == cluster.settings.id || was_heard_within(cluster, id, 3 * attempt_time(&cluster.settings))
 }
 
-fn was_heard_within(node: &Node, id: AnchorId, time: Duration) -> bool {
-    matches!(lock(&node.cluster.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < time)
+fn was_heard_within(cluster: &Cluster, id: AnchorId, time: Duration) -> bool {
+    matches!(lock(&cluster.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < time)
 }
 
 /// Keeps [`Cluster::hearing`] up to date for every witness, and for every voter while this replica votes.
-pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
+pub(crate) async fn listen(cluster: &Cluster, raft: &Raft) -> Infallible {
     loop {
-        sleep(attempt_time(&node.settings) / 2).await;
-        let votes = node.cluster.members().voter_ids().any(|id| id == node.settings.id);
-        let mut others = if votes { node.cluster.other_voters() } else { BTreeMap::new() };
-        others.extend(other_witnesses(node));
-        lock(&node.cluster.hearing.0).retain(|id, _| others.contains_key(id));
+        sleep(attempt_time(&cluster.settings) / 2).await;
+        let votes = cluster.members().voter_ids().any(|id| id == cluster.settings.id);
+        let mut others = if votes { cluster.other_voters() } else { BTreeMap::new() };
+        others.extend(other_witnesses(cluster));
+        lock(&cluster.hearing.0).retain(|id, _| others.contains_key(id));
         let calls = others.iter().map(async |(&id, member)| {
-            lock(&node.cluster.hearing.0).entry(id).or_insert(Heard::NotSince(Instant::now()));
+            lock(&cluster.hearing.0).entry(id).or_insert(Heard::NotSince(Instant::now()));
             // Between a leader and its followers, Raft's heartbeats say as much as a call would.
-            let leads = node.cluster.status().leader == Some(id);
-            let follows = node.cluster.is_following(&raft.metrics().borrow_watched(), id);
-            if leads || follows || answers(node, id, member).await {
-                lock(&node.cluster.hearing.0).insert(id, Heard::At(Instant::now()));
+            let leads = cluster.status().leader == Some(id);
+            let follows = cluster.is_following(&raft.metrics().borrow_watched(), id);
+            if leads || follows || answers(cluster, id, member).await {
+                lock(&cluster.hearing.0).insert(id, Heard::At(Instant::now()));
             }
         });
         join_all(calls).await;
@@ -76,9 +78,8 @@ pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
 }
 
 /// Whether a voter can be reached now, and takes part in this ledger.
-async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
-    let (connection, time) =
-        (node.cluster.connections.get(id, member), attempt_time(&node.settings));
+async fn answers(cluster: &Cluster, id: AnchorId, member: &Member) -> bool {
+    let (connection, time) = (cluster.connections.get(id, member), attempt_time(&cluster.settings));
     // Either voter may lead next, and dialling only then would add three round trips to a failover.
     connection.bulk.dial_ahead();
     let calling = async {
@@ -90,33 +91,33 @@ async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
 }
 
 /// Whether a voter answers now, and has lately called this one too, as every voter does that can.
-pub(super) async fn is_connected(node: &Node, id: AnchorId, member: &Member) -> bool {
-    let lately = 3 * attempt_time(&node.settings);
-    answers(node, id, member).await && node.cluster.callers.called_within(id, lately)
+pub(super) async fn is_connected(cluster: &Cluster, id: AnchorId, member: &Member) -> bool {
+    let lately = 3 * attempt_time(&cluster.settings);
+    answers(cluster, id, member).await && cluster.callers.called_within(id, lately)
 }
 
 /// Whether the voter's silence would be too short even after one more attempt to reach it.
-fn was_heard_lately(node: &Node, id: AnchorId) -> bool {
-    was_heard_within(node, id, node.settings.replace_after - attempt_time(&node.settings))
+fn was_heard_lately(cluster: &Cluster, id: AnchorId) -> bool {
+    was_heard_within(cluster, id, cluster.settings.replace_after - attempt_time(&cluster.settings))
 }
 
 /// Whether this replica might wait for every other voter after a restart.
-fn would_await_all(node: &Node) -> bool {
-    !node.settings.trust_disk && !any_quorum_resumes(&node.cluster.members())
+fn would_await_all(cluster: &Cluster) -> bool {
+    !cluster.settings.trust_disk && !any_quorum_resumes(&cluster.members())
 }
 
 /// Whether a voter's process may have ended, so that a restart of this replica would stop the service.
 /// It would not with five voters, of whom three would go on.
-fn may_have_ended(node: &Node, id: AnchorId) -> bool {
-    let voters = node.cluster.members().voter_ids().count();
-    would_await_all(node) && (3..5).contains(&voters) && node.cluster.connections.has_hung_up(id)
+fn may_have_ended(cluster: &Cluster, id: AnchorId) -> bool {
+    let voters = cluster.members().voter_ids().count();
+    would_await_all(cluster) && (3..5).contains(&voters) && cluster.connections.has_hung_up(id)
 }
 
 /// Returns once a voter whose process has ended has had its time to come back. That counts from its last call, so
 /// a slow election does not put off the demotion which makes the others' restarts safe.
-async fn time_to_restart(node: &Node, id: AnchorId) {
+async fn time_to_restart(cluster: &Cluster, id: AnchorId) {
     sleep(LEASE).await;
-    while node.cluster.callers.called_within(id, NOTICED_WITHIN + attempt_time(&node.settings)) {
+    while cluster.callers.called_within(id, NOTICED_WITHIN + attempt_time(&cluster.settings)) {
         sleep(TICK).await;
     }
 }
@@ -125,40 +126,44 @@ async fn time_to_restart(node: &Node, id: AnchorId) {
 ///
 /// It always tries once more, since the silence may have been its own pause, or a partition that has
 /// just healed.
-pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
-    let member = node.cluster.other_voters().remove(&id)?;
-    let (links, time) = (&node.cluster.connections.links, attempt_time(&node.settings));
-    let address = node.cluster.connections.address(id, &member);
-    let refuses = async || may_have_ended(node, id) && links.is_refused(address, LEASE / 4).await;
+pub(crate) async fn testify(
+    cluster: &Cluster,
+    condition: &Condition,
+    id: AnchorId,
+) -> Option<Silence> {
+    let member = cluster.other_voters().remove(&id)?;
+    let (links, time) = (&cluster.connections.links, attempt_time(&cluster.settings));
+    let address = cluster.connections.address(id, &member);
+    let refuses =
+        async || may_have_ended(cluster, id) && links.is_refused(address, LEASE / 4).await;
     let did_refuse = refuses().await;
-    if !did_refuse && was_heard_lately(node, id) {
+    if !did_refuse && was_heard_lately(cluster, id) {
         return None;
     }
     let port = links.is_listening(address, time);
     let stays_silent = async {
         tokio::select! {
             biased;
-            answers = answers(node, id, &member) => if answers { Err(()) } else { Ok(()) },
-            () = time_to_restart(node, id), if did_refuse => Ok(()),
+            answers = answers(cluster, id, &member) => if answers { Err(()) } else { Ok(()) },
+            () = time_to_restart(cluster, id), if did_refuse => Ok(()),
         }
     };
     let ((), is_listening) = try_join(stays_silent, port.map(Ok)).await.ok()?;
-    let has_ended = did_refuse && refuses().await && !node.cluster.callers.called_within(id, time);
-    let time =
-        lock(&node.cluster.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
-    let is_stopping = node.condition.is_stopping();
-    let trusts_disk = node.settings.trust_disk;
+    let has_ended = did_refuse && refuses().await && !cluster.callers.called_within(id, time);
+    let time = lock(&cluster.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
+    let is_stopping = condition.is_stopping();
+    let trusts_disk = cluster.settings.trust_disk;
     Some(Silence { time, is_listening, has_ended, trusts_disk, is_stopping })
 }
 
 /// Has the leader take the vote of any voter that keeps it only because its process still exists,
 /// since this replica's restart would wait for that voter. Gives up after a few seconds.
-pub(crate) async fn prepare_to_stop(node: &Node) {
-    let mut silent = lock(&node.cluster.hearing.0).clone();
-    silent.retain(|_, heard| heard.silence() >= node.settings.replace_after);
-    let is_awaited = |id| node.cluster.members().get_node(id).is_some_and(|it| it.consulted);
-    let can_change = || would_await_all(node) && node.cluster.status().leader.is_some();
-    let deadline = Instant::now() + 4 * attempt_time(&node.settings);
+pub(crate) async fn prepare_to_stop(cluster: &Cluster) {
+    let mut silent = lock(&cluster.hearing.0).clone();
+    silent.retain(|_, heard| heard.silence() >= cluster.settings.replace_after);
+    let is_awaited = |id| cluster.members().get_node(id).is_some_and(|it| it.consulted);
+    let can_change = || would_await_all(cluster) && cluster.status().leader.is_some();
+    let deadline = Instant::now() + 4 * attempt_time(&cluster.settings);
     while silent.keys().any(is_awaited) && can_change() && Instant::now() < deadline {
         sleep(HEARTBEAT).await;
     }
@@ -166,55 +171,59 @@ pub(crate) async fn prepare_to_stop(node: &Node) {
 
 /// The voters that do not answer this leader, if commits wait for a slow one in their place. The others are
 /// not asked, since requests are being refused, whoever else may hear those voters.
-fn missed_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
-    if !node.condition.role().has_slow_quorum() {
+fn missed_voters(
+    cluster: &Cluster,
+    condition: &Condition,
+    raft: &Raft,
+) -> BTreeMap<AnchorId, Health> {
+    if !condition.role().has_slow_quorum() {
         return BTreeMap::new();
     }
-    let is_recent = |at| node.cluster.delays().is_within(2 * attempt_time(&node.settings), at);
+    let is_recent = |at| cluster.delays().is_within(2 * attempt_time(&cluster.settings), at);
     let answers =
-        |id| node.cluster.last_answer(&raft.metrics().borrow_watched(), id).is_some_and(is_recent);
-    let missed =
-        node.cluster.other_voters().into_iter().filter(|(id, it)| !it.leaving && !answers(*id));
+        |id| cluster.last_answer(&raft.metrics().borrow_watched(), id).is_some_and(is_recent);
+    let missed = cluster.other_voters().into_iter().filter(|(id, it)| !it.leaving && !answers(*id));
     missed.map(|(id, _)| (id, Health::Missed)).collect()
 }
 
 /// The voters that are [`Health::Missed`], [`Health::Lost`] or [`Health::Away`]. It takes about a second if
 /// any voter is in doubt.
-pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
-    let missed = missed_voters(node, raft);
+pub(super) async fn absent_voters(
+    cluster: &Cluster,
+    condition: &Condition,
+    raft: &Raft,
+) -> BTreeMap<AnchorId, Health> {
+    let missed = missed_voters(cluster, condition, raft);
     if !missed.is_empty() {
         return missed;
     }
-    let mut doubted = node.cluster.other_voters();
+    let mut doubted = cluster.other_voters();
     doubted.retain(|&id, member| {
-        let follows = node.cluster.is_following(&raft.metrics().borrow_watched(), id);
-        !follows && !member.leaving && (may_have_ended(node, id) || !was_heard_lately(node, id))
+        let follows = cluster.is_following(&raft.metrics().borrow_watched(), id);
+        !follows
+            && !member.leaving
+            && (may_have_ended(cluster, id) || !was_heard_lately(cluster, id))
     });
-    let verdicts = doubted.into_keys().map(async |id| Some((id, judge(node, id).await?)));
+    let verdicts =
+        doubted.into_keys().map(async |id| Some((id, judge(cluster, condition, id).await?)));
     join_all(verdicts).await.into_iter().flatten().collect()
 }
 
 /// A voter is absent if all the others say that its process has ended, or if most voters say that it
 /// has long been silent and none says that it is not.
-async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
-    let (voters, others) =
-        (Vec::from_iter(node.cluster.members().voter_ids()), node.cluster.other_voters());
+async fn judge(cluster: &Cluster, condition: &Condition, id: AnchorId) -> Option<Health> {
+    let (voters, others) = (Vec::from_iter(cluster.members().voter_ids()), cluster.other_voters());
     let questions = voters.iter().filter(|voter| **voter != id).map(async |&voter| {
         let question = async {
-            let Some(member) = others.get(&voter) else { return Some(testify(node, id).await) };
-            match node
-                .cluster
-                .connections
-                .get(voter, member)
-                .control
-                .call(Request::Silence(id))
-                .await
-            {
+            let Some(member) = others.get(&voter) else {
+                return Some(testify(cluster, condition, id).await);
+            };
+            match cluster.connections.get(voter, member).control.call(Request::Silence(id)).await {
                 Ok(Reply::Silence(silence)) => Some(silence),
                 _ => None,
             }
         };
-        match timeout(attempt_time(&node.settings) + LEASE, question).await {
+        match timeout(attempt_time(&cluster.settings) + LEASE, question).await {
             Ok(Some(silence)) => silence.map(Some).ok_or("it is heard"),
             _ => Ok(None),
         }
@@ -224,7 +233,7 @@ async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
         return Some(Health::Lost);
     }
     let longest = silences.iter().map(|silence| silence.time).max()?;
-    if 2 * silences.len() <= voters.len() || longest < node.settings.replace_after {
+    if 2 * silences.len() <= voters.len() || longest < cluster.settings.replace_after {
         return None;
     }
     let is_stopped = longest < LONGEST_STOP && silences.iter().any(|it| it.is_listening);

@@ -4,17 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
 use crate::elections::longer_logs;
-use crate::membership::{deputy, handover, requests, silence};
+use crate::membership::standing::Hold;
+use crate::membership::{handover, requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
 use crate::rpc::reads;
-use crate::versions::raise;
-use crate::{Status, Unavailable, elections};
+use crate::{Status, Unavailable};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
@@ -60,19 +59,17 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
     if id == node.settings.id {
         return ask_raft(node, request).await;
     }
-    let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
-    let connection = node.cluster.connections.get(id, members.get_node(&id)?);
-    let is_bulk = matches!(request, Request::Propose(_) | Request::Ping | Request::Fetch(_));
-    if is_bulk { connection.bulk } else { connection.control }.call(request).await.ok()
+    node.cluster.ask_other(node.raft.get()?, id, request).await
 }
 
 /// Answers a request that needs Raft, from another replica or from this one. The rare requests are
 /// boxed, since every proposal holds this future.
 pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
     if matches!(request, Request::NewestVersion) {
-        return raise::offer(node).boxed().await.map(Reply::NewestVersion);
+        return offer_version(node).boxed().await.map(Reply::NewestVersion);
     }
     let raft = node.raft.get()?;
+    let Node { cluster, condition, log, standing, .. } = node;
     let reply = match request {
         Request::Report
         | Request::Introduction
@@ -86,7 +83,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         }
         Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
         Request::Ping | Request::ReadIndex | Request::SecondedRead(..)
-            if node.condition.role().is_stalled() || node.applier.checkpoints.is_in_doubt() =>
+            if condition.role().is_stalled() || node.applier.checkpoints.is_in_doubt() =>
         {
             return None;
         }
@@ -95,48 +92,50 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         | Request::SecondedRead(..)
         | Request::Propose(_)
         | Request::ProposeBlank
-            if deputy::is_lacking(node) =>
+            if node.appointments.is_lacking(cluster) =>
         {
             return None;
         }
-        Request::Ping => Reply::Applied(node.cluster.is_led_here().then(|| node.applier.count())?),
+        Request::Ping => Reply::Applied(cluster.is_led_here().then(|| node.applier.count())?),
         Request::CouldLead => {
-            handover::could_lead(node).boxed().await.then_some(Reply::Received)?
+            handover::could_lead(cluster, condition).boxed().await.then_some(Reply::Received)?
         }
         Request::QuorumWithout(id) => {
-            handover::reaches_quorum(node, Some(id)).boxed().await.then_some(Reply::Received)?
+            handover::reaches_quorum(cluster, Some(id)).boxed().await.then_some(Reply::Received)?
         }
         Request::Deputize(id, model) => {
-            deputy::appoint(node, raft, id, model).then_some(Reply::Received)?
+            node.appointments.appoint(cluster, raft, id, model).then_some(Reply::Received)?
         }
-        Request::Register(_) if node.condition.is_vetoed() => return None,
+        Request::Register(_) if condition.is_vetoed() => return None,
         Request::Register(asker) => {
-            Reply::Registered(requests::register(node, raft, asker).boxed().await?)
+            Reply::Registered(requests::register(&node.settings, log, raft, asker).boxed().await?)
         }
         Request::Remove(id, as_of) => {
-            Reply::Removing(requests::remove(node, raft, id, as_of).boxed().await?)
+            Reply::Removing(requests::remove(log, raft, id, as_of).boxed().await?)
         }
-        Request::Keep(id) => Reply::Kept(requests::keep(node, raft, id).boxed().await?),
-        Request::Describe(id, description) => requests::describe(node, raft, id, description)
+        Request::Keep(id) => Reply::Kept(requests::keep(log, raft, id).boxed().await?),
+        Request::Describe(id, description) => requests::describe(log, raft, id, description)
             .boxed()
             .await
             .map(|()| Reply::Received)?,
-        Request::Probe => node.log.ballot_durable().await.map(|()| Reply::Received).ok()?,
-        Request::Silence(id) => Reply::Silence(silence::testify(node, id).boxed().await),
-        Request::PreVote(_) if node.log.is_saving_ballot() => return None,
-        Request::PreVote(request) if node.standing.floor.admits(request.last_log_id) => {
-            Reply::Voted(elections::pre_vote(node, raft, request).boxed().await?)
+        Request::Probe => log.ballot_durable().await.map(|()| Reply::Received).ok()?,
+        Request::Silence(id) => {
+            Reply::Silence(silence::testify(cluster, condition, id).boxed().await)
         }
-        Request::Vote(request) if node.standing.floor.admits(request.last_log_id) => {
-            Reply::Voted(elections::vote(node, raft, request).boxed().await?)
+        Request::PreVote(_) if log.is_saving_ballot() => return None,
+        Request::PreVote(request) if standing.floor.admits(request.last_log_id) => {
+            Reply::Voted(node.elections.pre_vote(cluster, raft, request).boxed().await?)
         }
-        Request::TransferLeader(request) if node.standing.floor.admits(node.log.last()) => {
+        Request::Vote(request) if standing.floor.admits(request.last_log_id) => {
+            Reply::Voted(node.elections.vote(cluster, raft, request).boxed().await?)
+        }
+        Request::TransferLeader(request) if standing.floor.admits(log.last()) => {
             Reply::LeaderTransferred(raft.handle_transfer_leader(request).await.ok()?)
         }
         Request::PreVote(_) | Request::Vote(_) | Request::TransferLeader(_) => return None,
-        Request::LogEnd => Reply::LogEnd(longer_logs::own_end(node)?),
+        Request::LogEnd => Reply::LogEnd(longer_logs::own_end(cluster, log)?),
         Request::Fetch(fetch) => {
-            Reply::Fetched(Box::new(longer_logs::supply(node, raft, fetch).boxed().await?))
+            Reply::Fetched(Box::new(longer_logs::supply(cluster, log, raft, fetch).boxed().await?))
         }
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
@@ -151,11 +150,22 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         }
         Request::ReadIndex => reads::confirm(raft).await?,
         Request::SecondedRead(by, ballot) => {
-            reads::confirm_seconded(node, raft, by, ballot).boxed().await?
+            reads::confirm_seconded(cluster, log, raft, by, ballot).boxed().await?
         }
     };
     if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_)))) {
-        node.log.ballot_durable().await.ok()?;
+        log.ballot_durable().await.ok()?;
     }
     Some(reply)
+}
+
+/// The newest version that this replica can run, once it is ready for the ledger to be raised. One that keeps
+/// writes which the others have lost is ready, since only a raised ledger can record an operator's acceptance.
+async fn offer_version(node: &Node) -> Option<u32> {
+    let has_rejoined = node.raft.get().is_some() && !node.log.commits().has_unrecorded_end();
+    if !has_rejoined && node.standing.hold() != Some(Hold::LostWrites) {
+        return None;
+    }
+    node.log.flush().await;
+    Some(node.versions.newest())
 }

@@ -38,7 +38,7 @@ pub(crate) async fn run(node: &Node) -> Infallible {
         }
         let members = node.cluster.members().clone();
         for (&id, member) in members.nodes().filter(|(id, _)| **id != node.settings.id) {
-            let mut transfer = Transfer::new(node);
+            let mut transfer = Transfer::new(&node.transfers, &node.raft);
             let pulled =
                 pull(node, id, node.cluster.connections.address(id, member), &mut transfer).await;
             transfer.abandon().await;
@@ -57,7 +57,7 @@ async fn pull(node: &Node, to: AnchorId, at: &Address, transfer: &mut Transfer<'
     let (model, ledger) = (node.settings.model, node.log.ledger());
     let request = Request::Pull(Pull { by, ballot, applied });
     calls.send(&Call { number: 0, to, model, ledger, from: None, request }).await.ok()?;
-    let mut gate = Gate::new(node);
+    let mut gate = Gate::new(&node.gates, &node.raft);
     loop {
         let Reply::Pulled(request) = answers.recv().await.ok()?.reply? else { return None };
         match *request {

@@ -10,16 +10,17 @@ use openraft::ReadPolicy;
 use protocol::AnchorId;
 
 use crate::applier::Raft;
-use crate::node::Node;
+use crate::cluster::Cluster;
 use crate::raft::Ballot;
 use crate::rpc::messages::{Reply, Request};
+use crate::storage::Log;
 
 /// What to ask the leader, for a read that has just begun.
-pub(crate) fn request(node: &Node) -> Request {
+pub(crate) fn request(cluster: &Cluster, log: &Log) -> Request {
     // Until a replica serves, it may have forgotten a vote that it cast before it restarted.
-    let is_serving = node.cluster.status().serving;
-    match node.log.summary().ballot {
-        Some(ballot) if is_serving => Request::SecondedRead(node.settings.id, ballot),
+    let is_serving = cluster.status().serving;
+    match log.summary().ballot {
+        Some(ballot) if is_serving => Request::SecondedRead(cluster.settings.id, ballot),
         _ => Request::ReadIndex,
     }
 }
@@ -32,14 +33,16 @@ pub(super) async fn confirm(raft: &Raft) -> Option<Reply> {
 
 /// The same, but at once if the leader and the asker are a quorum, and have the same ballot.
 pub(super) async fn confirm_seconded(
-    node: &Node,
+    cluster: &Cluster,
+    log: &Log,
     raft: &Raft,
     asker: AnchorId,
     ballot: Ballot,
 ) -> Option<Reply> {
-    let members = node.log.summary().members;
+    let members = log.summary().members;
     let is_quorum = members.membership().get_joint_config().iter().all(|voters| {
-        2 * voters.iter().filter(|id| [node.settings.id, asker].contains(id)).count() > voters.len()
+        2 * voters.iter().filter(|id| [cluster.settings.id, asker].contains(id)).count()
+            > voters.len()
     });
     // The lease is not relied on. This policy only makes Raft say, without asking anyone, that it still
     // leads, and under which ballot.

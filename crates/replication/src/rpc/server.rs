@@ -7,7 +7,6 @@ use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
 use crate::founding::orders;
-use crate::membership::deputy;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::gate::Gate;
@@ -17,7 +16,7 @@ use crate::rpc::transfer::Transfer;
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {
-    let gate = Gate::new(node);
+    let gate = Gate::new(&node.gates, &node.raft);
     let (mut answers, mut calls) = link.split();
     let (begun, mut in_hand) = mpsc::channel(MAX_CALLS);
     let mut ready = stream::poll_fn(move |context| in_hand.poll_recv(context))
@@ -28,7 +27,7 @@ pub(crate) async fn serve(node: &Node, link: Link) {
             && answers.send(&answer).await.is_ok()
         {}
     };
-    let mut transfer = Transfer::new(node);
+    let mut transfer = Transfer::new(&node.transfers, &node.raft);
     let pull = tokio::select! {
         biased;
         pull = take_calls(node, &mut calls, begun, gate, &mut transfer) => pull.ok(),
@@ -96,8 +95,8 @@ async fn take_calls<'a>(
 
 /// Whether the caller has this replica's model and ledger.
 fn is_ours(node: &Node, call: &Call) -> bool {
-    call.model.zip(deputy::required_model(node)).is_none_or(|(its, own)| its == own)
-        && call.ledger == node.log.ledger()
+    let required = node.appointments.required_model(&node.cluster);
+    call.model.zip(required).is_none_or(|(its, own)| its == own) && call.ledger == node.log.ledger()
 }
 
 fn reply<'a>(

@@ -13,8 +13,8 @@ use link::Links;
 use protocol::{Address, AnchorId};
 use tokio::time::{sleep, timeout};
 
-use super::{in_force, oldest_served_by};
-use crate::node::Node;
+use super::{Versions, in_force, oldest_served_by};
+use crate::cluster::Cluster;
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::Report;
 use crate::storage::disk::on_disk;
@@ -42,17 +42,16 @@ pub async fn check_other_members(
 }
 
 /// Resolves if such members turn up while the ledger is still too old.
-pub(crate) async fn watch(node: &Node) -> Error {
-    let (id, mut members) = (node.settings.id, node.cluster.watch_members());
+pub(crate) async fn watch(cluster: &Cluster, versions: &Versions) -> Error {
+    let (id, mut members) = (cluster.settings.id, cluster.watch_members());
     loop {
-        _ = members.wait_for(|members| node.versions.is_too_old(members)).await;
+        _ = members.wait_for(|members| versions.is_too_old(members)).await;
         let others = BTreeSet::from_iter(
             (members.borrow().nodes().filter(|(other, _)| **other != id))
-                .map(|(other, member)| node.cluster.connections.address(*other, member).clone()),
+                .map(|(other, member)| cluster.connections.address(*other, member).clone()),
         );
-        let holdouts =
-            find(id, others, node.versions.oldest_served, &node.cluster.connections.links).await;
-        if !holdouts.is_empty() && node.versions.is_too_old(&members.borrow()) {
+        let holdouts = find(id, others, versions.oldest_served, &cluster.connections.links).await;
+        if !holdouts.is_empty() && versions.is_too_old(&members.borrow()) {
             return Error::Holdouts(holdouts);
         }
         sleep(ASK_EVERY).await;

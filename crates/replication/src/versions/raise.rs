@@ -12,7 +12,6 @@ use super::{in_force, stamped};
 use crate::applier::Raft;
 use crate::membership::controller::unchanged;
 use crate::membership::policy::Member;
-use crate::membership::standing::Hold;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
@@ -23,17 +22,6 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 const AWAIT_SILENT_FOR: Duration = Duration::from_secs(4);
 /// A member that does answer gets this long to apply its log.
 const AWAIT_STARTING_FOR: Duration = Duration::from_secs(60);
-
-/// The newest version that this replica can run, once it is ready for the ledger to be raised. One that keeps
-/// writes which the others have lost is ready, since only a raised ledger can record an operator's acceptance.
-pub(crate) async fn offer(node: &Node) -> Option<u32> {
-    let has_rejoined = node.raft.get().is_some() && !node.log.commits().has_unrecorded_end();
-    if !has_rejoined && node.standing.hold() != Some(Hold::LostWrites) {
-        return None;
-    }
-    node.log.flush().await;
-    Some(node.versions.newest())
-}
 
 /// Raises the version by one whenever every member, learners included, says that it can run the next.
 /// A member that is away may return with an old release, so it holds the version back.
