@@ -136,6 +136,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 ## Replication
 - [confirmed-snapshots.md](confirmed-snapshots.md): keeping only snapshots that two replicas computed.
 - [replication.md](replication.md): keeping slow disks and elections from delaying tokens.
+- [node-parts.md](node-parts.md): dividing the state that a replica's tasks share into parts, each with one writer.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.
 - [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
 - [voters-and-handovers.md](voters-and-handovers.md): who votes while a site is down, who leads after a witness, and the check of liveness.
