@@ -153,8 +153,8 @@ impl InstructionSet {
     /// The set with this [name](Self::name), if this machine has it.
     ///
     /// This is the only way to get `amx`. A prototype in C multiplied two to three times as fast with
-    /// it as with AVX-512, from 128 tokens up, but this code has never been run on a processor that has
-    /// it. Try it on a Xeon from Sapphire Rapids on. `journal/rotated-weights.md` has more.
+    /// it as with AVX-512, from 128 tokens up, but the speed of this code has not been measured.
+    /// Try it on a Xeon from Sapphire Rapids on. `journal/rotated-weights.md` has more.
     pub fn named(name: &str) -> Option<Self> {
         #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
         if name == "amx" {

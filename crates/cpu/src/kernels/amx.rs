@@ -1,6 +1,6 @@
 //! Intel's AMX tile instructions, for which stable Rust has no intrinsics.
 //!
-//! **This file has never been run on a processor that has them.** The kernel that uses it is tested
+//! Few machines that run the tests have them. So the kernel that uses this file is tested
 //! against a software model, and its test also runs these instructions wherever they exist.
 
 #![expect(unsafe_code, reason = "the instructions are written in assembly")]
