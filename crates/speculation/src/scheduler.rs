@@ -362,7 +362,7 @@ impl Scheduler {
         if is_wary {
             time.blame_drafts_for_noise(counts, &self.cost);
         }
-        if !self.timed_batches.cover(counts.streams()) {
+        if !self.timed_batches.cover(counts) {
             time.assume_costly_drafts(counts, &self.cost);
         }
         if self.cost.is_settled() {
@@ -373,7 +373,7 @@ impl Scheduler {
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());
-            self.timed_batches.add(counts.streams());
+            self.timed_batches.add(counts);
         }
         if counts.decode > 0 && self.cost.is_settled() {
             self.usual.add(counts, weighted_tokens, &time);

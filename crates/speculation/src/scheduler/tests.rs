@@ -48,8 +48,12 @@ impl Anchor {
         let scheduler = Scheduler { cost, ..Scheduler::new(Policy::default()) };
         let mut anchor = Self { scheduler, scene: Scene::new(streams) };
         (0..streams).for_each(|stream| anchor.set_slack(stream, Seconds(1e4)));
-        (0..PASSES_TO_TIME_A_BATCH)
-            .for_each(|_| anchor.scheduler.timed_batches.add(streams as usize));
+        (0..PASSES_TO_TIME_A_BATCH).for_each(|_| {
+            anchor
+                .scheduler
+                .timed_batches
+                .add(&TokenCounts { decode: streams as usize, ..TokenCounts::default() })
+        });
         anchor.pass(false);
         anchor
     }
