@@ -145,7 +145,7 @@ impl Record {
             peers: self.after.sum("draftmesh_peers"),
             pass_ms: ratio(1e3 * seconds, passes),
             in_passes: ratio(seconds, self.seconds()),
-            time: TimeShares::of(&counted, self.seconds()),
+            time: TimeShares::of(&counted, self.seconds() * self.before.sum("draftmesh_serving")),
             prompt,
             decoded,
             accepted,

@@ -11,7 +11,7 @@ use crate::scrape::Metrics;
 /// Tokens that arrive closer together than this came from one pass. No real model's pass is as short.
 const SAME_PASS: Duration = Duration::from_millis(3);
 
-/// The shares of a trial's time that the anchors' models spent on each kind of work, summed over the anchors.
+/// The shares of a trial's time that the anchors' models spent on each kind of work, as a mean over the anchors.
 /// For the rest of the time, they waited for a pass to be planned.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct TimeShares {
@@ -23,7 +23,7 @@ pub(super) struct TimeShares {
 }
 
 impl TimeShares {
-    /// From what the anchors `counted` in so many `seconds`.
+    /// From what the anchors `counted` in so many `seconds`, of all of them together.
     pub(super) fn of(counted: &Metrics, seconds: f64) -> Self {
         let share =
             |kind| ratio(counted.sum_where("draftmesh_pass_token_seconds_total", kind), seconds);
