@@ -12,7 +12,7 @@ An independent check ran commit d025b11d under load and faults, and tried the fi
 | A cached embedding model was refused offline. | Fixed. |
 | During `anchors recover --replies erase`, a polling client read an erased response in 3 of 5 recoveries. The ledger serves before the command commits the erasures. | Fixed, as [bug 1353](bugs/bug-1353-recovery-serves-before-it-erases.md). |
 | A gateway of 0.3 gives null for `completed_at` and `max_output_tokens`, since anchors send a reply's summary only over links of version 16. | Fixed, as [bug 1380](bugs/bug-1380-gateways-differ-during-an-upgrade.md). |
-| A prompt that was repeated at once went to another anchor in 2 of 4 tries, and in none of 5 after 0.3 s. | Open, as bug 1381. |
+| A prompt that was repeated at once went to another anchor in 2 of 4 tries, and in none of 5 after 0.3 s. | Fixed, as [bug 1381](bugs/bug-1381-quick-repeat-misses-its-cache.md). |
 
 The check confirmed the four fixes on commit f0cbe795, with short scripts and no faults.
 

@@ -710,6 +710,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1370](bug-1370-removed-anchor-keeps-its-text.md): a removed anchor kept its patrons' text, and the first fix could erase the last copy of a write (1371).
 - [1372](bug-679-damaged-files-keep-text.md#an-anchor-that-hears-the-others-but-cannot-follow-bug-1372): an anchor whose port is blocked kept erased text in its log.
 - [1380](bug-1380-gateways-differ-during-an-upgrade.md): a response read differently through two gateways during an upgrade.
+- [1381](bug-1381-quick-repeat-misses-its-cache.md): a prompt that was repeated at once went to another anchor.
 - [1400 and 1401](bug-1401-a-format-of-weights-was-assumed.md): a cluster's format of weights changed although no one had asked for that.
 - [1403 and 1404](bug-1403-requests-keep-a-replaced-directorys-answer.md): requests that a replaced directory had answered got 503.
 - [1460](bug-1460-top-logprobs-have-other-digits.md): a completion printed one log probability in two ways.

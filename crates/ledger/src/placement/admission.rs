@@ -168,6 +168,8 @@ impl Plan<'_> {
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
         // If no anchor makes an offer, the refusal names the limit of the one that came closest.
         let (mut has_room, mut is_within_share) = (false, false);
+        let cached = |anchor| self.tokens_at(anchor, prompt, earlier).0;
+        let most_cached = self.loads.available().map(|(id, _)| cached(id)).max().unwrap_or(0);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let (cached, held) = self.tokens_at(id, prompt, earlier);
             let room = reservation - discount(held);
@@ -175,7 +177,10 @@ impl Plan<'_> {
             has_room |= anchor.has_room(room) && free >= charge;
             is_within_share |= fits;
             let prefill = request.prompt_tokens() - cached;
-            let all_prefill = anchor.recent_prefill() + prefill as f64;
+            // The index sees only whole chunks, so the anchor that has most of the prompt may have nearly a
+            // chunk more. Without this margin, its recent prefill of that very prompt would outweigh the hit.
+            let margin = if cached < most_cached { self.prefixes.chunk_tokens() } else { 0 };
+            let all_prefill = anchor.recent_prefill() + (prefill + margin) as f64;
             let others = match &hosts {
                 Some(hosts) => self.load_beside_private_stream(anchor.holding, hosts),
                 None => anchor.holding,
@@ -202,7 +207,6 @@ impl Plan<'_> {
             (true, true) => Limit::Prefill,
         }))?;
         // The owner can fetch blocks from the anchor on its site that has most of the prompt, if that is another.
-        let cached = |anchor| self.tokens_at(anchor, prompt, earlier).0;
         let near = self.loads.anchors.keys().filter(|&&it| !are_apart(self.state, it, owner));
         let warmest = near.copied().max_by_key(|&anchor| cached(anchor));
         let cached_at = warmest.filter(|&it| cached(it) > cached(owner));

@@ -79,6 +79,10 @@ impl PrefixIndex {
         )
     }
 
+    pub(super) fn chunk_tokens(&self) -> u64 {
+        self.chunk_tokens as u64
+    }
+
     pub(super) fn tokens_in(&self, prompt: &[Digest]) -> u64 {
         (prompt.len() * self.chunk_tokens) as u64
     }

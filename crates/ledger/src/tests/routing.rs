@@ -54,6 +54,19 @@ fn a_request_goes_where_its_prefix_is_cached_until_that_anchor_is_clearly_busier
 }
 
 #[test]
+fn a_request_that_follows_a_short_reply_at_once_goes_where_that_prompt_is_cached() {
+    for (tokens, added) in [(70, 0), (127, 40), (305, 0), (305, 40), (1_000, 0)] {
+        for mut cluster in [Cluster::measured(), steady()] {
+            let request = |stream, tokens| request_with(&opening(stream), vec![Token(77); tokens]);
+            let home = cluster.submit(request(100, tokens)).unwrap().owner;
+            cluster.finish(100);
+            let next = cluster.submit(request(101, tokens + added)).unwrap().owner;
+            assert_eq!(next, home, "{tokens} tokens, and then {added} more");
+        }
+    }
+}
+
+#[test]
 fn a_prefix_draws_no_request_from_another_scope() {
     let mut cluster = steady();
     let home = cluster.submit(with_prefix(100, 1, 0)).unwrap().owner;
