@@ -10,7 +10,6 @@ use std::os::windows::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::thread;
-use std::time::Duration;
 
 use crate::child::{self, CHECK_PERIOD};
 
