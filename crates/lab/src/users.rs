@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cost::Cost;
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -29,6 +30,9 @@ use crate::workload::{CALLERS, Dataset, Requests, Workload, arrivals, constraint
 
 /// Three anchors at the reference cost finish a little over 40 replies a second.
 const OVERLOAD_PER_SECOND: f64 = 130.0;
+
+/// At the reference cost, each anchor gets one more user this often until all have started.
+const STAGGER: Duration = Duration::from_millis(30);
 
 /// The share of requests that may have a schema, tools, penalties or log probabilities.
 const CONSTRAINED_SHARE: f64 = 0.3;
@@ -70,6 +74,7 @@ pub struct Users {
     setup: Setup,
     recorder: Arc<dyn Recorder>,
     workload: Workload,
+    stagger: Duration,
     /// When the run began. It is part of each Idempotency-Key, so that a second run with the same
     /// seed does not resume the first one's streams.
     began: Millis,
@@ -95,10 +100,23 @@ impl Users {
             setup,
             recorder,
             workload,
+            stagger: STAGGER,
             began,
             next_number,
             later_turns: Mutex::default(),
         }
+    }
+
+    /// Gives the chats to as many callers as there are `keys`.
+    pub fn among(self, keys: usize) -> Self {
+        Self { workload: self.workload.among(keys), ..self }
+    }
+
+    /// Starts the users so that their first prompts press on anchors of this `cost` as hard as they do at
+    /// the reference cost. Any faster, the queue for prefill would be full, and anchors would rightly refuse them.
+    pub fn paced_for(self, cost: &Cost) -> Self {
+        let reference = Cost::named("reference").expect("it is built in");
+        Self { stagger: STAGGER.mul_f64((cost.token_ms / reference.token_ms).max(1.0)), ..self }
     }
 
     /// Sends requests until `stop`, and returns when the last of them has ended.
@@ -114,7 +132,7 @@ impl Users {
             Load::Overload => Vec::new(),
         };
         for (behaviour, place) in behaviours.into_iter().zip(0..) {
-            let delay = Duration::from_millis(30) * place / anchors;
+            let delay = self.stagger * place / anchors;
             users.spawn(self.clone().keep_asking(behaviour, delay, stop.clone()));
         }
         users.spawn(self.clone().keep_probing(Stock, stop.clone()));

@@ -23,7 +23,7 @@ pub use self::dataset::Dataset;
 use self::dataset::SHORTEST_PROMPT;
 pub use self::replay::Replay;
 
-/// How many callers there are, each with an API key of its own.
+/// How many callers there are, each with an API key of its own, unless a workload is [given more](Workload::among).
 pub const CALLERS: usize = 20;
 
 /// How many turns a chat has.
@@ -120,7 +120,7 @@ pub struct SampleRequest {
     pub number: u64,
     /// Its place in that chat, from zero.
     pub turn: usize,
-    /// Who asks: below [`CALLERS`].
+    /// Who asks, as a place in the list of API keys.
     pub caller: usize,
     /// No peer may see it.
     pub private: bool,
@@ -170,6 +170,7 @@ pub struct Workload {
     tokenizer: Arc<dyn Tokenizer>,
     seed: u64,
     requests: Requests,
+    callers: usize,
     system_prompts: Arc<[String]>,
     replay: Option<Replay>,
 }
@@ -184,6 +185,7 @@ impl Workload {
             weights,
             seed,
             requests: Requests::default(),
+            callers: CALLERS,
             system_prompts,
             replay: None,
         }
@@ -203,6 +205,12 @@ impl Workload {
         };
         let system_prompts = SYSTEM_PROMPTS.into_iter().enumerate().map(system_prompt).collect();
         Self { requests, system_prompts, ..self }
+    }
+
+    /// Gives the chats to as many callers as there are `keys`, by Zipf's law. With fewer than [`CALLERS`]
+    /// keys the callers stay as they are, and share them.
+    pub fn among(self, keys: usize) -> Self {
+        Self { callers: keys.max(CALLERS), ..self }
     }
 
     /// The same requests, but with the lengths and arrival times of a recorded trace.
@@ -229,7 +237,7 @@ impl Workload {
     /// The request that opens chat `number`.
     pub fn request(&self, number: u64) -> SampleRequest {
         let rng = &mut self.rng(number, 0);
-        let (system, caller) = (zipf(rng, CALLERS), zipf(rng, CALLERS));
+        let (system, caller) = (zipf(rng, CALLERS), zipf(rng, self.callers));
         let opening = Message::new(Role::System, self.system_prompts[system].clone());
         let (messages, caller) = match self.dataset() {
             Dataset::Library | Dataset::Mixed | Dataset::AroundWithSystemPrompt { .. } => {
@@ -394,6 +402,18 @@ mod tests {
         assert!((304..=336).contains(&median(replies.collect())));
         let busiest = samples.iter().filter(|request| request.caller == 0).count();
         assert!((480..=630).contains(&busiest), "Zipf's law gives the first caller 28%");
+    }
+
+    #[test]
+    fn many_keys_are_used_unevenly_and_a_few_change_no_request() {
+        let among_many = workload(3).among(20_000);
+        let mut callers = Vec::from_iter((0..1_000).map(|it| among_many.request(it).caller));
+        let busiest = callers.iter().filter(|&&caller| caller == 0).count();
+        assert!((70..=125).contains(&busiest), "Zipf's law gives the first caller 9.5%");
+        callers.sort_unstable();
+        callers.dedup();
+        assert!(callers.len() > 400 && callers.iter().all(|&caller| caller < 20_000));
+        assert_eq!(workload(3).among(1).request(7), workload(3).request(7));
     }
 
     fn samples(dataset: Dataset, count: u64) -> Vec<SampleRequest> {

@@ -30,6 +30,9 @@ pub(super) struct Results {
     /// Measured requests that missed goodput's SLO.
     pub(super) misses: usize,
 
+    /// How many callers sent any request.
+    #[serde(default)]
+    pub(super) callers: usize,
     /// How many requests were sent. This and the next three fields cover the whole trial, including
     /// its warm-up.
     pub(super) requests: usize,

@@ -1,5 +1,6 @@
 //! One arm of one point: a fresh cluster, warmed up, measured, and checked against the oracle.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -88,7 +89,8 @@ impl Trial<'_> {
         progress: &mut Progress,
     ) -> Result<(Results, Vec<Exchange>)> {
         let Point { cost, scenario, fault, .. } = self.point;
-        let (workload, manifest) = (self.workload()?, cluster.manifest());
+        let manifest = cluster.manifest();
+        let workload = self.workload()?.among(manifest.api_keys.len());
         let at_rest = Snapshot::take(cluster).await?;
         let client = self.point.client(manifest);
         let epoch = client.epoch();
@@ -171,6 +173,7 @@ impl Trial<'_> {
                 .filter_map(|each| Some((each.request.number, milliseconds(each.tpot()?))))
                 .collect(),
             predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
+            callers: BTreeSet::from_iter(exchanges.iter().map(|each| each.request.caller)).len(),
             requests: exchanges.len(),
             refusals: outcomes().filter(|outcome| matches!(outcome, Outcome::Refused(_))).count(),
             broken: exchanges.iter().filter_map(Exchange::breakage).collect(),

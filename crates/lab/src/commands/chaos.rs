@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use cli::models::threads_each;
+use cost::Cost;
 use link::Connector;
 use tokio_util::sync::CancellationToken;
 
@@ -98,7 +99,7 @@ struct Remote {
     /// With https URLs: the certificate of the authority that signed the gateways' own.
     #[arg(long, value_name = "FILE")]
     authority: Option<PathBuf>,
-    /// A file of API keys, one a line. Twenty give each caller its own.
+    /// A file of API keys, one a line. Chats are spread over twenty or more by Zipf's law.
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
     /// The model to ask for. Chats take turns if there are several, separated by commas.
@@ -129,6 +130,9 @@ struct Remote {
     /// How many cells it has, if it has a directory. The load still grows only with --anchors.
     #[arg(long, value_name = "N", default_value_t = 0)]
     cells: u32,
+    /// The anchors' --cost. Clients start further apart if it makes prefill slower.
+    #[arg(long, value_name = "NAME|FILE", default_value = "reference")]
+    cost: String,
     /// The anchors' --retention.
     #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
     retention: Duration,
@@ -208,6 +212,7 @@ async fn send_load(remote: Remote) -> Result<()> {
     let api_keys = text_file::read(api_keys).context("--api-keys")?;
     let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
     ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
+    let cost = Cost::load(&remote.cost).context("--cost")?;
     let retention = retention.as_millis() as u64;
     let mut client = Client::new(&urls, &api_keys).asking_for_each(remote.model_name);
     client.http.tls = tls;
@@ -222,7 +227,7 @@ async fn send_load(remote: Remote) -> Result<()> {
         prefill_tokens_per_s,
         tpot_ms,
     };
-    let users = Users::new(client, setup, recorder);
+    let users = Users::new(client, setup, recorder).among(api_keys.len()).paced_for(&cost);
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(Arc::new(users).run(stop.clone()));
     tokio::time::sleep(duration).await;
