@@ -193,10 +193,13 @@ impl Scheduler {
     ) -> PassPlan {
         let ready = streams.values().filter(|stream| stream.is_ready());
         let mut entrants = Vec::from_iter(ready.map(|it| self.entrant(it, 1, peers, own, now)));
-        let may_rest = rests::line_up(&mut entrants, self.usual.pass);
+        let chunks = self.prefill_chunks(streams, now);
+        let prefill = self.cost.prefill_token() * chunks.iter().map(|it| it.1).sum::<usize>() as f32;
+        let may_rest =
+            rests::line_up(&mut entrants, self.usual.pass, self.usual.decoding + prefill, now);
         let mut plan = PassPlan::default();
         entrants.iter().for_each(|entrant| plan.add(entrant.stream, 1, entrant.weight));
-        for (stream, tokens) in self.prefill_chunks(streams, now) {
+        for (stream, tokens) in chunks {
             let entrant = self.entrant(stream, tokens, peers, own, now);
             plan.add(stream, tokens, entrant.weight);
             entrants.push(entrant);

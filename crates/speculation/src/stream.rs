@@ -61,6 +61,7 @@ pub(crate) struct Turn {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Timing {
     pub(crate) first_token_at: Option<Instant>,
+    pub(crate) last_token_at: Option<Instant>,
     /// How many passes it has sat out since its last token.
     pub(crate) rests: u8,
     /// The tokens after the first.
@@ -370,6 +371,7 @@ impl Timing {
             return;
         }
         self.first_token_at.get_or_insert(now);
+        self.last_token_at = (tokens > 0).then_some(now).or(self.last_token_at);
         let tokens = tokens - usize::from(is_first);
         self.tokens += tokens;
         self.rests = if tokens == 0 && !is_first { self.rests + 1 } else { 0 };

@@ -5,6 +5,8 @@
 //! stream had a long draft would slow the streams that have none. Streams that are ahead take turns instead,
 //! and their peers go on drafting while they rest.
 
+use std::time::Instant;
+
 use super::cost::PassShape;
 use super::draft_budget::{DraftBudget, Entrant, Purchase};
 use super::slack::Limits;
@@ -13,20 +15,31 @@ use crate::seconds::Seconds;
 use crate::stream::Stream;
 
 /// Moves the entrants that may rest to the front, lightest first, and returns their number. A pass
-/// usually takes `pass`.
-pub(super) fn line_up(entrants: &mut [Entrant], pass: Seconds) -> usize {
-    let key = |it: &Entrant| if may_rest(it.stream, pass) { it.weight } else { f32::INFINITY };
+/// takes `usual`, and this one is expected to take `coming`.
+pub(super) fn line_up(
+    entrants: &mut [Entrant],
+    usual: Seconds,
+    coming: Seconds,
+    now: Instant,
+) -> usize {
+    // A stream that rests waits for this pass and the next, and a burst of prompts lengthens both.
+    let wait = usual.max(coming) * 2.0;
+    let key = |it: &Entrant| match may_rest(it.stream, usual, wait, now) {
+        true => it.weight,
+        false => f32::INFINITY,
+    };
     entrants.sort_by(|a, b| key(a).total_cmp(&key(b)));
     entrants.partition_point(|entrant| key(entrant).is_finite())
 }
 
 /// A stream may spend on a rest only the time that peers' drafts have saved it.
-fn may_rest(stream: &Stream, pass: Seconds) -> bool {
+fn may_rest(stream: &Stream, pass: Seconds, wait: Seconds, now: Instant) -> bool {
     let timing = stream.timing.without_own_drafts();
+    let paused = Seconds::from(now.saturating_duration_since(timing.last_token_at.unwrap_or(now)));
     stream.wants_peers()
         && timing.taken + pass <= timing.baseline
         && timing.rests < MAX_RESTS
-        && pass * f32::from(timing.rests + 2) <= LONGEST_PASS
+        && paused + wait <= LONGEST_PASS
 }
 
 /// Chooses how many of the first entrants rest, up to `most`, and which drafts the others have. Streams
@@ -75,8 +88,6 @@ fn without<'a>(budget: &DraftBudget<'a>, resting: &[Entrant]) -> DraftBudget<'a>
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use protocol::Privacy;
 
     use super::*;
@@ -89,7 +100,7 @@ mod tests {
     /// Plans a pass of 100 ms that may not grow, for nine streams that are far ahead unless `change` says
     /// otherwise. Three weigh more than the others. Each costs 10 ms, and a draft token 4. Returns how many
     /// rest, and the pass's tokens.
-    fn plan(paths: &[(&str, f32)], usual: Seconds, change: fn(&mut Stream)) -> (usize, usize) {
+    fn plan(paths: &[(&str, f32)], coming: Seconds, change: fn(&mut Stream)) -> (usize, usize) {
         let cost = costs(ms(10.0), ms(4.0), ms(0.01));
         let mut streams = Vec::from_iter((0..9).map(|id| decoding(owned(id, 600), Instant::now())));
         streams.iter_mut().for_each(|stream| stream.timing.baseline = Seconds(10.0));
@@ -98,7 +109,7 @@ mod tests {
         let entrant = |stream| Entrant { stream, offers: offers(paths), weight: weight(stream) };
         let (mut entrants, mut plan) =
             (Vec::from_iter(streams.iter().map(entrant)), PassPlan::default());
-        let most = line_up(&mut entrants, usual);
+        let most = line_up(&mut entrants, ms(100.0), coming, Instant::now());
         entrants.iter().for_each(|entrant| plan.add(entrant.stream, 1, 1.0));
         let budget = DraftBudget {
             cost: &cost,
@@ -123,10 +134,14 @@ mod tests {
 
     #[test]
     fn no_stream_rests_if_that_would_put_it_behind_or_pause_it_for_long() {
-        let resting = |usual, change| plan(&SURE, usual, change).0;
+        let resting = |coming, change| plan(&SURE, coming, change).0;
         assert_eq!(resting(ms(100.0), |stream| stream.timing.taken = Seconds(9.95)), 0);
         assert_eq!(resting(ms(100.0), |stream| stream.privacy = Privacy::Private), 0);
         assert_eq!(resting(ms(100.0), |stream| stream.timing.rests = MAX_RESTS), 0);
         assert_eq!(resting(LONGEST_PASS * 0.6, |_| ()), 0);
+        let has_waited = |stream: &mut Stream| {
+            stream.timing.last_token_at = Some(Instant::now() - (LONGEST_PASS * 0.8).duration());
+        };
+        assert_eq!(resting(ms(100.0), has_waited), 0);
     }
 }
