@@ -135,8 +135,8 @@ impl Clients {
         turns: usize,
         report: mpsc::Sender<Exchange>,
     ) {
-        let stagger =
-            self.workload.dataset().stagger() * MOST_STAGGERED / MOST_STAGGERED.max(clients as u32);
+        let usual = self.workload.stagger(self.workload.dataset().stagger());
+        let stagger = usual * MOST_STAGGERED / MOST_STAGGERED.max(clients as u32);
         self.hang_up.run_until_cancelled(sleep(place * stagger)).await;
         while !self.hang_up.is_cancelled() {
             let opening = self.begin_chat().await;

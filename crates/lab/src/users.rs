@@ -74,7 +74,6 @@ pub struct Users {
     setup: Setup,
     recorder: Arc<dyn Recorder>,
     workload: Workload,
-    stagger: Duration,
     /// When the run began. It is part of each Idempotency-Key, so that a second run with the same
     /// seed does not resume the first one's streams.
     began: Millis,
@@ -100,23 +99,15 @@ impl Users {
             setup,
             recorder,
             workload,
-            stagger: STAGGER,
             began,
             next_number,
             later_turns: Mutex::default(),
         }
     }
 
-    /// Gives the chats to as many callers as there are `keys`.
-    pub fn among(self, keys: usize) -> Self {
-        Self { workload: self.workload.among(keys), ..self }
-    }
-
-    /// Starts the users so that their first prompts press on anchors of this `cost` as hard as they do at
-    /// the reference cost. Any faster, the queue for prefill would be full, and anchors would rightly refuse them.
-    pub fn paced_for(self, cost: &Cost) -> Self {
-        let reference = Cost::named("reference").expect("it is built in");
-        Self { stagger: STAGGER.mul_f64((cost.token_ms / reference.token_ms).max(1.0)), ..self }
+    /// The same users, for a cluster elsewhere that has this many API `keys` and this `cost`.
+    pub fn of_cluster(self, keys: usize, cost: &Cost) -> Self {
+        Self { workload: self.workload.among(keys).paced_for(cost), ..self }
     }
 
     /// Sends requests until `stop`, and returns when the last of them has ended.
@@ -132,7 +123,7 @@ impl Users {
             Load::Overload => Vec::new(),
         };
         for (behaviour, place) in behaviours.into_iter().zip(0..) {
-            let delay = self.stagger * place / anchors;
+            let delay = self.workload.stagger(STAGGER) * place / anchors;
             users.spawn(self.clone().keep_asking(behaviour, delay, stop.clone()));
         }
         users.spawn(self.clone().keep_probing(Stock, stop.clone()));

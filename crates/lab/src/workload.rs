@@ -9,6 +9,7 @@ mod replay;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cost::Cost;
 use model::{Chat, Message, Role, Token, Tokenizer};
 use protocol::Privacy;
 use rand::rngs::StdRng;
@@ -28,6 +29,8 @@ pub const CALLERS: usize = 20;
 
 /// How many turns a chat has.
 pub const TURNS: usize = 4;
+
+const MEDIAN_PROMPT_TOKENS: usize = 200;
 
 const TEMPERATURE: f32 = 0.7;
 
@@ -171,6 +174,8 @@ pub struct Workload {
     seed: u64,
     requests: Requests,
     callers: usize,
+    /// How many times as long as at the reference cost a prompt takes, and at least 1.
+    prefill_slowness: f64,
     system_prompts: Arc<[String]>,
     replay: Option<Replay>,
 }
@@ -186,6 +191,7 @@ impl Workload {
             seed,
             requests: Requests::default(),
             callers: CALLERS,
+            prefill_slowness: 1.0,
             system_prompts,
             replay: None,
         }
@@ -211,6 +217,19 @@ impl Workload {
     /// keys the callers stay as they are, and share them.
     pub fn among(self, keys: usize) -> Self {
         Self { callers: keys.max(CALLERS), ..self }
+    }
+
+    /// The same requests, for anchors of this `cost`. Only [`Self::stagger`] depends on that.
+    pub fn paced_for(self, cost: &Cost) -> Self {
+        let [own, reference] =
+            [cost, &Cost::reference()].map(|it| it.pass(MEDIAN_PROMPT_TOKENS, 0));
+        Self { prefill_slowness: own.div_duration_f64(reference).max(1.0), ..self }
+    }
+
+    /// How far apart clients start, if that is `usual` at the reference cost. Slower anchors would otherwise
+    /// get more first prompts than may wait for prefill, and would rightly refuse some.
+    pub fn stagger(&self, usual: Duration) -> Duration {
+        usual.mul_f64(self.prefill_slowness)
     }
 
     /// The same requests, but with the lengths and arrival times of a recorded trace.
@@ -414,6 +433,18 @@ mod tests {
         callers.dedup();
         assert!(callers.len() > 400 && callers.iter().all(|&caller| caller < 20_000));
         assert_eq!(workload(3).among(1).request(7), workload(3).request(7));
+    }
+
+    /// Bug 1421.
+    #[test]
+    fn clients_start_further_apart_only_where_prompts_take_longer() {
+        let stagger_ms = |cost: &str| {
+            let workload = workload(1).paced_for(&Cost::load(cost).unwrap());
+            workload.stagger(Duration::from_millis(30)).as_millis()
+        };
+        assert_eq!(["reference", "fast", "compute-bound", "free"].map(stagger_ms), [30; 4]);
+        let experts = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmark/cost-cpu-experts.json");
+        assert_eq!(stagger_ms(experts), 97);
     }
 
     fn samples(dataset: Dataset, count: u64) -> Vec<SampleRequest> {

@@ -573,3 +573,16 @@ fn an_anchor_that_drafts_for_itself_needs_no_peers_to_gain() {
     let [median, _] = speed_ups(&quiet.run(), &own.run());
     assert!((1.8..2.6).contains(&median), "{median}");
 }
+
+/// A long prompt doubles the length of a pass. A stream that sat out two such passes paused for 1.1 s.
+#[test]
+fn streams_that_rest_beside_long_prompts_pause_for_under_a_second() {
+    let cost = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmark/cost-cpu-experts.json");
+    let (dataset, max_reply_tokens) = (Some(Dataset::Trace), Some(200));
+    let requests = Requests { dataset, max_reply_tokens, ..Requests::default() };
+    let mixture =
+        Rehearsal { anchors: 1, cost: Cost::load(cost).unwrap(), requests, ..alone(40, 10) };
+    let outcome = with_fleet("600-sibling", &mixture).run();
+    assert!(outcome.counts.resting > 0, "no stream rested");
+    assert!(outcome.longest_gap < Duration::from_secs(1), "{:?}", outcome.longest_gap);
+}

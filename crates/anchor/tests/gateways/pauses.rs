@@ -1,11 +1,12 @@
 //! How long replies pause at peak load when their KV blocks have to be computed again. Time is
-//! simulated, and passes take as long as the reference cost says.
+//! simulated, and passes take as long as the reference cost says, unless a test names another.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cost::Cost;
 use link::{Identity, Links, Simulated};
 use protocol::StreamId;
 use protocol::serving::{OpenStream, StreamAction};
@@ -126,6 +127,32 @@ fn the_crash_of_an_anchor_that_is_alone_on_its_site_pauses_replies_for_under_a_s
     assert!(pause < Duration::from_secs(1), "its streams were prefilled again, in {pause:?}");
     let sent = |anchor| cluster.metrics.read(anchor, r#"draftmesh_kv_tokens_total{op="sent"}"#);
     assert_eq!([0, 1].map(sent), [0.0; 2]);
+}
+
+/// Bug 1550. With mirroring off, each survivor must prefill half of an anchor's streams, as it must when
+/// a cell of six loses one of three sites.
+#[test]
+#[should_panic(expected = "the prefill was too slow")]
+fn at_the_cost_of_a_large_mixture_a_lost_site_pauses_replies_for_under_8_s() {
+    let mut cluster = Cluster::start_charging(|settings| {
+        settings.ledger.site = settings.ledger.id.to_string().parse().unwrap();
+        settings.kv_cache.link_tokens_per_s = link_rate(0.0);
+        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmark/cost-cpu-experts.json");
+        Cost::load(file).unwrap()
+    });
+    let begun = cluster.with_gateway(0, async |gateway| {
+        for stream in 0..400 {
+            gateway.open(long(stream, 470)).await.unwrap();
+            gateway.follow(stream).await;
+            sleep(Duration::from_millis(50)).await;
+        }
+        gateway.until(|it| it.replies.values().all(|reply| reply.tokens.len() >= 10)).await;
+        gateway.replies.clone()
+    });
+    cluster.cut_power(2);
+    let pause = cluster
+        .with_gateway(0, async |gateway| longest_pause(gateway, begun, Instant::now()).await);
+    assert!(pause < Duration::from_secs(8), "the prefill was too slow, and took {pause:?}");
 }
 
 async fn recover_two() {

@@ -90,7 +90,7 @@ impl Trial<'_> {
     ) -> Result<(Results, Vec<Exchange>)> {
         let Point { cost, scenario, fault, .. } = self.point;
         let manifest = cluster.manifest();
-        let workload = self.workload()?.among(manifest.api_keys.len());
+        let workload = self.workload()?.among(manifest.api_keys.len()).paced_for(cost);
         let at_rest = Snapshot::take(cluster).await?;
         let client = self.point.client(manifest);
         let epoch = client.epoch();

@@ -227,7 +227,7 @@ async fn send_load(remote: Remote) -> Result<()> {
         prefill_tokens_per_s,
         tpot_ms,
     };
-    let users = Users::new(client, setup, recorder).among(api_keys.len()).paced_for(&cost);
+    let users = Users::new(client, setup, recorder).of_cluster(api_keys.len(), &cost);
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(Arc::new(users).run(stop.clone()));
     tokio::time::sleep(duration).await;

@@ -165,6 +165,24 @@ mod tests {
         }
     }
 
+    /// Bug 1551. The key has a chat in each of two cells, and comes too late for a line in the second.
+    #[test]
+    #[should_panic(expected = "its row lacks a chat")]
+    fn a_key_that_has_a_row_has_all_its_use_there_however_many_keys_are_busy() {
+        let key =
+            |number| Grant::new("key", Kind::ApiKey, KeyLimits::default(), &format!("{number}"));
+        let chat = Tally { chats: 1, ..Tally::default() };
+        let line = |number| ("", Subject::Key(key(number).caller().into()), chat);
+        let mut sums = Sums::new(Period::All, Some(Grouping::Key));
+        for (ledger, keys) in [(0, 0..1), (1, 0..Lines::MAX + 1)] {
+            let id = SheetId { day: Day(20_270_101), ledger };
+            sums.add(&Sheet::new(id, 1, &keys.rev().map(line).collect()));
+        }
+        let (rows, _) = sums.into_rows([key(0)].iter());
+        let own = rows.iter().find(|row| row.name.as_deref() == Some("key"));
+        assert!(own.is_none_or(|row| row.figures.chats == 2), "its row lacks a chat");
+    }
+
     #[test]
     fn a_revoked_key_keeps_its_history_under_its_name() {
         let by = |grouping| rows(Period::All, Some(grouping));
