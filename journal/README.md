@@ -155,6 +155,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [nearest-site.md](nearest-site.md): the round trips before a first token across sites, against the least that the promises need. Its wait for the directory is mostly **superseded** by [pending-levels.md](pending-levels.md).
 - [pending-levels.md](pending-levels.md): why a stream starts as private while the directory is asked for its chat's level, and how the records of private chats were made smaller.
 - [cells-at-scale-again.md](cells-at-scale-again.md): 120 anchors on release 0.2, with quotas, usage totals and several small clusters to compare with.
+- [a-state.md](a-state.md): 30 anchors, 20,000 keys and 24,000 terminals at the cost of a mixture, and the loss of a site.
 - [peers-across-cells.md](peers-across-cells.md): how terminals find a cell and a model, and why cells are not balanced by drafting power.
 - [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.
 - [what-a-cell-can-know.md](what-a-cell-can-know.md): which changes wait for every cell, and which answers need the directory.

@@ -22,3 +22,14 @@ The greedy purchase buys one token for every stream before a second for any, and
 We kept the pass that yields no less, since the other was slower at `peak`, and the pause of 0.75 s, which a failover already allows for a pass.
 
 We had expected nothing at the reference cost. But a rehearsal of `peak` went from 32.5 to 31.9 ms at p50, and from 35.0 to 34.7 at p99.
+
+## A burst of prompts
+The limit of 0.75 s first supposed that every pass takes the usual time. At the cost of a mixture that is 230 ms, so a stream could sit out two. But a burst of prompts adds up to 250 ms to each pass, and such streams then paused for 1.0 to 1.2 s with no fault.
+A stream now rests only if the time since its last token, and two passes with the prefill that is planned for this one, fit in the limit.
+
+These are rehearsals of `experts` with peers alone, over eight seeds.
+
+| | mean TPOT at p50, ms | mean at p99, ms | the longest gap in each seed, ms |
+|---|---|---|---|
+| by the usual pass | 89.7 | 97.4 | 748 to 1,041 |
+| by the planned pass | 89.7 | 97.6 | 689 to 759 |
