@@ -105,3 +105,22 @@ impl Chat {
         Ok(())
     }
 }
+
+/// For serde's `with`: encodes a chat together with its [`Tools::strict`](crate::Tools::strict).
+pub mod with_strict_tools {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Chat;
+
+    /// Writes the chat, and then the names.
+    pub fn serialize<S: Serializer>(chat: &Chat, serializer: S) -> Result<S::Ok, S::Error> {
+        (chat, &chat.tools.strict).serialize(serializer)
+    }
+
+    /// Reads what [`serialize`] wrote.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Chat, D::Error> {
+        let (mut chat, strict): (Chat, _) = Deserialize::deserialize(deserializer)?;
+        chat.tools.strict = strict;
+        Ok(chat)
+    }
+}

@@ -2,33 +2,7 @@
 //!
 //! The ledger, its readers and a resume see one list of tokens: the prompt's, and then those that were drawn.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Chat, Logprobs, PromptVersion, Request, Token, Unservable};
-
-/// What a reply's record holds besides its own tokens. Neither changes a token.
-///
-/// It is encoded as one byte, which without `echo` is the `bool` that earlier releases wrote for `origins`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "u8", into = "u8")]
-pub struct Extras {
-    /// Which anchor verified each token, and who drafted it.
-    pub origins: bool,
-    /// The prompt's tokens come first.
-    pub echo: bool,
-}
-
-impl From<u8> for Extras {
-    fn from(bits: u8) -> Self {
-        Self { origins: bits & 1 != 0, echo: bits & 2 != 0 }
-    }
-}
-
-impl From<Extras> for u8 {
-    fn from(Extras { origins, echo }: Extras) -> Self {
-        Self::from(origins) | Self::from(echo) << 1
-    }
-}
 
 impl Request {
     /// The tokens that its record begins with.

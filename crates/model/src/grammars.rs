@@ -1,46 +1,12 @@
 //! What requests and samplers need of constrained decoding. The crate `grammar` implements it, and only
-//! the crates that make a [`Vocabulary`] depend on that one.
+//! the crates that make a [`Vocabulary`](crate::Vocabulary) depend on that one.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chat, ReplyFormat, Request, Token, Tools, Unservable, Vocabulary};
-
-/// Writes, tries and follows the grammars of one vocabulary, which is the one that its methods are given.
-pub trait Grammars: Send + Sync {
-    /// Refuses schemas that are too long, or are not JSON objects. This must come before anything else
-    /// parses them, since parsed JSON can take over a hundred times the memory of its text.
-    fn check_readable(&self, json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable>;
-
-    /// The reply's grammar, if it needs one. Writing it takes time in proportion to the schemas' size.
-    fn for_reply(
-        &self,
-        json_schema: Option<&str>,
-        tools: &Tools,
-        format: &ReplyFormat,
-    ) -> Result<Option<String>, Unservable>;
-
-    /// The grammar of a reply that has no tools, and whose answer follows this rule.
-    fn for_answer(&self, rule: &str, format: &ReplyFormat) -> String;
-
-    /// Whether this grammar has passed a trial in this cache `scope`.
-    fn has_passed(&self, source: &str, scope: u128, vocabulary: &dyn Vocabulary) -> bool;
-
-    /// See [`Request::try_grammar`].
-    fn try_grammar(
-        &self,
-        request: &mut Request,
-        chat: &Chat,
-        account: u64,
-        scope: u128,
-        vocabulary: &dyn Vocabulary,
-    ) -> Result<(), TrialError>;
-
-    /// A grammar at the start of a reply. It is not compiled until a mask is first needed.
-    fn follow(&self, source: &str, vocabulary: &dyn Vocabulary) -> Box<dyn Grammar>;
-}
+use crate::{Token, Unservable};
 
 /// A reply's place in its grammar. A *path* is a list of draft tokens that might follow the reply.
 pub trait Grammar: Send + Sync {
@@ -108,31 +74,5 @@ impl From<TrialError> for Unservable {
     fn from(error: TrialError) -> Self {
         let (TrialError::Refused(it) | TrialError::Busy(it) | TrialError::Unavailable(it)) = error;
         it
-    }
-}
-
-impl Request {
-    /// False if the request has no grammar, or one that has passed a trial in this cache `scope`.
-    pub fn needs_trial(&self, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
-        let source = self.processors.grammar.as_ref();
-        source.is_some_and(|source| !vocabulary.grammars().has_passed(source, scope, vocabulary))
-    }
-
-    /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
-    /// each trial that runs at the same time takes a process, whose memory is charged to `account`.
-    ///
-    /// A tool that is not strict loses any keyword that proves to be unsupported, or to take too much
-    /// memory. It loses none for taking too long, since the reply would then depend on the machine's speed.
-    pub fn try_grammar(
-        &mut self,
-        chat: &Chat,
-        account: u64,
-        scope: u128,
-        vocabulary: &dyn Vocabulary,
-    ) -> Result<(), TrialError> {
-        if self.processors.grammar.is_none() {
-            return Ok(());
-        }
-        vocabulary.grammars().try_grammar(self, chat, account, scope, vocabulary)
     }
 }

@@ -4,7 +4,7 @@
 //! `<|channel|>commentary to=functions.find <|constrain|>json<|message|>`. The channel `analysis` holds
 //! reasoning, `commentary` holds calls and what is said before them, and `final` holds the answer.
 
-use crate::call_format::begins_with;
+use crate::call_reader::begins_with;
 use crate::{Arguments, CallFormat};
 
 /// Comes before the name of a channel.

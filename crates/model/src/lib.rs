@@ -5,6 +5,7 @@
 mod batch_draft;
 mod calibration;
 mod call_format;
+mod call_reader;
 mod chat;
 mod chat_details;
 mod clock;
@@ -13,6 +14,7 @@ mod draft;
 mod echo;
 mod embedding;
 mod ending;
+mod fallback_tools;
 mod fingerprint;
 pub mod gemma;
 mod grammars;
@@ -27,33 +29,41 @@ pub mod noise;
 mod oracle;
 mod overflow;
 mod pass;
+mod preparation;
+mod prompt_options;
+mod prompt_version;
 mod reply_format;
 mod reply_reader;
+mod reply_sampler;
+mod request;
 mod sampler;
 mod scans;
 mod settings;
 mod special_tokens;
+mod token;
 mod tokenizer;
 pub mod tool_parameters;
 mod tools;
 mod truncation;
+mod unservable;
+mod vocabulary;
 
 pub use batch_draft::{
     BatchDraftModel, DraftSegment, DraftWork, Gap, SequenceId, time_draft_passes,
 };
 pub use calibration::time_passes;
 pub use call_format::{Arguments, CallFormat, CallId, ParameterTags, TextParameter};
-pub use chat::{Chat, Finish, PromptForm, Request, Unservable};
-pub use chat_details::ChatDetails;
+pub use chat::{Chat, PromptForm};
+pub use chat_details::{ChatDetails, with_strict_tools};
 pub use clock::{Clock, SimulatedClock};
 pub use dialect::Dialect;
 pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
-pub use echo::Extras;
 pub use embedding::Embedding;
 pub use ending::Ending;
+pub use fallback_tools::{fallback_tags, tools_as_text};
 pub use fingerprint::fingerprint;
-pub use grammars::{Grammar, Grammars, NextTokens, TrialError};
-pub use logit_processors::{LogitProcessors, Sampler};
+pub use grammars::{Grammar, NextTokens, TrialError};
+pub use logit_processors::LogitProcessors;
 pub use logits::{Logits, Scores};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{LastTurn, Message, Role, TAG_OPENERS, ToolCall, with_spaced_tags};
@@ -63,17 +73,22 @@ pub use overflow::Overflow;
 pub use pass::{
     BlockId, DraftNode, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
 };
+pub use prompt_options::{PromptDate, PromptOptions};
+pub use prompt_version::PromptVersion;
 pub use reply_format::{
     REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,
 };
 pub use reply_reader::ReplyReader;
+pub use reply_sampler::Sampler;
+pub use request::{Extras, Finish, Request};
 pub use sampler::{Sampling, best_first, keep_best};
-pub use settings::{
-    DEFAULT_MAX_TOKENS, PromptVersion, RequestSettings, SettingValues, THINKING_MAX_TOKENS,
-};
+pub use settings::{DEFAULT_MAX_TOKENS, RequestSettings, SettingValues, THINKING_MAX_TOKENS};
 pub use special_tokens::SpeltTokens;
-pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
-pub use tools::{Tool, ToolChoice, Tools, fallback_tags, tools_as_text, with_strict_tools};
+pub use token::Token;
+pub use tokenizer::{Fingerprint, Tokenizer};
+pub use tools::{Tool, ToolChoice, Tools};
+pub use unservable::Unservable;
+pub use vocabulary::{Grammars, Vocabulary};
 
 /// The name by which clients ask for the model in this file, or for the stand-in if there is no
 /// file. For example, a model whose first file is `big-00001-of-00003.gguf` is called `big`.

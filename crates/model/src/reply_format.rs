@@ -4,7 +4,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call_format::{ArgumentScan, ReadCall, begins_with};
+use crate::call_reader::{ArgumentScan, ReadCall, begins_with};
 use crate::harmony::{self, Header};
 use crate::{CallFormat, ToolCall, gemma};
 

@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 
+use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
 
-use crate::{ParameterTags, Tool};
+use crate::{Arguments, CallFormat, ParameterTags, PromptOptions, TextParameter, Tool};
 
 /// The formats that llguidance enforces. Any other is an annotation, as JSON Schema allows.
 const FORMATS: [&str; 10] =
@@ -83,6 +84,27 @@ impl Parameter {
             })
         };
         properties.iter().map(parameter).collect()
+    }
+}
+
+impl CallFormat {
+    /// This format for one request's tools. `None` if it cannot express their arguments, or if a call
+    /// could not be told from the JSON answer that the request asks for.
+    pub fn for_request(&self, options: &PromptOptions) -> Option<Self> {
+        let read = serde_json::from_str::<IgnoredAny>(self.trigger());
+        if options.json && !options.tools.is_empty() && read.err().is_none_or(|it| it.is_eof()) {
+            return None;
+        }
+        let mut format = self.clone();
+        let Arguments::Tagged(tags) = &mut format.arguments else { return Some(format) };
+        for tool in options.tools {
+            for Parameter { key, kind, is_nullable, .. } in Parameter::all(tool, tags)? {
+                if matches!(kind, Kind::Text { .. } | Kind::OneOf(_)) {
+                    tags.texts.push(TextParameter { tool: tool.name.clone(), key, is_nullable });
+                }
+            }
+        }
+        Some(format)
     }
 }
 
