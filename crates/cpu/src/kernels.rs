@@ -63,6 +63,7 @@ pub(crate) mod elementwise;
 pub(crate) mod five_bit_matmul;
 pub(crate) mod five_bit_words;
 mod instructions;
+pub(crate) mod levels;
 pub(crate) mod matmul;
 #[cfg(target_arch = "x86_64")]
 mod narrow_four_bits;

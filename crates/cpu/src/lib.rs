@@ -10,6 +10,7 @@
 //! For a target model, each step verifies the checksums of the weights and the KV pages that it has
 //! read, and stops its node if they have gone bad in memory.
 
+mod attention_shape;
 mod backend;
 mod input;
 mod job_memory;
@@ -22,6 +23,7 @@ mod rope;
 mod stored;
 mod threads;
 
+pub use attention_shape::AttentionShape;
 pub use backend::{Backend, Hardware};
 pub use input::Input;
 pub use kernels::attention::Precision;
@@ -33,12 +35,13 @@ pub use matrix::Matrix;
 pub use matrix::five_bits::{five_bit_row_bytes, round_to_five_bits};
 pub use matrix::four_bits::round_to_four_bits;
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
-pub use ops::attention::{AttentionPlan, AttentionShape, AttentionStep, Heads, Projected};
+pub use ops::attention::{AttentionPlan, AttentionStep, Heads, Projected};
 pub use ops::delta_net::DeltaNet;
-pub use ops::experts::{Expert, ExpertOutputs, Mixture};
+pub use ops::experts::ExpertOutputs;
 pub use ops::grid::Grid;
 pub use ops::inputs::Inputs;
 pub use ops::layer_embeddings::LayerEmbeddings;
+pub use ops::mixture::{Expert, Mixture};
 pub use ops::{Norm, Projection};
 pub use rope::{Pairing, Rope, Rotations};
 pub use stored::{StoredTensor, WeightFormat};

@@ -7,6 +7,7 @@ pub(crate) mod experts;
 pub(crate) mod grid;
 pub(crate) mod inputs;
 pub(crate) mod layer_embeddings;
+pub(crate) mod mixture;
 mod router;
 mod sample;
 

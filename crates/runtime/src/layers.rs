@@ -19,7 +19,7 @@ use self::epilogue::Epilogue;
 pub(crate) use self::epilogue::load_embeddings;
 use self::experts::Experts;
 pub(crate) use self::loader::LayerLoader;
-use crate::transformer::Activations;
+use crate::activations::Activations;
 
 pub(crate) struct Layer {
     pub(crate) mixer_norm: Norm,

@@ -6,6 +6,7 @@
 //!
 //! The logits depend only on the text, to the last bit, since every operation's results do.
 
+mod activations;
 #[cfg(test)]
 mod damage_tests;
 mod draft;

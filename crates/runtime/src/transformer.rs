@@ -2,15 +2,17 @@
 
 mod pipeline;
 mod self_check;
+
 #[cfg(test)]
 mod tests;
 
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
-use cpu::{Backend, ExpertOutputs, Floats, Grid, Input, Inputs, KvCache, Norm, Projection, TEAMS};
+use cpu::{Backend, Floats, Grid, Input, KvCache, TEAMS};
 
 use self::pipeline::{Pipeline, Stage};
+use crate::activations::Activations;
 use crate::layers::{AttentionPlans, Layer, Mixer};
 use crate::weights::Weights;
 
@@ -38,21 +40,6 @@ pub(crate) struct Transformer {
     activations: [Activations; TEAMS],
     /// The logits of each micro-batch of the last pass. Later entries are only spare memory.
     logits: Vec<Grid<Floats>>,
-}
-
-/// A pass's buffers, which are kept between passes to avoid allocating them again.
-#[derive(Default)]
-pub(crate) struct Activations {
-    /// The residual stream, one token's row after another.
-    pub(crate) residual: Vec<Floats>,
-    /// What the next matrix multiplies.
-    pub(crate) inputs: Inputs,
-    products: Grid<Floats>,
-    /// The result of a mixer, or of a gate, before it is rounded.
-    pub(crate) hidden: Grid<Floats>,
-    pub(crate) experts: ExpertOutputs,
-    /// Each layer's own embeddings, if the model has those.
-    pub(crate) layer_embeddings: Grid<Floats>,
 }
 
 impl Transformer {
@@ -164,7 +151,7 @@ impl Activations {
         batch: &[Input],
         logits: &mut Grid<Floats>,
     ) {
-        let plans = AttentionPlans::new(backend, weights, batch);
+        let plans = AttentionPlans::new(backend, &weights.layers, &weights.ropes, batch);
         // The norm that a layer applies to its input. The output's comes after the last layer.
         let norm = |index| {
             weights.layers.get(index).map_or(&weights.output_norm, |it: &Layer| &it.mixer_norm)
@@ -215,27 +202,5 @@ impl Activations {
         }
         backend.multiply(std::slice::from_ref(&weights.output), &self.inputs, logits);
         weights.logit_cap.inspect(|&cap| backend.soft_cap(logits, cap));
-    }
-
-    /// Drops all other tokens from the residual stream, and rounds the mixer's result for the `kept` ones.
-    fn keep_only(&mut self, backend: &Backend, kept: Vec<usize>) {
-        let groups = self.residual.len() / self.hidden.tokens();
-        for (index, token) in kept.iter().enumerate() {
-            self.residual.copy_within(token * groups..(token + 1) * groups, index * groups);
-        }
-        self.residual.truncate(kept.len() * groups);
-        let embeddings = std::mem::take(&mut self.layer_embeddings);
-        self.layer_embeddings.select(&embeddings, &kept);
-        self.products.select(&self.hidden, &kept);
-        self.inputs.round(backend, &self.products);
-    }
-
-    /// Adds a projection of `inputs` to the residual stream, whose `next` norm then replaces them.
-    pub(crate) fn project(&mut self, backend: &Backend, projection: &Projection, next: &Norm) {
-        let Self { residual, inputs, products, .. } = self;
-        backend.multiply(&projection.slices, inputs, products);
-        backend.update_and_normalize(residual, next, inputs, &|token, row| {
-            backend.add_projection(projection, products, token, row);
-        });
     }
 }

@@ -1,4 +1,4 @@
-//! A Gated DeltaShape, which is a kind of linear attention with a recurrent state.
+//! A Gated DeltaNet, which is a kind of linear attention with a recurrent state.
 
 use gguf::Error;
 use serde::Serialize;

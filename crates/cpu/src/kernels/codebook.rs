@@ -5,18 +5,11 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 use half::bf16;
 
+use super::levels::{LEVELS, NEGATIVE};
 use super::{Floats, GROUP, InstructionSet, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block, HEADER_LINES, LEAST_SCALE};
 
 pub(crate) const BITS: usize = 4;
-
-/// Rotated weights are nearly Gaussian. These levels round such values within 2% of the least squared error
-/// that any 16 can have, and are small enough for AVX2 to add up two groups in 16 bits.
-pub(crate) const LEVELS: [i8; 16] = [1, 3, 5, 7, 9, 12, 15, 20, -1, -3, -5, -7, -9, -12, -15, -20];
-/// The number of positive levels, and the bit that makes an index negative.
-const NEGATIVE: usize = 8;
-/// The greatest level.
-pub(super) const PEAK: i8 = LEVELS[NEGATIVE - 1];
 
 /// The root mean squares that are tried for a block's levels.
 const TRIED_SIZES: [f32; 9] = [6.3, 6.55, 6.8, 7.05, 7.3, 7.55, 7.8, 8.05, 8.3];

@@ -9,8 +9,9 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Avx2, i16x32, i32x8, i32x16};
 
 use super::checksum::Fletcher;
-use super::codebook::{self, BITS, PEAK};
+use super::codebook::{self, BITS};
 use super::instructions::unsigned_pair_products;
+use super::levels::PEAK;
 use super::narrow_tile::{MOST_TOKENS, Room};
 use super::rotated_matmul::Sweep;
 use super::rotation::{BLOCK_GROUPS, RUN_GROUPS, Rounded, ZEROS};

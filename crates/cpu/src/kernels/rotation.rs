@@ -8,7 +8,7 @@ use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x16, i32x16, u64x8};
 
-use super::codebook::PEAK;
+use super::levels::PEAK;
 use super::{Floats, GROUP, InstructionSet, prefetch};
 
 /// The groups that are rotated together and share a scale. A row's last block may have fewer.

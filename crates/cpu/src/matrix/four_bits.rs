@@ -8,7 +8,8 @@
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 
 use super::rotated::{self, BLOCK_LINES, SCALE_BYTES};
-use crate::kernels::codebook::{BITS, LEVELS, best_scale, round};
+use crate::kernels::codebook::{BITS, best_scale, round};
+use crate::kernels::levels::LEVELS;
 use crate::kernels::rotated_product::widen_four_bits;
 use crate::kernels::rotation::{BLOCK, BLOCK_GROUPS, restore_weights, rotate_weights};
 use crate::kernels::{Floats, GROUP, InstructionSet, Line};

@@ -13,36 +13,16 @@ use std::sync::Mutex;
 
 use serde::Serialize;
 
-use self::pieces::{Piece, RunJob};
-use self::runs::{JOBS_PER_THREAD, Run, Write, assign_writes, divide};
+use self::pieces::Piece;
+use self::runs::{JOBS_PER_THREAD, Run, RunJob, Write, assign_writes, divide};
 use self::task::{Task, edits};
 use self::visibility::Visibility;
 use super::grid::Grid;
+use crate::attention_shape::AttentionShape;
 use crate::kernels::attention::Spans;
 use crate::kernels::{Floats, GROUP};
 use crate::kv_cache::{Block, KvCache, PagesMut};
-use crate::{Backend, Input, Precision, Rotations, job_memory};
-
-/// All that decides how a layer's attention is cached and divided. Layers of one shape share a plan.
-#[derive(Clone, Copy, PartialEq, Serialize)]
-pub struct AttentionShape {
-    /// How many queries a token has.
-    pub heads: usize,
-    /// How many keys and values it has.
-    pub kv_heads: usize,
-    /// The width of each of those.
-    pub head_width: usize,
-    /// The most tokens that a query sees, its own included.
-    pub window: usize,
-    /// How its keys and values are cached.
-    pub precision: Precision,
-}
-
-impl AttentionShape {
-    fn heads_per_kv_head(&self) -> usize {
-        self.heads / self.kv_heads
-    }
-}
+use crate::{Backend, Input, Rotations, job_memory};
 
 /// What is done to a layer's heads before they attend, apart from their rotation.
 #[derive(Serialize)]

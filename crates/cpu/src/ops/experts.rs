@@ -11,9 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::Norm;
 use super::inputs::{Inputs, Rounding};
+use super::mixture::{Expert, Mixture};
 use super::router::Routing;
+use crate::Backend;
 use crate::kernels::{Floats, elementwise, even_ranges};
-use crate::{Activation, Backend, Matrix};
 
 /// A step has about this many jobs for each thread, so that the threads end together.
 const JOBS_PER_THREAD: usize = 32;
@@ -27,34 +28,6 @@ thread_local! {
     /// The inputs that this thread gathered last, with the numbers of their run and their expert. A thread's
     /// next job is usually of the same expert. Gathering them where they are used needs no step of its own.
     static GATHERED: RefCell<(Option<(u64, usize)>, Inputs)> = RefCell::default();
-}
-
-/// Many small feed-forward networks, of which a router chooses a few for each token.
-pub struct Mixture {
-    /// For each 32 experts, their weights for each column.
-    pub router: Vec<Vec<Floats>>,
-    /// Added to the router's score of each expert.
-    pub router_biases: Option<Vec<f32>>,
-    /// Multiplies the weight of each expert's output, after the softmax.
-    pub scales: Option<Vec<f32>>,
-    /// The networks, in the order of their numbers.
-    pub experts: Vec<Expert>,
-    /// How many of them serve each token.
-    pub active: usize,
-    /// What each applies to its gate.
-    pub activation: Activation,
-}
-
-/// A gated feed-forward network.
-pub struct Expert {
-    /// Makes what the activation is applied to.
-    pub gate: Matrix,
-    /// Makes what that is multiplied by.
-    pub up: Matrix,
-    /// Makes the output.
-    pub down: Matrix,
-    /// Added to the products of those three.
-    pub biases: Option<[Vec<Floats>; 3]>,
 }
 
 /// What a layer's experts have computed. Its memory serves every layer in turn.

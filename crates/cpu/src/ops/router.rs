@@ -2,7 +2,7 @@
 //! token alone.
 
 use super::Norm;
-use super::experts::Mixture;
+use super::mixture::Mixture;
 use crate::kernels::{Floats, elementwise};
 use crate::{Backend, job_memory};
 

@@ -3,13 +3,12 @@
 use architecture::{Arithmetic, KvSource};
 use cpu::{
     AttentionPlan, AttentionShape, AttentionStep, Backend, Floats, Grid, Heads, Input, KvCache,
-    Loader, Matrix, Precision, Projected, Rotations,
+    Loader, Matrix, Precision, Projected, Rope, Rotations,
 };
 use gguf::Error;
 use protocol::integrity;
 
 use super::{Layer, LayerLoader};
-use crate::weights::Weights;
 
 /// The largest root mean square of a head's key biases with which keys are rounded to 8 bits.
 const LARGEST_BIAS: f32 = 3.0;
@@ -100,17 +99,19 @@ pub(crate) struct AttentionPlans<'a> {
 }
 
 impl<'a> AttentionPlans<'a> {
-    pub(crate) fn new(backend: &'a Backend, weights: &Weights, batch: &'a [Input<'a>]) -> Self {
+    pub(crate) fn new(
+        backend: &'a Backend,
+        layers: &[Layer],
+        ropes: &[Rope],
+        batch: &'a [Input<'a>],
+    ) -> Self {
         let mut plans = Vec::new();
-        for &Attention { shape, .. } in weights.layers.iter().filter_map(Layer::attention) {
+        for &Attention { shape, .. } in layers.iter().filter_map(Layer::attention) {
             if plans.iter().all(|(planned, _)| *planned != shape) {
                 plans.push((shape, AttentionPlan::new(backend, shape, batch)));
             }
         }
-        Self {
-            rotations: weights.ropes.iter().map(|rope| rope.at(backend, batch)).collect(),
-            plans,
-        }
+        Self { rotations: ropes.iter().map(|rope| rope.at(backend, batch)).collect(), plans }
     }
 
     /// Puts the keys and values of `qkv` in the cache, and computes attention for its queries into `output`.

@@ -5,7 +5,7 @@ use gguf::Error;
 use protocol::integrity;
 
 use super::{LayerLoader, activation};
-use crate::transformer::Activations;
+use crate::activations::Activations;
 
 pub(super) struct Dense {
     gate: Matrix,

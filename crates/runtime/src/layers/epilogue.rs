@@ -6,7 +6,7 @@ use gguf::Error;
 use protocol::integrity;
 
 use super::LayerLoader;
-use crate::transformer::Activations;
+use crate::activations::Activations;
 
 pub(super) struct Epilogue {
     /// The gate of the layer's embedding, and what brings the result to the residual stream.

@@ -6,7 +6,7 @@ use gguf::Error;
 use protocol::integrity;
 
 use super::{Dense, LayerLoader, activation};
-use crate::transformer::Activations;
+use crate::activations::Activations;
 
 pub(super) struct Experts {
     pub(super) mixture: Mixture,

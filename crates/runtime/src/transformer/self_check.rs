@@ -52,7 +52,8 @@ fn run_mixers(
     let table = Vec::from_iter((0..).map(BlockId).take(tokens.div_ceil(BLOCK_TOKENS)));
     let text = vec![Token(0); tokens];
     let batch = Vec::from_iter(Input::text(&table, 0, &text, false));
-    let (plans, mut shapes) = (AttentionPlans::new(backend, weights, &batch), Vec::new());
+    let (plans, mut shapes) =
+        (AttentionPlans::new(backend, &weights.layers, &weights.ropes, &batch), Vec::new());
     for attention in weights.layers.iter().filter_map(Layer::attention) {
         if shapes.contains(&attention.shape) {
             continue;

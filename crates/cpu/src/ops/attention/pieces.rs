@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::runs::Run;
+use super::runs::{Run, RunJob};
 use crate::AttentionShape;
 use crate::kernels::attention::span_cells;
 use crate::kernels::{Floats, GROUP, even_ranges};
@@ -16,16 +16,6 @@ const LEAST_JOBS_PER_THREAD: usize = 2;
 const PIECES_PER_THREAD: usize = 4;
 /// The most cells that the pieces' results may take, which is 64 MiB.
 const MOST_CELLS: usize = (64 << 20) / size_of::<Floats>();
-
-/// All the queries that a run has for some KV heads.
-pub(super) struct RunJob {
-    pub(super) run: usize,
-    pub(super) kv_heads: Range<usize>,
-    /// The run's blocks before this one are left to its pieces.
-    pub(super) first_block: usize,
-    /// Where their results are.
-    pub(super) earlier_cells: Range<usize>,
-}
 
 /// Some whole spans of a job.
 pub(super) struct Piece {

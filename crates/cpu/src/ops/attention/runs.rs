@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use super::pieces::RunJob;
 use super::visibility::Visibility;
 use crate::kernels::even_ranges;
 use crate::kv_cache::{BLOCK_TOKENS, Block};
@@ -28,6 +27,16 @@ pub(super) struct Run {
     pub(super) visibility: Visibility,
     /// The writes to blocks that it alone sees.
     pub(super) writes: Vec<Write>,
+}
+
+/// All the queries that a run has for some KV heads.
+pub(super) struct RunJob {
+    pub(super) run: usize,
+    pub(super) kv_heads: Range<usize>,
+    /// The run's blocks before this one are left to its pieces.
+    pub(super) first_block: usize,
+    /// Where their results are.
+    pub(super) earlier_cells: Range<usize>,
 }
 
 /// The tokens that one block gets.

@@ -6,8 +6,7 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as BumpVec;
 use bytemuck::cast_slice_mut;
 
-use super::pieces::RunJob;
-use super::runs::{Run, Write};
+use super::runs::{Run, RunJob, Write};
 use super::visibility::Visibility;
 use super::{AttentionPlan, AttentionStep, Projected};
 use crate::kernels::attention::{Job, MaskedBlock, Spans};
