@@ -20,7 +20,7 @@ workers share the trie's pages, so a worker costs a few milliseconds and under 1
 small and cheap serves a later reply, so in steady traffic few are forked. Windows cannot fork, but only peers run there, and they start each worker afresh.
 
 Two other designs were considered and not built. A process for each *account* would still need rules for sharing its memory among the account's replies. A thread
-for each account cannot be stopped. The price of forking is `crates/sandbox/src/unix.rs`, which needs unsafe code for `fork`, a timer and signal handlers.
+for each account cannot be stopped. The price of forking is `crates/sandbox/src/forking.rs`, which needs unsafe code for `fork`, a timer and signal handlers.
 
 ## Other choices
 **How to limit a process.** The worker counts its own heap in its allocator, and a timer on its CPU clock checks the time. `setrlimit` and Windows's job

@@ -17,9 +17,13 @@
 //! attacker controls.
 
 mod budget;
+mod call_checks;
 mod child;
+#[cfg(unix)]
+mod forking;
 mod frame;
 mod memory;
+mod periods;
 mod pool;
 mod resident;
 mod silence;
@@ -170,7 +174,7 @@ pub fn init(services: &[Entry]) {
     if let Some(name) = std::env::var_os(SERVICE_VARIABLE) {
         match services.iter().find(|entry| name == entry.name) {
             Some(entry) => (entry.serve)(),
-            None => child::stop(frame::tag::UNKNOWN_SERVICE),
+            None => call_checks::stop(frame::tag::UNKNOWN_SERVICE),
         }
     }
     IS_ENABLED.store(true, Ordering::Relaxed);

@@ -16,7 +16,7 @@ use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64};
 
-use crate::child::stop;
+use crate::call_checks::stop;
 use crate::frame::{self, tag};
 use crate::small_blocks::Heap;
 use crate::system::Parent;

@@ -9,12 +9,8 @@ use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use crate::Limits;
-use crate::child::CHECK_PERIOD;
+use crate::periods::{CHECK_PERIOD, TICK};
 use crate::system::Connection;
-
-/// A read or a write times out after this long. Timeouts are counted, and the clock is not read, so that
-/// a pause of the whole machine is not taken for a worker's silence.
-pub(crate) const TICK: Duration = Duration::from_millis(250);
 
 /// The state in which a process begins a call.
 #[derive(Clone, Copy, PartialEq)]

@@ -9,7 +9,6 @@ use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::child::STACK_BYTES;
 use crate::memory;
 
 /// A multiple of every system's page size.
@@ -22,11 +21,11 @@ static BOTTOM: AtomicUsize = AtomicUsize::new(0);
 static TOP: AtomicUsize = AtomicUsize::new(0);
 
 /// Closes this thread's stack, all but a piece or two. The thread must have a stack of
-/// [`STACK_BYTES`], and have used less than [`MARGIN_BYTES`] of it.
-pub(crate) fn protect() -> io::Result<()> {
+/// `stack_bytes`, and have used less than [`MARGIN_BYTES`] of it.
+pub(crate) fn protect(stack_bytes: usize) -> io::Result<()> {
     let local = 0_u8;
     let here = (&raw const local).addr() / PIECE_BYTES * PIECE_BYTES;
-    let (bottom, top) = (here + MARGIN_BYTES - STACK_BYTES, here - PIECE_BYTES);
+    let (bottom, top) = (here + MARGIN_BYTES - stack_bytes, here - PIECE_BYTES);
     BOTTOM.store(bottom, Relaxed);
     TOP.store(top, Relaxed);
     // SAFETY: the range is in this thread's stack, below every frame that is in use.

@@ -8,33 +8,26 @@
 //! A process enforces its own limits, which it cannot do if it has been stopped or is stuck in the
 //! kernel. So it sends heartbeats while it computes, and the parent gives up on one that is silent.
 
-#![expect(unsafe_code, reason = "forking and signal handlers have no safe interface")]
+#![expect(unsafe_code, reason = "some system calls have no safe interface")]
 
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use libc::c_int;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
-};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{self, Resource, Rlimit};
-use rustix::stdio::{dup2_stdin, stdin};
+use rustix::stdio::stdin;
 
-use crate::child::{self, CHECK_PERIOD};
-use crate::frame::tag;
-use crate::silence::TICK;
-use crate::{Limits, stack};
+use crate::Limits;
+use crate::periods::TICK;
 
 /// What a worker costs besides its heap: its page tables, the start of its stack, and its copies of the
 /// template's pages that it has written to.
@@ -45,7 +38,6 @@ pub(crate) const REUSED_BYTES: usize = 2 << 20;
 /// processor time that its parent does, and nine times as much as a process with the second.
 const NICE: i32 = 5;
 const LOWERED_NICE: i32 = 15;
-const SIGNAL_STACK_BYTES: usize = 256 << 10;
 
 static LOWERED_PRIORITY: OnceLock<i32> = OnceLock::new();
 
@@ -94,7 +86,7 @@ impl Connection {
         &self.socket
     }
 
-    /// Ends the process: at once if it is idle, and within a [`CHECK_PERIOD`] of CPU time if not.
+    /// Ends the process: at once if it is idle, and at its [next check](crate::periods::CHECK_PERIOD) if not.
     pub(crate) fn hang_up(&self) {
         _ = self.socket.shutdown(Shutdown::Both);
     }
@@ -169,9 +161,9 @@ impl Write for Parent {
     }
 }
 
-/// Starts checking the time of calls, keeps the text in this process out of core dumps, and gives
-/// the node priority over it when processors or memory run short. Workers inherit all of this.
-pub(crate) fn restrict_process() -> io::Result<()> {
+/// Keeps the text in this process out of core dumps, and gives the node priority over it when processors
+/// or memory run short. Workers inherit all of this.
+pub(crate) fn restrict_process() {
     // If the system refuses any of these, the limits on time and memory still apply.
     _ = process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
     _ = LOWERED_PRIORITY.set(process::nice(NICE).unwrap_or(NICE) + LOWERED_NICE - NICE);
@@ -181,8 +173,6 @@ pub(crate) fn restrict_process() -> io::Result<()> {
         // Linux ignores the limit above when it pipes dumps to a program such as systemd-coredump.
         _ = process::set_dumpable_behavior(process::DumpableBehavior::NotDumpable);
     }
-    handle_signals()?;
-    start_timer()
 }
 
 pub(crate) fn lower_priority() {
@@ -202,81 +192,6 @@ pub(crate) fn run_only_when_idle() {
 pub(crate) fn exit() -> ! {
     // SAFETY: this has no preconditions. Unlike `std::process::exit`, a signal handler may call it.
     unsafe { libc::_exit(0) }
-}
-
-/// Forks a worker for each socket that the parent sends. This returns `Ok` only in a new worker.
-pub(crate) fn fork_workers() -> io::Result<()> {
-    stack::protect()?;
-    loop {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        recvmsg(stdin(), &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty())?;
-        let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = control.drain().next() else {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        };
-        let socket = sockets.next().ok_or(io::ErrorKind::UnexpectedEof)?;
-        // SAFETY: the only other thread is waiting in `child::serve` for this one to end, so it
-        // holds no lock that the worker could need. If the fork fails, the socket is closed, and the
-        // parent sees a worker that has ended.
-        if unsafe { libc::fork() } == 0 {
-            dup2_stdin(socket).unwrap_or_else(|_| exit());
-            return start_timer();
-        }
-    }
-}
-
-/// Raises `SIGPROF` once in each [`CHECK_PERIOD`] of CPU time, so an idle process is never woken.
-fn start_timer() -> io::Result<()> {
-    let period = libc::timeval { tv_sec: 0, tv_usec: CHECK_PERIOD.as_micros() as _ };
-    let timer = libc::itimerval { it_interval: period, it_value: period };
-    // SAFETY: the first pointer is valid for the call, and the second may be null.
-    check(unsafe { libc::setitimer(libc::ITIMER_PROF, &timer, null_mut()) })
-}
-
-/// Gives this thread's signal handlers a stack of their own, so that they can run when the usual one
-/// is full.
-pub(crate) fn add_signal_stack() -> io::Result<()> {
-    let memory = vec![0_u8; SIGNAL_STACK_BYTES].leak();
-    let signal_stack =
-        libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_size: memory.len(), ss_flags: 0 };
-    // SAFETY: the memory is never freed or used for anything else.
-    check(unsafe { libc::sigaltstack(&signal_stack, null_mut()) })
-}
-
-fn handle_signals() -> io::Result<()> {
-    // SAFETY: zeros are a valid `sigaction`, and `on_signal` only reads atomics and makes system
-    // calls.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        action.sa_sigaction = on_signal as extern "C" fn(c_int) as libc::sighandler_t;
-        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESTART;
-        for signal in [libc::SIGPROF, libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL] {
-            check(libc::sigaction(signal, &action, null_mut()))?;
-        }
-        // This has the system reap the workers that end.
-        libc::signal(libc::SIGCHLD, libc::SIG_IGN);
-    }
-    Ok(())
-}
-
-extern "C" fn on_signal(signal: c_int) {
-    match signal {
-        libc::SIGPROF => {}
-        libc::SIGSEGV | libc::SIGBUS if stack::grow() => return,
-        _ => child::stop(tag::CRASHED),
-    }
-    let mut socket = [PollFd::from_borrowed_fd(stdin(), PollFlags::IN)];
-    _ = poll(&mut socket, Some(&Timespec::default()));
-    if socket[0].revents().contains(PollFlags::HUP) {
-        exit();
-    }
-    child::check_time();
-    if child::IS_COMPUTING.load(Relaxed) {
-        _ = Parent.write(&[tag::HEARTBEAT]);
-        if child::IS_SLICED.load(Relaxed) && Parent.read_exact(&mut [0]).is_err() {
-            exit();
-        }
-    }
 }
 
 pub(crate) fn check(result: c_int) -> io::Result<()> {

@@ -9,9 +9,6 @@ use std::os::windows::io::{AsHandle, OwnedHandle};
 use std::os::windows::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, Mutex, MutexGuard};
-use std::thread;
-
-use crate::child::{self, CHECK_PERIOD};
 
 /// What a worker costs besides its heap and the setup of its service, if it uses all its stack.
 pub(crate) const PROCESS_BYTES: usize = 12 << 20;
@@ -110,17 +107,8 @@ impl Write for Parent {
     }
 }
 
-/// Starts a thread that checks the time of calls. It wakes even when the worker is idle, so it
-/// checks less often than the timer on Unix does.
-pub(crate) fn restrict_process() -> io::Result<()> {
-    let watch = || {
-        loop {
-            thread::sleep(10 * CHECK_PERIOD);
-            child::check_time();
-        }
-    };
-    thread::Builder::new().spawn(watch).map(drop)
-}
+/// Does nothing, since these restrictions are needed only on a server.
+pub(crate) fn restrict_process() {}
 
 /// Does nothing, since a peer has no other callers to protect.
 pub(crate) fn lower_priority() {}
