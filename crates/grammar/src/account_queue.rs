@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use super::session::Session;
 use super::slices::Slices;
-use super::workers::Reply;
+use crate::reply::Reply;
 
 /// The most ordinary calls that one account's replies make at once.
 const ORDINARY_CALLS: usize = 4;

@@ -8,7 +8,7 @@
 //! - [`trial`] compiles a new grammar and follows it for a while, so that most costly ones are
 //!   refused before a stream begins. It also finds what must be left out for a tool that is not strict.
 //! - A reply then holds a [`Grammar`], and asks it what may follow its text, or its text and a draft.
-//! - Each reply has a process of its own among the [`workers`], which runs the [`service`]. So a
+//! - Each [`reply`] has a process of its own among the [`workers`], which runs the [`service`]. So a
 //!   costly grammar can be stopped without disturbing any other reply.
 //! - A [`session`] is one reply's questions and answers. On an anchor, the threads of an
 //!   [`account_queue`] take them to the worker and back. Calls that may be long run in [`slices`].
@@ -22,6 +22,7 @@ mod account_queue;
 mod gemma_arguments;
 mod json_schema;
 mod limits;
+mod reply;
 mod service;
 mod session;
 mod slices;
@@ -34,9 +35,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use self::account_queue::AccountQueue;
+use self::reply::Reply;
 pub use self::service::GrammarService;
 pub use self::workers::GrammarWorkers;
-use self::workers::{Reply, Workers};
+use self::workers::Workers;
 use model::{
     Chat, Grammar, Grammars, NextTokens, ReplyFormat, Request, Token, Tools, TrialError,
     Unservable, Vocabulary,
@@ -61,7 +63,7 @@ impl Grammars for GrammarWorkers {
     }
 
     fn has_passed(&self, source: &str, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
-        self.started(vocabulary).has_passed(source, scope)
+        self.started(vocabulary).trials.has_passed(source, scope)
     }
 
     fn try_grammar(
@@ -72,7 +74,7 @@ impl Grammars for GrammarWorkers {
         scope: u128,
         vocabulary: &dyn Vocabulary,
     ) -> Result<(), TrialError> {
-        self.started(vocabulary).try_grammar(request, chat, account, scope)
+        self.started(vocabulary).trials.try_grammar(request, chat, account, scope)
     }
 
     fn follow(&self, source: &str, vocabulary: &dyn Vocabulary) -> Box<dyn Grammar> {
@@ -82,6 +84,7 @@ impl Grammars for GrammarWorkers {
 
 /// A reply's place in its grammar, which a worker process follows.
 struct SandboxedGrammar {
+    workers: Arc<Workers>,
     reply: Arc<Reply>,
     /// Makes the reply's calls in the background. Without it, whoever needs an answer makes them.
     queue: Option<Arc<AccountQueue>>,
@@ -89,7 +92,8 @@ struct SandboxedGrammar {
 
 impl SandboxedGrammar {
     fn new(source: &str, workers: Arc<Workers>) -> Self {
-        Self { reply: Arc::new(Reply::new(source, workers)), queue: None }
+        let reply = Arc::new(Reply::new(source, workers.pool.clone(), workers.limits));
+        Self { workers, reply, queue: None }
     }
 }
 
@@ -97,7 +101,7 @@ impl Grammar for SandboxedGrammar {
     fn never_wait(&mut self, account: u64, scope: u128) {
         // With no sandbox, as in a simulation, answers are computed on demand and so are never late.
         if sandbox::is_enabled() {
-            self.queue = Some(self.reply.workers.queues.of(account));
+            self.queue = Some(self.workers.queues.of(account));
             let mut session = self.reply.session();
             (session.account, session.scope) = (account, Some(scope));
         }

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use sandbox::{Limits, Usage};
 
-use super::service::CACHE_BYTES;
+/// The most memory that a worker's cache of compiled grammars takes.
+pub(super) const CACHE_BYTES: isize = 512 << 10;
 
 /// How many masks a trial computes.
 pub(super) const TRIAL_MASKS: u32 = 192;

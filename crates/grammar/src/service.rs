@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use super::json_schema::{JsonSchema, Keywords};
 use super::limits::TRIAL_MASKS;
+use crate::limits::CACHE_BYTES;
 use model::{NextTokens, Token, Vocabulary, noise};
 
 /// The most forced tokens that are computed at once. No pass or draft could use more.
 const MAX_FORCED_TOKENS: usize = 64;
 /// Applications send the same few schemas again and again, so a worker keeps its latest compiled
-/// grammars: at most this many, and this much in all.
+/// grammars: at most this many, and [`CACHE_BYTES`] in all.
 const CACHED_GRAMMARS: usize = 8;
-pub(super) const CACHE_BYTES: isize = 512 << 10;
 
 /// Compiles grammars and computes their masks, for one vocabulary and one reply at a time.
 #[derive(Clone)]

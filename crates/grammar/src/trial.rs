@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use sandbox::Stopped;
+use sandbox::{Pool, Stopped};
 
 use super::json_schema::{COSTLY_KINDS, CostlyKind, JsonSchema};
-use super::service::{self, Relaxations, Response, Unsupported};
+use super::limits::GrammarLimits;
+use super::service::{self, GrammarService, Relaxations, Response, Unsupported};
 use super::source::{self, Schema, Source};
-use super::workers::Workers;
 use model::{Chat, Request, TrialError};
 
 /// How many grammars' trial results are cached. Applications send the same few schemas again and
@@ -35,16 +35,21 @@ enum Verdict {
 }
 
 /// One vocabulary's trials.
-#[derive(Default)]
 pub(super) struct Trials {
+    pool: Arc<Pool<GrammarService>>,
+    limits: GrammarLimits,
     /// The results of earlier trials, by [`digest`].
     verdicts: Mutex<BTreeMap<[u8; 32], Verdict>>,
     with_priority: AtomicUsize,
 }
 
-impl Workers {
+impl Trials {
+    pub(super) fn new(pool: Arc<Pool<GrammarService>>, limits: GrammarLimits) -> Self {
+        Self { pool, limits, verdicts: Mutex::default(), with_priority: AtomicUsize::new(0) }
+    }
+
     pub(super) fn has_passed(&self, source: &str, scope: u128) -> bool {
-        matches!(self.trials.verdicts().get(&digest(source, &[], scope)), Some(Verdict::Passed))
+        matches!(self.verdicts().get(&digest(source, &[], scope)), Some(Verdict::Passed))
     }
 
     pub(super) fn try_grammar(
@@ -91,6 +96,10 @@ impl Workers {
         }
         Err(TrialError::Refused(of_all(&"leaving out keywords did not make it compile")))
     }
+
+    fn verdicts(&self) -> MutexGuard<'_, BTreeMap<[u8; 32], Verdict>> {
+        self.verdicts.lock().expect("no holder panics")
+    }
 }
 
 /// Leaves a kind of keyword out of every schema that is not strict, and says whether any had one.
@@ -98,12 +107,6 @@ fn drop_all(values: &mut [JsonSchema], kind: CostlyKind) -> bool {
     let mut has_dropped = false;
     values.iter_mut().for_each(|value| has_dropped |= value.drop_all(kind));
     has_dropped
-}
-
-impl Trials {
-    fn verdicts(&self) -> MutexGuard<'_, BTreeMap<[u8; 32], Verdict>> {
-        self.verdicts.lock().expect("no holder panics")
-    }
 }
 
 /// Names a verdict. It includes the cache scope, since a caller can tell from the time that its request
@@ -120,15 +123,14 @@ fn verdict(
     parts: &[JsonSchema],
     account: u64,
     scope: u128,
-    workers: &Workers,
+    trials: &Trials,
 ) -> Verdict {
     // Whether a grammar passes depends on its source alone. Any other verdict depends on its parts too.
     let digests @ [of_source, of_parts] = [&[], parts].map(|parts| digest(source, parts, scope));
-    if let Some(verdict) = digests.iter().find_map(|it| workers.trials.verdicts().get(it).cloned())
-    {
+    if let Some(verdict) = digests.iter().find_map(|it| trials.verdicts().get(it).cloned()) {
         return verdict;
     }
-    let verdict = run(source, parts, account, workers);
+    let verdict = run(source, parts, account, trials);
     let digest = match &verdict {
         Verdict::Passed => of_source,
         Verdict::Relax(_)
@@ -141,7 +143,7 @@ fn verdict(
             return verdict;
         }
     };
-    let mut verdicts = workers.trials.verdicts();
+    let mut verdicts = trials.verdicts();
     if verdicts.len() == REMEMBERED_GRAMMARS {
         verdicts.clear();
     }
@@ -149,14 +151,14 @@ fn verdict(
     verdict
 }
 
-fn run(source: &str, parts: &[JsonSchema], account: u64, workers: &Workers) -> Verdict {
-    let (with_priority, limits) = (&workers.trials.with_priority, workers.limits);
+fn run(source: &str, parts: &[JsonSchema], account: u64, trials: &Trials) -> Verdict {
+    let (with_priority, limits) = (&trials.with_priority, trials.limits);
     let join = |count| (count < TRIALS_WITH_PRIORITY).then_some(count + 1);
     let has_priority =
         with_priority.fetch_update(Ordering::Relaxed, Ordering::Relaxed, join).is_ok();
     let limits = if has_priority { limits.trial() } else { limits.background_trial() };
     let request = service::Request::Try { source: source.into(), parts: parts.to_vec() };
-    let response = workers.pool.call(account, request, limits);
+    let response = trials.pool.call(account, request, limits);
     with_priority.fetch_sub(usize::from(has_priority), Ordering::Relaxed);
     match response {
         Ok(Response::Done | Response::Answers(_)) => Verdict::Passed,

@@ -1,13 +1,12 @@
-//! A vocabulary's worker processes, and the calls that one reply makes to its own.
+//! A vocabulary's worker processes, with the trials and the queues that use them.
 
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, OnceLock};
 
-use sandbox::{Pool, Worker};
+use sandbox::Pool;
 
 use super::account_queue::AccountQueues;
 use super::limits::{GrammarLimits, SETUP};
-use super::service::{GrammarService, Request, Spellings};
-use super::session::{Session, Start};
+use super::service::{GrammarService, Spellings};
 use super::trial::Trials;
 use model::Vocabulary;
 
@@ -16,7 +15,7 @@ use model::Vocabulary;
 pub struct GrammarWorkers(OnceLock<Arc<Workers>>);
 
 pub(super) struct Workers {
-    pub(super) pool: Pool<GrammarService>,
+    pub(super) pool: Arc<Pool<GrammarService>>,
     pub(super) limits: GrammarLimits,
     pub(super) trials: Trials,
     pub(super) queues: AccountQueues,
@@ -26,58 +25,9 @@ impl GrammarWorkers {
     pub(super) fn started(&self, vocabulary: &dyn Vocabulary) -> &Arc<Workers> {
         self.0.get_or_init(|| {
             let limits = GrammarLimits::new(vocabulary.vocabulary_size());
-            let pool = Pool::new(Spellings::of(vocabulary), SETUP, limits.total_bytes());
-            Arc::new(Workers {
-                pool,
-                limits,
-                trials: Trials::default(),
-                queues: Default::default(),
-            })
+            let pool = Arc::new(Pool::new(Spellings::of(vocabulary), SETUP, limits.total_bytes()));
+            let trials = Trials::new(pool.clone(), limits);
+            Arc::new(Workers { pool, limits, trials, queues: Default::default() })
         })
-    }
-}
-
-/// A reply's session, and the worker process that serves it and no other.
-pub(super) struct Reply {
-    pub(super) workers: Arc<Workers>,
-    /// This lock is never held during a call, so the pass loop can always take it.
-    session: Mutex<Session>,
-    worker: Mutex<Option<Worker<GrammarService>>>,
-}
-
-impl Reply {
-    pub(super) fn new(source: &str, workers: Arc<Workers>) -> Self {
-        let session = Session::new(source, workers.limits).into();
-        Self { workers, session, worker: Mutex::default() }
-    }
-
-    pub(super) fn session(&self) -> MutexGuard<'_, Session> {
-        self.session.lock().expect("no holder panics")
-    }
-
-    /// Makes the session's next call, if it has one to make, and blocks until that has ended.
-    pub(super) fn make_call(&self, between_slices: Option<&mut dyn FnMut()>) {
-        let mut slot = self.worker.lock().expect("no holder panics");
-        let Some((request, call)) = self.session().next_call() else { return };
-        let (pool, is_last) = (&self.workers.pool, matches!(request, Request::Close));
-        let account = self.session().account;
-        let new_worker = || match call.start {
-            Start::Any => pool.take(account),
-            Start::Fresh => pool.take_new(account),
-            Start::WithRoom(bytes) => pool.take_with_room(account, bytes),
-        };
-        let Ok(mut worker) = slot.take().map_or_else(new_worker, Ok) else {
-            return self.session().settle_failed_start();
-        };
-        // Only a fresh worker's calls are long. Any other worker is worth keeping for another reply.
-        if !is_last && !matches!(call.start, Start::Any) {
-            self.session().cancel_on_close(worker.canceller());
-        }
-        let outcome = worker.call_in_slices(request, call.limits, between_slices);
-        if is_last {
-            pool.put_back(worker);
-        } else if self.session().settle(call, outcome, worker.charged_bytes()) {
-            *slot = Some(worker);
-        }
     }
 }
