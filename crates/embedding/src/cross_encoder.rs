@@ -9,8 +9,8 @@ use model::Embedding;
 use serde_json::Value;
 use tokenizers::{PostProcessor, Tokenizer, TruncationParams, truncate_encodings};
 
-use crate::files::{optional, required};
-use crate::recipe::{MODEL_SETTINGS, Recipe};
+use crate::files::{MODEL_SETTINGS, optional, required};
+use crate::recipe::Recipe;
 use crate::transformer::{Transformer, weights};
 use crate::unsupported;
 

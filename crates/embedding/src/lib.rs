@@ -5,6 +5,7 @@
 //! `transformer.rs` runs the network between those two steps. `unsupported.rs` refuses what neither does.
 
 mod cross_encoder;
+mod digest;
 mod files;
 mod mpnet;
 mod recipe;
@@ -18,7 +19,7 @@ use model::Embedding;
 use tokenizers::{Tokenizer, TruncationParams};
 
 pub use crate::cross_encoder::CrossEncoder;
-pub use crate::files::{digest, reported_digest};
+pub use crate::digest::{digest, reported_digest};
 use crate::recipe::Recipe;
 use crate::transformer::Transformer;
 
@@ -37,7 +38,7 @@ pub fn is_needed(path: &str) -> bool {
 
 fn can_affect_vectors(path: &str) -> bool {
     let is_description = path.ends_with(".json") && !path.contains('/');
-    is_description || path.ends_with("Pooling/config.json") || path == transformer::WEIGHTS
+    is_description || path.ends_with("Pooling/config.json") || path == files::WEIGHTS
 }
 
 /// Runs `work` on one of candle's threads, of which there are `RAYON_NUM_THREADS`. From any other

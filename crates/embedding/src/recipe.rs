@@ -9,13 +9,10 @@ use candle_core::Tensor;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::files::{optional, required};
+use crate::files::{
+    MODEL_SETTINGS, MODULE_SETTINGS, MODULES, TOKENIZER_SETTINGS, optional, required,
+};
 use crate::unsupported::only_usual;
-
-pub(crate) const MODULES: &str = "modules.json";
-pub(crate) const MODULE_SETTINGS: &str = "sentence_bert_config.json";
-pub(crate) const MODEL_SETTINGS: &str = "config_sentence_transformers.json";
-pub(crate) const TOKENIZER_SETTINGS: &str = "tokenizer_config.json";
 
 #[derive(Debug, PartialEq)]
 pub(crate) struct Recipe {

@@ -12,10 +12,8 @@ use candle_transformers::models::xlm_roberta::XLMRobertaModel;
 use serde_json::{Map, Value, from_value};
 use tokenizers::Encoding;
 
-use crate::files::required;
+use crate::files::{WEIGHTS, required};
 use crate::mpnet::{FIRST_POSITION, MpNet};
-
-pub(crate) const WEIGHTS: &str = "model.safetensors";
 
 pub(crate) struct Transformer {
     network: Network,

@@ -8,8 +8,9 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use serde_json::{Map, Value, json};
 
-use crate::files::{optional, required};
-use crate::recipe::{MODEL_SETTINGS, MODULE_SETTINGS, MODULES, TOKENIZER_SETTINGS};
+use crate::files::{
+    MODEL_SETTINGS, MODULE_SETTINGS, MODULES, TOKENIZER_SETTINGS, optional, required,
+};
 
 /// The families after which [`MODULE_SETTINGS`] used to be named.
 const OLDER_NAMES: [&str; 6] =

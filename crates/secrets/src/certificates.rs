@@ -6,12 +6,13 @@ use link::{ANCHOR_NAME, Generation};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
 use rcgen::{
-    BasicConstraints, CertificateParams, CidrSubnet, DnType, GeneralSubtree, IsCa, Issuer, KeyPair,
+    BasicConstraints, CertificateParams, CidrSubnet, GeneralSubtree, IsCa, Issuer, KeyPair,
     NameConstraints,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::host::THIS_MACHINE;
+use crate::x509::{named, new_key};
 use crate::{Error, Servers, check_host};
 
 /// The kinds of node that have a certificate.
@@ -176,16 +177,4 @@ fn subtree(host: &str) -> GeneralSubtree {
         }
         Err(_) => GeneralSubtree::DnsName(host.trim_start_matches("*.").into()),
     }
-}
-
-/// A key on the curve P-256. Every browser supports it, and the library's default curve makes a
-/// handshake many times slower.
-pub(crate) fn new_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
-pub(crate) fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams, Error> {
-    let mut certificate = CertificateParams::new(hosts)?;
-    certificate.distinguished_name.push(DnType::CommonName, name);
-    Ok(certificate)
 }

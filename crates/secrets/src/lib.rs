@@ -12,6 +12,7 @@ mod keyring;
 pub mod remote;
 mod secret;
 mod server_key;
+mod x509;
 
 use std::path::PathBuf;
 

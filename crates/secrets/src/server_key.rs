@@ -13,8 +13,8 @@ use link::{Identity, SERVER_NAME};
 use protocol::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::certificates::{named, new_key};
 use crate::durable::make_private;
+use crate::x509::{named, new_key};
 use crate::{Error, create_folder, write_private};
 
 const FILE: &str = "server.pem";
