@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use ledger::{Ledger, Member};
 use protocol::report::JoinTokenUse;
-use protocol::usage::{LAST_REPORT_TIMEOUT, REPORT_EVERY, Supply, Tally};
+use protocol::terminals::Supply;
+use protocol::usage::{LAST_REPORT_TIMEOUT, REPORT_EVERY, Tally};
 use protocol::{AnchorId, JoinTokenId};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};

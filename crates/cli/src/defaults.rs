@@ -3,12 +3,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
-use architecture::Architecture;
+use anyhow::{Context, Result};
 use gguf::Gguf;
 use tokenizer::Vocabulary;
 
-use crate::drafters::{Memory, model_bytes, translated};
+use crate::context::context_tokens;
+use crate::drafters::{model_bytes, translated};
+use crate::memory::Memory;
 use crate::models::{WeightsFormat, hub_settings, unusable};
 
 /// A draft model helps only if it is several times quicker than its target.
@@ -17,10 +18,6 @@ const LEAST_SIZE_RATIO: u64 = 3;
 const GENERAL_DRAFTER: &str = "HuggingFaceTB/SmolLM2-135M-Instruct";
 /// It agrees less often than a sibling, so its target must be twenty times as large.
 const GENERAL_FROM_BYTES: u64 = 2_800_000_000;
-/// The context of a cluster that has no setting for it, and the least that is chosen for one.
-const USUAL_CONTEXT_TOKENS: usize = 8192;
-/// A context is a multiple of this, unless it is the model's own limit.
-const CONTEXT_STEP_TOKENS: usize = 4096;
 /// One chat may take this share of the memory that the weights leave. An anchor holds at least two
 /// chats, and copies of other anchors' as well.
 const CHATS_IN_FREE_MEMORY: u64 = 16;
@@ -138,24 +135,9 @@ fn sibling_of(family: &str, tokens: usize, target_bytes: u64) -> Option<&'static
 pub fn context_mib(target: &Path, copies: usize) -> Result<u32> {
     let free = (Memory::measure().total / copies.max(1) as u64).saturating_sub(model_bytes(target));
     let mib = u32::try_from((free / CHATS_IN_FREE_MEMORY) >> 20).unwrap_or(u32::MAX);
-    eprintln!("A chat may have {} tokens, reply included.", context_tokens(target, mib)?);
+    let tokens = context_tokens(target, mib).with_context(|| unusable(target))?;
+    eprintln!("A chat may have {tokens} tokens, reply included.");
     Ok(mib)
-}
-
-/// The longest context of `target` whose KV cache takes at most `mib`.
-///
-/// Servers of different releases must agree on this, so the rule never changes.
-pub(crate) fn context_tokens(target: &Path, mib: u32) -> Result<usize> {
-    let read = Gguf::open(target).and_then(|mut file| Architecture::read(&mut file));
-    // The message already includes its cause.
-    let architecture =
-        read.map_err(|error| anyhow!("{error}")).with_context(|| unusable(target))?;
-    Ok(fitting_context(mib, architecture.most_bytes_per_token(), architecture.context_tokens))
-}
-
-fn fitting_context(mib: u32, bytes_per_token: usize, trained_tokens: usize) -> usize {
-    let tokens = ((mib as usize) << 20) / bytes_per_token.max(1);
-    (tokens - tokens % CONTEXT_STEP_TOKENS).max(USUAL_CONTEXT_TOKENS).min(trained_tokens)
 }
 
 #[cfg(test)]
@@ -205,12 +187,5 @@ mod tests {
         assert!(sibling(49_152).unwrap().contains("SmolLM2"));
         assert!(sibling(128_256).unwrap().contains("Llama-3.2"));
         assert_eq!(sibling(32_768), None);
-    }
-
-    #[test]
-    fn the_context_grows_with_the_memory_from_the_usual_one_to_the_models_limit() {
-        let of_smollm_3 = |mib| fitting_context(mib, 73_728, 65_536);
-        assert_eq!([0, 800, 2048, 8000].map(of_smollm_3), [8192, 8192, 28_672, 65_536]);
-        assert_eq!(fitting_context(0, 1000, 2048), 2048);
     }
 }

@@ -1,9 +1,11 @@
 //! Settings, logging, signals and the choice of model, for all three programs.
 
 mod config;
+mod context;
 pub mod defaults;
 pub mod drafters;
 pub mod log;
+pub mod memory;
 pub mod models;
 pub mod scraping;
 pub mod shared_memory;

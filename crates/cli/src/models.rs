@@ -11,7 +11,8 @@ use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model, Settin
 use runtime::{CpuTarget, Hardware, InstructionSet, load_drafter};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
-use crate::drafters::Memory;
+use crate::context::context_tokens;
+use crate::memory::Memory;
 
 /// A draft model is small, and more threads would mostly wait for each other.
 const MOST_DRAFT_THREADS: NonZero<u16> = NonZero::new(8).unwrap();
@@ -167,7 +168,9 @@ impl Choice {
     /// The context that the flags give to --model, if they give any.
     pub fn context(&self) -> Result<Option<usize>> {
         match (self.context_tokens, self.context_mib, &self.model) {
-            (None, Some(mib), Some(path)) => crate::defaults::context_tokens(path, mib).map(Some),
+            (None, Some(mib), Some(path)) => {
+                context_tokens(path, mib).with_context(|| unusable(path)).map(Some)
+            }
             (given, ..) => Ok(given),
         }
     }

@@ -7,8 +7,9 @@ use ledger::DirectoryCommand;
 use link::Link;
 use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
+use protocol::cells::lost_keys::LostKeys;
 use protocol::cells::operating::{
-    CellChange, CellsError, CellsRequest, LostKeys, SecretsOrigin, ServiceStatus,
+    CellChange, CellsError, CellsRequest, SecretsOrigin, ServiceStatus,
 };
 use protocol::{Address, CellId, ClusterId};
 

@@ -20,16 +20,16 @@ use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::terminals::{Retirement, Sighting};
-use protocol::usage::{BatchId, Day, Lines, Sheet, Supply, Today};
+use protocol::terminals::{Retirement, Sighting, Supply};
+use protocol::usage::{BatchId, Day, Lines, Sheet, Today};
 use protocol::{
-    AccountId, Address, AnchorId, Append, CallerId, CellId, ChatId, JoinTokenId, LoadReport,
-    PeerAccess, PeerSupply, Site, StreamId,
+    AccountId, Address, AnchorId, Append, CallerId, CellId, JoinTokenId, LoadReport, PeerAccess,
+    PeerSupply, Site, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::decision::Decisions;
-use crate::request::BodyDigest;
+use crate::request::LevelAnswer;
 use crate::state::{AccessNews, Departed};
 use crate::{ModelRecord, StreamRequest, TokenTable};
 
@@ -123,17 +123,6 @@ pub(crate) enum Command {
     ChangeDocument(DocumentChange),
     /// Gives a request whose level is pending the directory's answer. From version 22.
     SettleLevel(LevelAnswer),
-}
-
-/// What the directory has said of the chat of one request.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct LevelAnswer {
-    pub stream: StreamId,
-    /// An idempotency key may have started a turn of another chat, which this answer is not about.
-    pub body: BodyDigest,
-    /// As in the request's [`ChatTurn`](protocol::ChatTurn). The log may have another id in its place.
-    pub former_chat: ChatId,
-    pub routing: Routing,
 }
 
 /// The replies that a recovery erases before its ledger serves.

@@ -48,8 +48,8 @@ pub use handle::{DirectoryView, Inventory, Ledger};
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};
-pub use placement::Policy;
 pub use placement::expiry::{TOMBSTONE_LIFE, may_forget_erasure_within};
+pub use placement::policy::Policy;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
 pub use state::ModelRecord;

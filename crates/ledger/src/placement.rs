@@ -15,6 +15,7 @@ mod loads;
 mod migration;
 mod missed_rounds;
 mod model_change;
+pub(crate) mod policy;
 mod policy_panics;
 mod preemption;
 mod prefix_index;
@@ -42,6 +43,7 @@ use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
 use self::model_change::ModelChangeTimer;
+use self::policy::Policy;
 use self::preemption::Turns;
 use self::prefix_index::PrefixIndex;
 use self::private_chats::PrivateChats;
@@ -59,45 +61,6 @@ use crate::{Role, Settings, StreamRequest};
 /// How often the policies that look at every stream are run. Rounds are more frequent than this,
 /// since each new stream triggers one.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(25);
-
-/// The tunable settings of placement. Only the leader's have any effect.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Policy {
-    /// A request that could not start within this time is refused.
-    pub longest_queue: Duration,
-    /// The accounts that use most are refused while streams would decode more slowly than this, with
-    /// no drafts and no prefill.
-    pub least_tokens_per_s: f64,
-    /// The share of the cluster's KV cache and prefill rate that the patrons of one address may
-    /// use while anyone else is being served.
-    pub address_share: f64,
-    /// When anchors are compared, prefill is counted as if it were spread over this many passes.
-    /// That is the length of a short reply, which prefill slows most. A smaller number favours
-    /// anchors that have the prefix cached, and a larger one favours batches of even size.
-    pub prefill_passes: f64,
-    /// A stream migrates if that shortens its TPOT by more than this fraction.
-    pub imbalance: f64,
-}
-
-impl Default for Policy {
-    fn default() -> Self {
-        Self {
-            longest_queue: Duration::from_secs(5),
-            least_tokens_per_s: 15.0,
-            address_share: 0.125,
-            prefill_passes: 32.0,
-            imbalance: 0.13,
-        }
-    }
-}
-
-impl Policy {
-    /// A policy that places and migrates streams quite differently from the default, for tests of
-    /// clusters with mixed releases.
-    pub fn rival() -> Self {
-        Self { prefill_passes: 0.1, imbalance: 0.0, ..Self::default() }
-    }
-}
 
 /// The inputs to a round of planning that are not in the replicated state.
 #[derive(Clone, Copy)]

@@ -12,7 +12,6 @@ use protocol::serving::{OpenStream, Origin, SealKey, label_after_dropping};
 use protocol::{AccountId, CacheScope, CellId, ChatId, ChatTurn, Privacy, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::command::LevelAnswer;
 use crate::text::reply_bytes;
 
 /// The memory that a stream's record and its index entries take, whatever the stream holds.
@@ -72,6 +71,17 @@ impl BodyDigest {
 
 fn callers_chat(opening: &OpenStream) -> Chat {
     Chat { messages: opening.callers_messages().into(), ..opening.chat.clone() }
+}
+
+/// What the directory has said of the chat of one request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LevelAnswer {
+    pub stream: StreamId,
+    /// An idempotency key may have started a turn of another chat, which this answer is not about.
+    pub body: BodyDigest,
+    /// As in the request's [`ChatTurn`](protocol::ChatTurn). The log may have another id in its place.
+    pub former_chat: ChatId,
+    pub routing: Routing,
 }
 
 impl LevelAnswer {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cli::drafters::Memory;
+use cli::memory::Memory;
 use cli::models::DraftHardware;
 use link::Network;
 use model::Fingerprint;

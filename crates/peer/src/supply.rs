@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cli::drafters::{Memory, count_within, memory_needed};
+use cli::drafters::{count_within, memory_needed};
+use cli::memory::Memory;
 use cli::models::DraftHardware;
 use model::{DraftModel, Fingerprint};
 use protocol::download::{Catalog, ModelFile};

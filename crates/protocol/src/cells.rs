@@ -3,6 +3,7 @@
 
 pub mod enrolment;
 pub mod leases;
+pub mod lost_keys;
 pub mod operating;
 pub mod peers;
 mod routing;

@@ -7,12 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::Chat;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeId;
-use crate::page::PageRefusal;
-use crate::serving::{FromGateway, OpenStream, Refusal, ToGateway};
 
 /// The first ledger version that holds documents.
 pub const LEDGER_VERSION: u32 = 22;
@@ -64,55 +61,6 @@ pub struct Grounding {
     pub preamble: String,
     /// The stream's label, unless the request has one. Any gateway can then show the same sources.
     pub label: Bytes,
-}
-
-impl OpenStream {
-    /// The chat as the model is to read it.
-    pub fn grounded_chat(&self) -> Chat {
-        let mut chat = self.chat.clone();
-        if let Some((grounding, question)) = self.grounding.as_ref().zip(chat.messages.last_mut()) {
-            question.content.insert_str(0, &grounding.preamble);
-        }
-        chat
-    }
-
-    /// The label that the ledger keeps with the stream.
-    pub fn recorded_label(&self) -> &Bytes {
-        self.grounding
-            .as_ref()
-            .filter(|_| self.label.is_empty())
-            .map_or(&self.label, |it| &it.label)
-    }
-}
-
-impl FromGateway {
-    /// The answer to a request about documents or terms, if a link of this version cannot carry it.
-    pub fn refusal_under(&self, link_version: u8) -> Option<ToGateway> {
-        match *self {
-            _ if link_version >= LINK_VERSION => None,
-            Self::ChangePage { ref change, .. } if !change.page.has_additions() => None,
-            Self::ChangeDocument { request_id, .. } | Self::ChangePage { request_id, .. } => {
-                Some(ToGateway::PageChanged {
-                    request_id,
-                    outcome: Ok(Err(PageRefusal::NotUpgraded)),
-                })
-            }
-            Self::ReadDocument { request_id, .. } => {
-                Some(ToGateway::DocumentPart { request_id, outcome: Err(Refusal::Erased) })
-            }
-            _ => None,
-        }
-    }
-
-    /// The grounding of a request that opens a stream.
-    pub fn grounding_mut(&mut self) -> Option<&mut Option<Box<Grounding>>> {
-        match self {
-            Self::Open { opening, .. } | Self::OpenKeyed { opening, .. } => {
-                Some(&mut opening.grounding)
-            }
-            _ => None,
-        }
-    }
 }
 
 impl Document {

@@ -22,6 +22,7 @@ pub mod page;
 pub mod pieces;
 mod privacy;
 pub mod report;
+pub mod server_requests;
 pub mod serving;
 mod site;
 pub mod terminals;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::counts::{Count, Counts};
-use crate::cells::operating::LostKeys;
+use crate::cells::lost_keys::LostKeys;
 use crate::cluster::Awaited;
 use crate::drafting::DrafterId;
 use crate::site::Site;

@@ -6,6 +6,7 @@
 mod cells;
 mod chat_identity;
 mod delivery;
+mod documents;
 mod from_gateway;
 mod limit;
 mod refusal;

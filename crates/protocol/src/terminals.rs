@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::KeyLimits;
 use crate::report::PeerStats;
-use crate::usage::BatchId;
+use crate::usage::{BatchId, Tally};
 use crate::{CallerId, CellId, JoinTokenId, digest};
 
 /// The path of the WebSocket on which a peer sends a [`CheckIn`].
@@ -194,6 +194,17 @@ impl ListChanges {
     pub fn is_empty(&self) -> bool {
         self.sightings.is_empty() && self.expired.is_empty()
     }
+}
+
+/// What an anchor's peers have done since it last told the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Supply {
+    /// The name of the anchor's model.
+    pub model: String,
+    /// The chats read and the tokens supplied, by each join token's terminals.
+    pub branches: BTreeMap<JoinTokenId, Tally>,
+    /// What has changed in the list of terminals.
+    pub terminals: ListChanges,
 }
 
 /// The counts of tokens in one of an anchor's batches, without the rest of its news.

@@ -7,7 +7,6 @@ mod day;
 mod lines;
 mod sheet;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,8 +14,6 @@ use serde::{Deserialize, Serialize};
 pub use self::day::{Day, Today};
 pub use self::lines::{Lines, Subject, Tally};
 pub use self::sheet::{Sheet, SheetId, Sheets, in_parts, latest_copies};
-use crate::JoinTokenId;
-use crate::terminals::ListChanges;
 
 /// How often a gateway or an anchor tells the ledger what only it has counted.
 pub const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -48,15 +45,4 @@ pub struct BatchId {
     pub sender: u64,
     /// Goes up with each of its batches.
     pub number: u64,
-}
-
-/// What an anchor's peers have done since it last told the ledger.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Supply {
-    /// The name of the anchor's model.
-    pub model: String,
-    /// The chats read and the tokens supplied, by each join token's terminals.
-    pub branches: BTreeMap<JoinTokenId, Tally>,
-    /// What has changed in the list of terminals.
-    pub terminals: ListChanges,
 }

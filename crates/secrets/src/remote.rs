@@ -9,8 +9,9 @@ use futures::future::{join_all, select_ok, try_join_all};
 use link::{Identity, Links, Purpose, Receiver, Sender};
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
-use protocol::export::{EmbeddingDigests, Reply, Request, ServerChange};
+use protocol::export::{EmbeddingDigests, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
+use protocol::server_requests::{Reply, Request};
 use protocol::{AccessChoice, Address, usage};
 
 pub use self::holdings::{

@@ -19,8 +19,7 @@ use protocol::{Address, AnchorId, CellId};
 use secrets::remote::Reading;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::replies::Replies;
-use self::withdrawals::Order;
+use self::withdrawals::{Order, Replies};
 use crate::maintenance::{self, LONGEST_SILENCE, Session};
 use crate::service;
 

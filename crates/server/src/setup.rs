@@ -3,6 +3,7 @@
 pub(crate) mod backup;
 mod backup_file;
 pub(crate) mod cells;
+mod differences;
 mod earlier_backup;
 mod environment;
 mod first_server;

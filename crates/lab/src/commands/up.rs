@@ -11,7 +11,8 @@ use crate::demo::Demo;
 use anyhow::{Context, Result, bail, ensure};
 
 use cli::defaults;
-use cli::drafters::{Memory, Share, count_within, memory_needed, model_bytes, smaller_copy};
+use cli::drafters::{Share, count_within, memory_needed, model_bytes, smaller_copy};
+use cli::memory::Memory;
 use cli::models::{CacheSize, Choice, threads_each};
 
 #[derive(clap::Args)]

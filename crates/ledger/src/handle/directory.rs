@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::cells::enrolment::{MissedTurn, ModelReport, NamedModel, Records};
-use protocol::cells::operating::{CellsError, LostKeys};
+use protocol::cells::lost_keys::LostKeys;
+use protocol::cells::operating::CellsError;
 use protocol::cells::{Claim, Layout, RouteRequest, Routing};
 use protocol::holdings::{LOST_CELL, LOST_CHATS};
 use protocol::serving::Refusal;

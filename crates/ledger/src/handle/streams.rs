@@ -12,9 +12,10 @@ use replication::Preview;
 use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
-use crate::command::{Command, LevelAnswer, Outcome};
+use crate::command::{Command, Outcome};
 use crate::local::Applier;
 use crate::placement::{Tombstones, are_apart};
+use crate::request::LevelAnswer;
 use crate::state::{Running, State, Stream};
 use crate::{Follower, Lookup, NO_LEASE, StreamRequest};
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use protocol::integrity::checksum;
 use protocol::serving::Refusal;
 use protocol::terminals::{
-    ListChanges, ListRequest, ListRow, PAGE_ROWS, Presence, Sighting, TokenBatch,
+    ListChanges, ListRequest, ListRow, PAGE_ROWS, Presence, Sighting, Supply, TokenBatch,
 };
-use protocol::usage::{BatchId, Supply};
+use protocol::usage::BatchId;
 use protocol::{Address, Epoch, Position, StreamId};
 use replication::Preview;
 

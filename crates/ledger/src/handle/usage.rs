@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use protocol::serving::Refusal;
-use protocol::usage::{BatchId, Request, Sheets, Supply};
+use protocol::terminals::Supply;
+use protocol::usage::{BatchId, Request, Sheets};
 use tokio::time::sleep;
 
 use super::Ledger;

@@ -14,7 +14,7 @@ use super::Plan;
 use super::arrivals::ARRIVAL_WINDOW;
 use super::least_speed::PROMISED_STREAMS;
 use super::loads::{AnchorLoad, Holding, discount};
-use super::prefix_index::Digest;
+use super::sharers::Digest;
 use super::sites::are_apart;
 use super::tpot_estimate::{Offer, best_offer};
 use crate::StreamRequest;

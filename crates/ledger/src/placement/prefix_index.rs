@@ -13,7 +13,7 @@ use model::{Request, Token};
 use protocol::{AnchorId, BlockDigest, CacheScope, Epoch, StreamId};
 
 use super::arrivals::{Arrival, Arrivals};
-use super::sharers::Sharers;
+use super::sharers::{Digest, Sharers};
 use crate::StreamRequest;
 use crate::command::Session;
 use crate::state::State;
@@ -22,9 +22,6 @@ use crate::state::State;
 const CHUNK_TOKENS: u64 = 64;
 /// How long a prefix that no stream uses is taken to stay cached, if nothing needs the room.
 const IDLE_LIFE: Duration = Duration::from_secs(300);
-
-/// One of [`BlockDigest::hints`]. It names a prefix that ends with a whole chunk.
-pub(super) type Digest = u64;
 
 pub(super) struct PrefixIndex {
     chunk_tokens: usize,

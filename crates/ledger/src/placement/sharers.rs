@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use protocol::StreamId;
 
-use super::prefix_index::Digest;
+/// One of [`protocol::BlockDigest::hints`]. It names a prefix that ends with a whole chunk.
+pub(super) type Digest = u64;
 
 /// Counts the streams that use each chunk, over the whole cluster.
 #[derive(Default)]

@@ -6,7 +6,8 @@ use protocol::cells::Routing;
 use protocol::keys::KeyRefusal;
 use protocol::operating::AdminError;
 use protocol::serving::{End, Opened, Refusal, StreamAction};
-use protocol::usage::{Subject, Supply};
+use protocol::terminals::Supply;
+use protocol::usage::Subject;
 use protocol::{AccountId, AnchorId, Append, StreamId};
 
 use super::streams::{Cause, Rejection};

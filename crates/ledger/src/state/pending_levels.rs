@@ -15,8 +15,7 @@ use super::checksums::{CheckedMap, Checksummed};
 use super::streams::Level;
 use super::{Event, Parts};
 use crate::StreamRequest;
-use crate::command::LevelAnswer;
-use crate::request::BodyDigest;
+use crate::request::{BodyDigest, LevelAnswer};
 
 /// Each completion whose level is pending, under the id of its first choice.
 pub(super) type PendingLevels = CheckedMap<StreamId, Admitted>;

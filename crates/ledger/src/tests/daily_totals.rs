@@ -1,8 +1,9 @@
 //! The daily totals: what is counted, on which day, and what copies and a lack of room do to them.
 
 use protocol::JoinTokenId;
+use protocol::terminals::Supply;
 use protocol::usage::{
-    BatchId, Day, Lines, Sheet, SheetId, Sheets, Subject, Supply, Tally, Today, in_parts,
+    BatchId, Day, Lines, Sheet, SheetId, Sheets, Subject, Tally, Today, in_parts,
 };
 
 use super::*;

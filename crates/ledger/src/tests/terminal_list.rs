@@ -3,8 +3,8 @@
 use protocol::JoinTokenId;
 use protocol::export::Export;
 use protocol::keys::{Grant, KeyLimits, Kind};
-use protocol::terminals::{ListChanges, Retirement, Sighting, Terminal, TerminalId};
-use protocol::usage::{BatchId, Supply};
+use protocol::terminals::{ListChanges, Retirement, Sighting, Supply, Terminal, TerminalId};
+use protocol::usage::BatchId;
 
 use super::*;
 

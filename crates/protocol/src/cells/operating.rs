@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Layout;
 use super::enrolment::CellStatus;
+use super::lost_keys::LostKeys;
 use crate::{Address, CellId, ClusterId};
 
 /// Whose secrets a directory has, and so which cluster may found a service there.
@@ -73,25 +74,6 @@ pub struct ServiceStatus {
     /// Why the directory refuses new idempotency keys, if it does. This travels beside the rest.
     #[serde(skip)]
     pub lost_keys: LostKeys,
-}
-
-/// The cells that were forgotten unread, and whose idempotency keys may still be repeated. While there are any,
-/// the directory refuses every key of which it has no record.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LostKeys(pub Vec<CellId>);
-
-impl LostKeys {
-    /// What an operator is told of each cell.
-    pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|cell| {
-            format!(
-                "New idempotency keys get 503, since they may repeat those of {cell}, which was forgotten \
-                 unread. That lasts for half an hour or more, unless you run `draftmesh cells forget {} \
-                 --accept-repeats`.",
-                cell.0
-            )
-        })
-    }
 }
 
 /// Why a request was not carried out.

@@ -3,10 +3,10 @@
 use std::mem::take;
 
 use link::{Link, Links};
-use protocol::export::{Reply, Request};
 use protocol::history::History;
 use protocol::holdings::{Holdings, Withdrawals};
 use protocol::keys::{Grant, Grants, KeyRefusal};
+use protocol::server_requests::{Reply, Request};
 use protocol::serving::{FromGateway, ToGateway};
 use protocol::{Address, CellId, StreamId};
 

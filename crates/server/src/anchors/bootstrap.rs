@@ -15,8 +15,7 @@ use secrets::{Export, Folder};
 use tokio::time::{Instant, sleep};
 
 use super::lone_cells::{Answers, confirm_recovery};
-use super::replies::Replies;
-use super::withdrawals::{self, Order, only_in};
+use super::withdrawals::{self, Order, Replies, only_in};
 use super::{POLL_INTERVAL, replies};
 use crate::maintenance::{NoneServes, Session};
 use crate::secrets::imports;

@@ -11,20 +11,11 @@ use ledger::Erasure;
 use protocol::holdings::{Fate, Holdings, Withdrawals};
 use protocol::{AccountId, StreamId};
 
-use super::withdrawals::Order;
+use super::withdrawals::{Order, Replies};
 use crate::confirmation::{ask, is_at_terminal};
 
 /// This many ids take about 4 MB of a command.
 const MOST_LISTED_ERASURES: usize = 200_000;
-
-/// The operator's answer.
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub(super) enum Replies {
-    /// Keep them, although any whose erasure was lost can be read again
-    Keep,
-    /// Erase them all, running or stored
-    Erase,
-}
 
 /// Adds the replies in `kept` to the erasures that are `agreed`, if the operator so decides. It asks only if there
 /// is such a reply, and `kept` may have `lost_erasures`. Returns whether every reply is to be erased.

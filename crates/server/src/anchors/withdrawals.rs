@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
 use link::Links;
 use protocol::cluster::names;
 use protocol::holdings::{Fate, Holdings, PrivateChats, Withdrawals};
@@ -17,13 +18,21 @@ use secrets::remote::{read_folders, read_gateways, read_holdings, repeat, repeat
 use secrets::{Export, Folder, Grant, Grants, Kind, write_private};
 use tokio::time::Instant;
 
-use super::replies::Replies;
 use crate::confirmation::{ask, is_at_terminal};
 use crate::maintenance::LONGEST_SILENCE;
 use crate::secrets::keys::{describe, patiently};
 
 /// The most replies that are listed by their ids.
 const LISTED_REPLIES: usize = 20;
+
+/// What the operator decides about replies whose erasure may have been lost.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub(super) enum Replies {
+    /// Keep them, although any whose erasure was lost can be read again
+    Keep,
+    /// Erase them all, running or stored
+    Erase,
+}
 
 /// What `recover` and `choose` are both told.
 pub(super) struct Order<'a> {

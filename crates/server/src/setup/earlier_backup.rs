@@ -8,6 +8,7 @@ use secrets::{Export, SavedUsage, hosts_in, is_later};
 use toml::Table;
 
 use super::backup_file::{Backup, Certificates};
+use super::differences::first_difference;
 use super::environment;
 use super::installation::{self, JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
 use super::named_files::SavedFile;
@@ -98,7 +99,7 @@ pub(super) fn restrictions(backup: &Backup) -> Result<Restrictions> {
 
 /// On one server, a file that differs has been edited since. Between two, either version may be the later.
 fn check_other_servers_files(earlier: &Backup, new: &Backup) -> Result<()> {
-    if let Some(name) = installation::first_difference(&settings(earlier)?, &settings(new)?) {
+    if let Some(name) = first_difference(&settings(earlier)?, &settings(new)?) {
         bail!("it is another server's, and has a setting of `{name}` that this server lacks");
     }
     for (name, file) in &earlier.files {

@@ -12,7 +12,6 @@ use secrets::{Folder, create_folder, write_public};
 use toml::{Table, Value, toml};
 
 use super::machine::Machine;
-use super::restrictions::Restrictions;
 
 pub(crate) const LINK_PORT: u16 = 7400;
 pub(super) const PEER_PORT: u16 = 7401;
@@ -22,13 +21,15 @@ pub(crate) const GATEWAY_PORT: u16 = 8443;
 pub(super) const OPERATOR_KEY: &str = "operator-key";
 pub(super) const JOIN_TOKEN: &str = "join-token";
 pub(super) const SETTINGS: &str = "draftmesh.toml";
+/// The file that describes a restore, from its first change until the cluster serves.
+pub(super) const UNFINISHED_RESTORE: &str = "unfinished-restore";
 pub(super) const CONFIG: &str = "/etc/draftmesh";
 const MODELS: &str = "/var/lib/draftmesh-models";
 const DATA: &str = "/var/lib/draftmesh";
 /// A machine with no model runs only the first.
 const SERVICES: [&str; 2] = ["draftmesh-anchor", "draftmesh-gateway"];
 /// The settings that describe one server's place in its cluster.
-const OF_PLACE: [&str; 10] = [
+pub(super) const OF_PLACE: [&str; 10] = [
     "id",
     "anchors",
     "join",
@@ -259,20 +260,6 @@ pub(super) fn inherited_settings(saved: &Table, servers: &[Machine]) -> Table {
         }
     }
     settings
-}
-
-/// The name of a setting that `one` server has, and that the `other` lacks or has another value of. Their
-/// places in the cluster and their [`Restrictions`] are not compared.
-pub(super) fn first_difference(one: &Table, other: &Table) -> Option<String> {
-    one.iter().find_map(|(command, flags)| {
-        let differs = |(name, value): &(&String, &Value)| {
-            let is_compared = !OF_PLACE.contains(&name.as_str())
-                && *name != "url"
-                && !Restrictions::is_setting(name);
-            is_compared && other.get(command).and_then(|its| its.get(name)) != Some(value)
-        };
-        Some(flags.as_table()?.iter().find(differs)?.0.clone())
-    })
 }
 
 /// The address of every anchor that `settings` name.

@@ -32,9 +32,10 @@ use tokio::time::{interval, timeout};
 use toml::Table;
 
 use super::environment;
-use super::installation::{CONFIG, Installation, LINK_PORT, OPERATOR_KEY, has_model};
+use super::installation::{
+    CONFIG, Installation, LINK_PORT, OPERATOR_KEY, UNFINISHED_RESTORE, has_model,
+};
 use super::named_files::{self, SavedFile};
-use super::restore::UNFINISHED;
 use super::restrictions::{self, Restrictions};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -224,7 +225,7 @@ async fn send(
     check_not_revoked(here, oldest_valid)?;
     let named = named_files::read(&here.path(CONFIG), &settings)?;
     let restored =
-        here.file(UNFINISHED).exists().then(|| here.secrets().restored_embedding_models());
+        here.file(UNFINISHED_RESTORE).exists().then(|| here.secrets().restored_embedding_models());
     let bundle =
         protocol::encode(&(bundle, Additions { files: named, restored: restored.transpose()? }));
     io.write_u32(bundle.len().try_into()?).await?;

@@ -15,9 +15,8 @@ use tokio::fs::File;
 use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use toml::Table;
 
-use super::installation::{
-    self, CONFIG, Installation, LINK_PORT, OPERATOR_KEY, SETTINGS, own_name,
-};
+use super::differences::first_difference;
+use super::installation::{CONFIG, Installation, LINK_PORT, OPERATOR_KEY, SETTINGS, own_name};
 use super::invitation::{Additions, BUFFER_BYTES, Bundle};
 use super::named_files;
 use super::restrictions::Restrictions;
@@ -271,9 +270,7 @@ async fn check_ledger(
 
 /// Writes the inviter's `settings`, and keeps a copy of this server's if they say anything else.
 fn replace_settings(here: &Installation, settings: &Table) -> Result<()> {
-    if let Some(name) =
-        installation::first_difference(&here.read_settings().unwrap_or_default(), settings)
-    {
+    if let Some(name) = first_difference(&here.read_settings().unwrap_or_default(), settings) {
         write_public(&here.file(FORMER_SETTINGS), &text_file::read(here.file(SETTINGS))?)?;
         println!(
             "This server had other settings, such as `{name}`. They are now in {CONFIG}/{FORMER_SETTINGS}."

@@ -23,7 +23,6 @@ use secrets::{Export, Folder, Grants, SavedUsage, is_later, write_private};
 use tokio::time::{Instant, sleep};
 use toml::Table;
 
-pub(super) use self::guards::UNFINISHED;
 use self::guards::{
     Unfinished, check_cluster_is_lost, check_no_ledger, holds_ledger, latest_identity,
 };
@@ -31,7 +30,7 @@ use self::kept_keys::KeptKeys;
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
 use super::installation::{
-    self, CONFIG, Installation, LINK_PORT, OPERATOR_KEY, SETTINGS, addresses,
+    self, CONFIG, Installation, LINK_PORT, OPERATOR_KEY, SETTINGS, UNFINISHED_RESTORE, addresses,
 };
 use super::restrictions::Restrictions;
 use super::waiting::{self, await_anchor};
@@ -150,7 +149,7 @@ impl Restore {
         let id = cluster.found(&links).await?;
         self.check_outcome(&links, &agreed).await?;
         let announce = || {
-            fs::remove_file(here.file(UNFINISHED))?;
+            fs::remove_file(here.file(UNFINISHED_RESTORE))?;
             println!("{}", self.afterword(backup, &agreed));
             Ok(())
         };

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use cli::drafters::{Memory, Share, memory_needed, model_bytes};
+use cli::drafters::{Share, memory_needed, model_bytes};
+use cli::memory::Memory;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Lookup;
-use crate::command::LevelAnswer;
+use crate::request::LevelAnswer;
 use crate::tests::checksums::taken;
 
 const ALL: &[u32] = &[0, 1, 2];

@@ -14,11 +14,8 @@ use toml::Table;
 
 use crate::maintenance::Session;
 use crate::setup::backup_file::Backup;
-use crate::setup::installation::{Installation, LINK_PORT};
+use crate::setup::installation::{Installation, LINK_PORT, UNFINISHED_RESTORE};
 use crate::setup::old_cluster;
-
-/// The file that holds an [`Unfinished`], from the first change until the cluster serves.
-pub(in crate::setup) const UNFINISHED: &str = "unfinished-restore";
 
 /// What a restore that was interrupted tells the next one.
 #[derive(Default, Serialize, Deserialize)]
@@ -32,12 +29,12 @@ pub(super) struct Unfinished {
 
 impl Unfinished {
     pub(super) fn read(here: &Installation) -> Self {
-        serde_json::from_slice(&fs::read(here.file(UNFINISHED)).unwrap_or_default())
+        serde_json::from_slice(&fs::read(here.file(UNFINISHED_RESTORE)).unwrap_or_default())
             .unwrap_or_default()
     }
 
     pub(super) fn write(&self, here: &Installation) -> Result<()> {
-        Ok(write_public(&here.file(UNFINISHED), &serde_json::to_string(self)?)?)
+        Ok(write_public(&here.file(UNFINISHED_RESTORE), &serde_json::to_string(self)?)?)
     }
 }
 
