@@ -25,7 +25,7 @@ use crate::client::Client;
 use crate::cluster::{self, Cluster, Node, Topology};
 use crate::faults::{CellFault, GATEWAYS, Kind};
 use crate::history::{Chat, HistoryFiles, Load, Millis, Observation, Record, Recorder, Setup, now};
-use crate::oracle;
+use crate::oracle::Oracle;
 use crate::users::Users;
 
 /// The anchors' retention. It is far shorter than the default, so that one run sees streams erased.
@@ -173,7 +173,8 @@ pub async fn check_files(
             let chats = chats.iter().filter(|chat| other_of(chat) == other);
             let seeded = chats.filter_map(|chat| Some((chat.number, chat.seeded_body()?)));
             let (numbers, bodies): (Vec<_>, Vec<_>) = seeded.unzip();
-            let replies = oracle::replies_with(program, &flags, &bodies).await?;
+            let oracle = Oracle { flags: &flags, ..Oracle::new(program) };
+            let replies = oracle.replies(&bodies).await?;
             expected.extend(numbers.into_iter().zip(replies));
         }
         report.check_chats(&files.outline, &chats, &expected);

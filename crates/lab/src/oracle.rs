@@ -16,58 +16,40 @@ use crate::history::Reply;
 /// The most oracles that run side by side.
 pub(crate) const MOST_AT_ONCE: usize = 8;
 
-/// Describes each exchange that differs from what `program generate` says.
-///
-/// A finished reply must be equal to the oracle's; any other must be a prefix of it.
-pub async fn mismatches(program: &Path, exchanges: &[Exchange]) -> Result<Vec<String>> {
-    mismatches_with(program, &[], exchanges).await
+/// How to run `draftmesh generate`.
+#[derive(Clone, Copy)]
+pub struct Oracle<'a> {
+    /// The path of `draftmesh`.
+    pub program: &'a Path,
+    /// The flags that choose its model.
+    pub flags: &'a [&'a str],
+    /// The most processes that run side by side.
+    pub at_once: usize,
 }
 
-/// Like [`mismatches`], with `flags` that choose the oracle's model.
-pub async fn mismatches_with(
-    program: &Path,
-    flags: &[&str],
-    exchanges: &[Exchange],
-) -> Result<Vec<String>> {
-    mismatches_of(MOST_AT_ONCE, program, flags, exchanges).await
-}
+impl<'a> Oracle<'a> {
+    /// The oracle for the built-in stand-in model.
+    pub fn new(program: &'a (impl AsRef<Path> + ?Sized)) -> Self {
+        Self { program: program.as_ref(), flags: &[], at_once: MOST_AT_ONCE }
+    }
 
-/// The same, with no more than this many `oracles` side by side.
-pub(crate) async fn mismatches_of(
-    oracles: usize,
-    program: &Path,
-    flags: &[&str],
-    exchanges: &[Exchange],
-) -> Result<Vec<String>> {
-    let bodies: Vec<Value> = exchanges.iter().map(|exchange| exchange.request.body()).collect();
-    let pairs = exchanges.iter().zip(replies_of(oracles, program, flags, &bodies).await?);
-    Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, &truth)).collect())
-}
+    /// Describes each exchange that differs from the oracle's reply.
+    ///
+    /// A finished reply must be equal to the oracle's; any other must be a prefix of it.
+    pub async fn mismatches(self, exchanges: &[Exchange]) -> Result<Vec<String>> {
+        let bodies: Vec<Value> = exchanges.iter().map(|exchange| exchange.request.body()).collect();
+        let pairs = exchanges.iter().zip(self.replies(&bodies).await?);
+        Ok(pairs.filter_map(|(exchange, truth)| mismatch(exchange, &truth)).collect())
+    }
 
-/// What `program generate` says to each request.
-pub async fn replies(program: &Path, bodies: &[Value]) -> Result<Vec<Reply>> {
-    replies_with(program, &[], bodies).await
-}
-
-/// The same, with `flags` that choose the oracle's model.
-pub(crate) async fn replies_with(
-    program: &Path,
-    flags: &[&str],
-    bodies: &[Value],
-) -> Result<Vec<Reply>> {
-    replies_of(MOST_AT_ONCE, program, flags, bodies).await
-}
-
-async fn replies_of(
-    oracles: usize,
-    program: &Path,
-    flags: &[&str],
-    bodies: &[Value],
-) -> Result<Vec<Reply>> {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(oracles);
-    let shares = bodies.chunks(bodies.len().div_ceil(cores).max(1));
-    let replies = try_join_all(shares.map(|share| generate(program, flags, share))).await?;
-    Ok(replies.into_iter().flatten().collect())
+    /// Its reply to each request.
+    pub async fn replies(self, bodies: &[Value]) -> Result<Vec<Reply>> {
+        let Self { program, flags, at_once } = self;
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(at_once);
+        let shares = bodies.chunks(bodies.len().div_ceil(cores).max(1));
+        let replies = try_join_all(shares.map(|share| generate(program, flags, share))).await?;
+        Ok(replies.into_iter().flatten().collect())
+    }
 }
 
 async fn generate(program: &Path, flags: &[&str], bodies: &[Value]) -> Result<Vec<Reply>> {

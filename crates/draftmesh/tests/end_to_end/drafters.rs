@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lab::client::Client;
 use lab::cluster::{Cluster, Role, Settings};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use link::{Tcp, ToAnchors};
 use model::Message;
@@ -105,7 +105,8 @@ impl Library {
         .await;
         assert!(exchanges.iter().all(|exchange| exchange.is_finished()), "{exchanges:?}");
         let flags = [&MODEL_FLAGS[..], &["--model", self.target.to_str().unwrap()]].concat();
-        let mismatches = oracle::mismatches_with(PROGRAM.as_ref(), &flags, &exchanges).await;
+        let oracle = Oracle { flags: &flags, ..Oracle::new(PROGRAM) };
+        let mismatches = oracle.mismatches(&exchanges).await;
         assert_eq!(mismatches.unwrap(), [""; 0]);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lab::client::{Client, Exchange, Outcome};
 use lab::cluster::{Cluster, Settings};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use stand_in::Weights;
 use tokio::time::{sleep, timeout};
@@ -80,7 +80,7 @@ async fn kill_under_load(leader: bool) {
 
     let mut exchanges = patrons.exchanges;
     exchanges.extend(patrons.load.stop().await);
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&exchanges).await.unwrap(), [""; 0]);
     assert!(exchanges.iter().all(|it| it.is_finished() || it.outcome == Outcome::Cut));
 
     let victims_streams = || exchanges.iter().filter(|it| it.anchor == Some(victim));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lab::client::Client;
 use lab::cluster::{Cluster, Role, Settings};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use nix::sys::signal::Signal;
 use stand_in::Weights;
@@ -135,7 +135,7 @@ async fn a_rolling_restart_cuts_no_reply_and_refuses_no_request() {
 
     let failed = exchanges.iter().filter(|it| !it.is_finished()).map(|it| &it.outcome);
     assert_eq!(Vec::from_iter(failed), Vec::<&_>::new());
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&exchanges).await.unwrap(), [""; 0]);
     assert!(stops.iter().any(|it| it.as_secs() > 10), "no reply outlasted --drain: {stops:?}");
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lab::client::{Client, Outcome};
 use lab::cluster::{Cluster, Node, Role, Settings, Signal};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use stand_in::Weights;
 use tokio::process::Command;
@@ -110,7 +110,7 @@ async fn no_stream_is_harmed_as_anchors_join_restart_in_turn_and_replace_all_the
     exchanges.extend(load.stop().await);
     let harmed = exchanges.iter().find(|it| !it.is_finished() && it.outcome != Outcome::Cut);
     assert_eq!(harmed.map(|it| &it.outcome), None);
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&exchanges).await.unwrap(), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lab::client::{Client, Exchange};
 use lab::cluster::{Cluster, Role, Settings};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::{SampleRequest, Workload};
 use link::{Tcp, ToAnchors};
 use model::{DraftModel, DraftToken, Message, Model, Sampler, Token};
@@ -216,7 +216,8 @@ async fn serve_through_lies_and_a_kill(file: &str, context_tokens: &str, long: u
     assert!(exchanges.iter().filter(spans_the_kill).any(|it| it.anchor == Some(victim)));
 
     let flags = [&model_flags[..], &["--model", file]].concat();
-    let mismatches = oracle::mismatches_with(PROGRAM.as_ref(), &flags, &exchanges).await;
+    let oracle = Oracle { flags: &flags, ..Oracle::new(PROGRAM) };
+    let mismatches = oracle.mismatches(&exchanges).await;
     assert_eq!(mismatches.unwrap(), [""; 0]);
 }
 
@@ -282,7 +283,8 @@ async fn drafts_from_another_vocabulary_change_no_token_whether_the_anchor_or_a_
         }
         assert!(exchanges.iter().all(Exchange::is_finished), "{exchanges:?}");
         let flags = ["--model", &target, "--threads", "1"];
-        let mismatches = oracle::mismatches_with(PROGRAM.as_ref(), &flags, &exchanges).await;
+        let oracle = Oracle { flags: &flags, ..Oracle::new(PROGRAM) };
+        let mismatches = oracle.mismatches(&exchanges).await;
         assert_eq!(mismatches.unwrap(), [""; 0]);
     };
     timeout(TIMEOUT, join_all(["anchor", "peer"].map(serve))).await.unwrap();

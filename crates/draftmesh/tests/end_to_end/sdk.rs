@@ -10,7 +10,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use lab::cluster::{Cluster, Settings};
-use lab::oracle;
+use lab::oracle::Oracle;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
@@ -166,7 +166,7 @@ async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Valu
 }
 
 async fn assert_are_the_oracles(got: Value, bodies: &[Value]) {
-    let expected = oracle::replies(PROGRAM.as_ref(), bodies).await.unwrap();
+    let expected = Oracle::new(PROGRAM).replies(bodies).await.unwrap();
     let got: Vec<Vec<String>> = serde_json::from_value(got).unwrap();
     assert_eq!(got.len(), expected.len());
     for (texts, reply) in got.iter().zip(expected) {
@@ -181,7 +181,7 @@ async fn responses(count: usize, tokens: usize) -> Vec<Value> {
                "model": "stand-in", "ignore_eos": true, "max_output_tokens": tokens})
     };
     let mut bodies: Vec<_> = (0..count).map(body).collect();
-    let unstopped = oracle::replies(PROGRAM.as_ref(), &bodies).await.unwrap();
+    let unstopped = Oracle::new(PROGRAM).replies(&bodies).await.unwrap();
     for (body, reply) in bodies.iter_mut().zip(unstopped) {
         body["stop"] = reply.text[reply.text.ceil_char_boundary(reply.text.len() - 150)..].into();
     }

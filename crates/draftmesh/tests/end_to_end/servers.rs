@@ -44,7 +44,7 @@ use std::sync::Arc;
 
 use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use link::{Network, Tcp, ToAnchors};
 use secrets::{Folder, Role};
@@ -213,7 +213,7 @@ async fn certificates_are_reissued_and_revoked_under_load_and_terminals_need_no_
     let outcomes: Vec<_> = exchanges.iter().map(|it| &it.outcome).collect();
     let is_fine = |it: &&Outcome| matches!(it, Outcome::Finished(_) | Outcome::Cut);
     assert!(outcomes.iter().all(is_fine), "{outcomes:?}");
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&exchanges).await.unwrap(), [""; 0]);
 }
 
 /// Revoking breaks every link, which must not be blamed on the requests that are on their way in.

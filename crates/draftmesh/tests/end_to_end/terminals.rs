@@ -14,7 +14,7 @@ use std::time::Duration;
 use lab::client::Client;
 use lab::cluster::{Cluster, Role, Settings, Topology};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::scrape::Metrics;
 use lab::workload::Workload;
 use serde_json::json;
@@ -109,7 +109,7 @@ async fn assert_exact(mut load: Load) {
     let mut exchanges = vec![timeout(TIMEOUT, load.next()).await.unwrap()];
     assert!(exchanges[0].is_finished());
     exchanges.extend(load.stop().await);
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&exchanges).await.unwrap(), [""; 0]);
 }
 
 /// The first line that a peer logs.
@@ -278,7 +278,7 @@ async fn the_python_peer_passes_its_probe_and_has_its_drafts_accepted() {
     let library = Library::relying_on_peers(1, Topology::default()).await;
     let question = |seed| json!({"messages": [{"role": "user", "content": "Hello"}], "seed": seed});
     let questions: Vec<_> = (0..2000).map(question).collect();
-    let replies = oracle::replies(PROGRAM.as_ref(), &questions).await.unwrap();
+    let replies = Oracle::new(PROGRAM).replies(&questions).await.unwrap();
     let lines = replies.iter().map(|reply| json!({"token_ids": reply.token_ids}).to_string());
     let samples = library.folder.path().join("samples");
     fs::write(&samples, lines.collect::<Vec<_>>().join("\n")).unwrap();

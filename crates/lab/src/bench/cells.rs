@@ -8,7 +8,7 @@ use super::point::Point;
 use super::scenario::Scenario;
 use crate::client::{Client, Exchange};
 use crate::cluster::Manifest;
-use crate::oracle;
+use crate::oracle::Oracle;
 
 /// By Zipf's law, these callers together send 39.8% of the requests. In `cells` they share one key.
 const CALLERS_OF_THE_BUSY_KEY: [usize; 3] = [0, 2, 9];
@@ -48,7 +48,8 @@ impl Point {
         for alike in exchanges.chunk_by(|one, other| corpus_of(one) == corpus_of(other)) {
             let corpus = corpus_of(&alike[0]).map(Path::to_string_lossy);
             let flags = Vec::from_iter(corpus.iter().flat_map(|file| ["--corpus", file]));
-            mismatches.extend(oracle::mismatches_with(program, &flags, alike).await?);
+            let oracle = Oracle { flags: &flags, ..Oracle::new(program) };
+            mismatches.extend(oracle.mismatches(alike).await?);
         }
         Ok(mismatches)
     }

@@ -3,7 +3,7 @@
 use futures::future::{join_all, join3};
 use lab::client::{Client, Exchange, Outcome};
 use lab::cluster::{Cluster, Settings};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use serde_json::{Value, json};
 use stand_in::Weights;
@@ -50,6 +50,6 @@ async fn costly_schemas_get_errors_while_other_replies_stay_exact_through_a_fail
     for exchange in &honest {
         assert!(exchange.is_finished(), "{:?}", exchange.outcome);
     }
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &honest).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&honest).await.unwrap(), [""; 0]);
     assert!(cluster.is_running("anchor-0") && cluster.is_running("anchor-2"));
 }

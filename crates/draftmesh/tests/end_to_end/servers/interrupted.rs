@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lab::client::{Client, Exchange, Outcome};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use serde_json::json;
 use stand_in::Weights;
@@ -57,7 +57,7 @@ impl Patrons {
         let outcomes = Vec::from_iter(self.exchanges.iter().map(|it| &it.outcome));
         let is_fine = |it: &&Outcome| matches!(it, Outcome::Finished(_) | Outcome::Cut);
         assert!(outcomes.iter().all(is_fine), "{outcomes:?}");
-        assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &self.exchanges).await.unwrap(), [""; 0]);
+        assert_eq!(Oracle::new(PROGRAM).mismatches(&self.exchanges).await.unwrap(), [""; 0]);
     }
 }
 

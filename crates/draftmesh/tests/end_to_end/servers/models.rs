@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use link::{Links, Purpose, Tcp};
 use protocol::maintenance::{Reply, Request};
@@ -59,7 +59,7 @@ async fn the_model_changes_under_load_although_an_anchor_crashes_in_the_middle()
     let is_fine =
         |it: &Outcome| matches!(it, Outcome::Finished(_) | Outcome::Cut | Outcome::Refused(429));
     assert!(exchanges.iter().all(|it| is_fine(&it.outcome)), "{exchanges:?}");
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&exchanges).await.unwrap(), [""; 0]);
     until(async || is_new(0).await && is_new(1).await).await;
 
     servers[2].start();

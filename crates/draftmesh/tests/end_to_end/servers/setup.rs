@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 
 use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
-use lab::oracle;
+use lab::oracle::Oracle;
 use lab::workload::Workload;
 use protocol::ClusterId;
 use serde_json::json;
@@ -296,7 +296,7 @@ async fn a_pilot_grows_to_three_under_load_and_outlives_its_first_server() {
         outcomes.iter().all(|it| matches!(it, Outcome::Finished(_) | Outcome::Cut)),
         "{outcomes:?}"
     );
-    assert_eq!(oracle::mismatches(PROGRAM.as_ref(), &exchanges).await.unwrap(), [""; 0]);
+    assert_eq!(Oracle::new(PROGRAM).mismatches(&exchanges).await.unwrap(), [""; 0]);
 
     // No setting is edited, although the first server is replaced by a fourth.
     let [second, third, fourth] = others;

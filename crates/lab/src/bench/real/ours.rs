@@ -17,7 +17,7 @@ use crate::bench::Arm;
 use crate::bench::run::POLL;
 use crate::client::{Client, Exchange};
 use crate::cluster::{Cluster, Node, Role, Settings};
-use crate::oracle;
+use crate::oracle::{MOST_AT_ONCE, Oracle};
 use crate::scrape::Metrics;
 
 /// Holds a document, or a first reply and a second question, and then the longest reply.
@@ -122,7 +122,8 @@ impl<'a> Ours<'a> {
         let threads = Cores::count_or_all(None) / size.clamp(1, at_once);
         let (model, threads) = (options.model.to_string_lossy(), threads.clamp(1, 8).to_string());
         let flags = ["--model", &model, "--threads", &threads];
-        Ok((size, oracle::mismatches_of(at_once, &program, &flags, &sample).await?))
+        let oracle = Oracle { program: &program, flags: &flags, at_once };
+        Ok((size, oracle.mismatches(&sample).await?))
     }
 
     async fn until_probed(&self, peers: usize) {
@@ -139,7 +140,7 @@ impl<'a> Ours<'a> {
 /// How many oracles may run side by side, if each loads a model of so many `bytes`.
 fn oracles_that_fit(bytes: u64, memory: Memory) -> usize {
     let room = memory.total.min(memory.available);
-    ((room / memory_needed(bytes).max(1)) as usize).clamp(1, oracle::MOST_AT_ONCE)
+    ((room / memory_needed(bytes).max(1)) as usize).clamp(1, MOST_AT_ONCE)
 }
 
 fn anchor_flags(options: &Options, arm: Arm, clients: usize) -> Vec<String> {
