@@ -27,7 +27,7 @@ use stand_in::{Target, Weights};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::caches::Caches;
+use crate::watched_model::Caches;
 
 pub(crate) const RETENTION: Duration = Duration::from_secs(6);
 

@@ -25,6 +25,7 @@ mod truncation;
 mod unread;
 mod unstored;
 mod upgrade;
+mod watched_model;
 mod witness;
 
 use std::collections::BTreeMap;

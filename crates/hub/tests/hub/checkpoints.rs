@@ -34,7 +34,7 @@ pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
     let norm_offset = f32::from(config["model_type"].as_str().unwrap().starts_with("gemma"));
     let (norm_offset, tensors) = match config["model_type"].as_str().unwrap().starts_with("qwen3_5")
     {
-        true => (1.0, Vec::from_iter(crate::qwen35::shapes(&config))),
+        true => (1.0, Vec::from_iter(crate::qwen35_shapes::shapes(&config))),
         false => (norm_offset, Vec::from_iter(shapes(&config))),
     };
     let (mut files, mut weight_map) = (Files::new(), BTreeMap::new());

@@ -10,6 +10,7 @@ mod four_bits;
 mod gpt_oss_and_gemma4;
 mod mock;
 mod qwen35;
+mod qwen35_shapes;
 mod smaller;
 mod special_tokens;
 mod tokenizers;

@@ -5,7 +5,7 @@ use gguf_rs_lib::format::MetadataValue::{self, Bool, U32};
 
 use crate::files::{EXPERTS, Recipe, VOCABULARY, array};
 use crate::loading::refusal;
-use crate::{load, logits_after, random_text};
+use crate::{bits, load, logits_after, random_text};
 
 /// A family, and what tells one of its models from the other.
 pub(crate) const MODELS: [&str; 3] = ["gpt-oss", "gemma4", "gemma4-experts"];
@@ -211,7 +211,7 @@ fn mxfp4_gives_the_bits_of_the_same_weights_in_q8_0() {
     }
     let [narrow, wide] = [narrow, wide].map(|recipe| {
         let (mut model, text) = (load(recipe.write().path()), random_text(0, 20));
-        [0, 19].map(|cached| crate::invariance::bits(&logits_after(&mut model, &text, cached)))
+        [0, 19].map(|cached| bits(&logits_after(&mut model, &text, cached)))
     });
     assert!(narrow == wide);
 }

@@ -11,15 +11,10 @@ use crate::files::{ACTIVE_EXPERTS, EXPERTS, FAMILIES, FORMATS, Recipe};
 use crate::gpt_oss_and_gemma4::{MODELS, recipe};
 use crate::hybrid_files::hybrid;
 use crate::llama_like_files::like_llama;
-use crate::{load, logits_after, random_text};
+use crate::{bits, load, logits_after, random_text};
 
 /// The most tokens that a stream reaches here.
 const ROOM: usize = 768;
-
-pub(crate) fn bits(logits: &Scores) -> Vec<(Token, u32)> {
-    assert!(logits.iter().all(|(_, logit)| logit.is_finite()));
-    logits.iter().map(|&(token, logit)| (token, logit.to_bits())).collect()
-}
 
 /// Runs passes of random chunks and random trees for several streams. After each, it calls `check`
 /// with a few of the texts whose logits the pass computed.

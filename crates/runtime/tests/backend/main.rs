@@ -44,3 +44,8 @@ fn random_text(seed: u64, length: usize) -> Vec<Token> {
         |index| Token(3 + model::noise::hash(seed, index) as u32 % (files::VOCABULARY as u32 - 3));
     (0..length as u64).map(token).collect()
 }
+
+fn bits(logits: &Scores) -> Vec<(Token, u32)> {
+    assert!(logits.iter().all(|(_, logit)| logit.is_finite()));
+    logits.iter().map(|&(token, logit)| (token, logit.to_bits())).collect()
+}

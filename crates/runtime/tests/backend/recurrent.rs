@@ -9,9 +9,8 @@ use model::{BlockId, Chat, DraftNode, Finish, Message, Model, Role, Segment, Tok
 
 use crate::files::{FORMATS, array};
 use crate::hybrid_files::{HEAD_WIDTH, hybrid};
-use crate::invariance::bits;
 use crate::loading::refusal;
-use crate::{load, logits_after, one_thread, random_text};
+use crate::{bits, load, logits_after, one_thread, random_text};
 
 fn segment(model: &CpuTarget, text: &[Token], cached: usize) -> Segment {
     let (blocks, tokens) = (block_table(model, 0, 4096), text[cached..].to_vec());

@@ -8,9 +8,9 @@ use gguf_rs_lib::format::MetadataValue;
 use half::bf16;
 
 use crate::files::{FAMILIES, Recipe};
-use crate::invariance::{bits, run_random_passes};
+use crate::invariance::run_random_passes;
 use crate::loading::refusal;
-use crate::{load, logits_after, random_text};
+use crate::{bits, load, logits_after, random_text};
 
 /// A model whose widths are not whole blocks of 256. Qwen's products are still cut into slices.
 fn uneven(family: &str, kind: GGUFTensorType) -> Recipe {

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use model::{Chat, Finish, Message, Model, PromptForm, Role};
 
-use crate::invariance::{bits, run_random_passes};
-use crate::{load, logits_after};
+use crate::invariance::run_random_passes;
+use crate::{bits, load, logits_after};
 
 pub(crate) static FILE: LazyLock<PathBuf> = LazyLock::new(|| {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
