@@ -70,7 +70,7 @@ async fn measure(
             let load =
                 clients::run(client, questions, clients, tokens, progress, || ours.metrics());
             let record = ours.unless_a_node_dies(load).await??;
-            (trial.seen, trial.anchors) = (record.seen(), Some(record.anchors()));
+            (trial.seen, trial.anchors) = (record.seen(), record.anchors());
             (trial.memory_mib, trial.peer_memory_mib) = ours.memory_mib();
             progress.show("checking outputs", 0, 1);
             (trial.checked, trial.mismatches) = ours.stop_and_check(&record.exchanges).await?;

@@ -60,7 +60,7 @@ pub(super) struct Seen {
 pub(super) struct Anchors {
     pub(super) peers: f64,
     pub(super) pass_ms: f64,
-    /// The share of the time that went to the target's passes, summed over the anchors.
+    /// The share of the time that went to the target's passes, as a mean over the anchors.
     pub(super) in_passes: f64,
     #[serde(default)]
     pub(super) time: TimeShares,
@@ -134,23 +134,25 @@ impl Record {
         }
     }
 
-    pub(super) fn anchors(&self) -> Anchors {
+    /// `None` if an anchor was lost or came back meanwhile, since its counts are then in only one of the two sums.
+    pub(super) fn anchors(&self) -> Option<Anchors> {
+        let [serving, at_end] = [&self.before, &self.after].map(|it| it.sum("draftmesh_serving"));
         let counted = self.after.clone().since(&self.before);
         let passes = counted.sum("draftmesh_passes_total");
         let seconds = counted.sum("draftmesh_pass_seconds_total");
         let [prompt, decoded, accepted, rejected] =
             ["prompt", "decode", "draft_accepted", "draft_rejected"]
                 .map(|kind| ratio(counted.sum_where("draftmesh_pass_tokens_total", kind), passes));
-        Anchors {
+        (serving == at_end).then(|| Anchors {
             peers: self.after.sum("draftmesh_peers"),
             pass_ms: ratio(1e3 * seconds, passes),
-            in_passes: ratio(seconds, self.seconds()),
-            time: TimeShares::of(&counted, self.seconds() * self.before.sum("draftmesh_serving")),
+            in_passes: ratio(seconds, self.seconds() * serving),
+            time: TimeShares::of(&counted, self.seconds() * serving),
             prompt,
             decoded,
             accepted,
             rejected,
-        }
+        })
     }
 
     fn seconds(&self) -> f64 {
@@ -179,5 +181,22 @@ mod tests {
         let seen = record.seen();
         assert_eq!((seen.replies, seen.tpot_ms.p50, seen.tpot_ms.max), (1, 600.0, 600.0));
         assert_eq!((seen.ttft_ms.p50, seen.tokens_per_s, seen.refusals), (300.0, 3.0, 1));
+    }
+
+    #[test]
+    fn shares_of_time_are_a_mean_over_the_anchors_and_are_left_out_if_one_was_lost() {
+        let counted = |serving: u32, seconds: u32| {
+            Metrics::parse(&format!(
+                "draftmesh_serving {serving}\ndraftmesh_self_draft_seconds_total {seconds}\n"
+            ))
+        };
+        let own_drafts = |after| {
+            let (full, measured) = (Duration::ZERO, Duration::ZERO..Duration::from_secs(10));
+            let record =
+                Record { exchanges: Vec::new(), full, measured, before: counted(3, 30), after };
+            record.anchors().map(|anchors| anchors.time.own_drafts)
+        };
+        assert_eq!(own_drafts(counted(3, 45)), Some(0.5));
+        assert_eq!(own_drafts(counted(2, 28)), None);
     }
 }
