@@ -78,6 +78,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [attacks-again.md](attacks-again.md): every attack on the later scheduler, two that were mended, and those that still do harm.
 - [real-peers-under-load.md](real-peers-under-load.md): the most that drafts can gain on a CPU, why honest peers were quarantined, and a whole evening with a real model.
 - [tracing-real-peers.md](tracing-real-peers.md): why drafts stopped at 128 streams, three causes of wrong quarantines, and the cures for preempted threads that failed.
+- [the-evening.md](the-evening.md): what real peers gain on the release, on three anchors with liars and a failover, and where the rest of the time goes.
 - [peers-beside-a-mixture.md](peers-beside-a-mixture.md): what real peers gain beside a mixture of 30B, and how a machine's drift priced drafts out of its passes.
 
 ## The CPU backend

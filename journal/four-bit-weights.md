@@ -86,7 +86,7 @@ On granite-3.1-1b-a400m, with the chats of [the published table](../docs/real-mo
 All of attention in 8 bits gave 0.064, at 754 MB. So only a mixture's experts get 4 bits. By computation, one stream of Qwen3-30B-A3B then reads 2.15 GB and not 1.75, against 3.05 with 8 bits. With 16 streams the difference is 4%.
 
 ## Whole passes
-[The manual](../docs/real-benchmark.md#beside-llamacpp-and-with-4-bits) has the comparison with llama.cpp. These are from the same three rounds on a Zen 3, for one stream with drafts. Other tenants slowed the third round.
+[The manual](real-benchmark.md#beside-llamacpp-and-with-4-bits) has the comparison with llama.cpp. These are from the same three rounds on a Zen 3, for one stream with drafts. Other tenants slowed the third round.
 
 | tokens in the pass | 1 | 2 | 4 | 8 | 16 |
 |---|---|---|---|---|---|

@@ -28,7 +28,7 @@ It now times the replies that it has recorded, each in its own context. These ar
 | the second | 40 to 56 | 163 | 1.43 | 1.44 |
 
 ## What real peers gave
-[The manual](../docs/real-benchmark.md#a-mixture-of-30b) has the runs. The medians are 1.27 at 16 streams and 1.19 at 32, or 1.26 and 1.07 at p99. **So the aims of 1.5 and 1.35 are missed, and so is nine tenths of the ceiling's gain.**
+[Another entry](real-benchmark.md#a-mixture-of-30b) has the runs. The medians are 1.27 at 16 streams and 1.19 at 32, or 1.26 and 1.07 at p99. **So the aims of 1.5 and 1.35 are missed, and so is nine tenths of the ceiling's gain.**
 Only the aim of 1.1 over the anchor's own drafts is met. [The table of where the time goes](where-the-time-goes.md#real-peers-beside-the-enlarged-mixture) shows why: a pass takes nearly the sum of its memory time and its arithmetic time.
 
 We added four anchors to the cluster, so that each load had three, which took turns with one fleet. That gave three rounds in the time of one. The VMs' speed varied more than the effect that we were measuring, and we could not tell whether the peers' VMs shared their hosts.
@@ -48,7 +48,7 @@ On the real machines at 32 streams, a stream had 0.68 and 1.02 right drafts a pa
 
 **The first version could diverge.** In two real trials the fit expected passes to take no time at all. We replayed the logs of 47 trials through the cost model, each after four made-up calibrations, of which one was far too steep.
 Leaving out outliers and the first 64 passes made it worse. The cause was that the fit's own errors were taken for drift without limit, and that the prior was not scaled with the rest. The factor is now bounded to 1.5, and scales both.
-Three of the 188 replays then went astray, and two do with no scaling at all, all after the steep calibration. The mean error of a pass's predicted time is 8.4%, against 10.5%. **The bounded version has not run beside real peers.**
+Three of the 188 replays then went astray, and two do with no scaling at all, all after the steep calibration. The mean error of a pass's predicted time is 8.4%, against 10.5%. The bounded version first ran beside real peers in [the evening](the-evening.md).
 
 Some anchors also prefilled in chunks of 40 tokens from their first pass on. The likely cause is that one disturbed pass made calibration stop early and extrapolate a steep line. It now needs two proportional doublings in a row.
 

@@ -66,7 +66,7 @@ The second was ended before its third round, because of what it had shown:
 
 ## The release's run
 It had 44 minutes on an idle machine, and was planned for a Zen 5. The machine was a Zen 3, on which OpenVINO is three times slower. So only two of three rounds ran, and OpenVINO's trial at 128 clients was cut off.
-The 135M could not be downloaded there, so no arm with drafts ran, and no time was left for `predict` or the 8B. [The manual](../docs/real-benchmark.md#without-drafts) has what was measured.
+The 135M could not be downloaded there, so no arm with drafts ran, and no time was left for `predict` or the 8B. [The manual](real-benchmark.md#without-drafts) has what was measured.
 In one round at 32 clients OpenVINO's int4 took 481 ms, and its int8 457. At 8 clients the two were within 3%. With prompt lookup, one client of int4 took 77 and 81 ms.
 No request was refused at any load, so the 429 at 32 clients has not come back since admission was changed.
 
@@ -99,3 +99,102 @@ These are each round's TPOT in ms for the 360M at 2a14e3d3, with peers on other 
 | 8 | 11.5, 13.1, 12.8 | 11.9, 11.5, 11.3 | 10.5, 10.4, 10.5 | 11.4, 10.2, 10.2 |
 | 32 | 23.6, 21.9, 21.4 | 23.3 | 24.1 | 23.2, 22.8, 23.0 |
 | 128 | 104, 102, 76 | | 110, 74 | 89, 88 |
+
+## Figures from before release 0.4
+The manual had these until [the release was timed](the-evening.md).
+
+### Without drafts
+
+This is SmolLM2-1.7B-Instruct on an idle Zen 3, which has only AVX2, at c5090a8e. That commit has the release's CPU backend, but an earlier allocator. Figures are means of two alternated rounds, and times are at p50.
+OpenVINO GenAI 2026.5 had its quicker weights for each load: int4 for one client, and otherwise int8. It rounded inputs in groups of 128, which was its best setting on a Zen 5.
+
+| clients | replies in a round | our TPOT, ms | OpenVINO's, ms | ratio | our TTFT, ms | OpenVINO's, ms | our memory, GiB | OpenVINO's, GiB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1 | 28 | 36 | 1.3 | | | 2.1 | 2.6 |
+| 8 | 7 | 44 | 141 | 3.2 | 560 | 1,440 | 3.2 | 4.7 |
+| 32 | 22 | 145 | 468 | 3.2 | 750 | 1,590 | 6.4 | 6.9 |
+| 128, one round | 80 | 643 | not timed | | 2,100 | | 18.1 | |
+
+We prefilled 430 tokens a second, and OpenVINO 160. **Expect a smaller lead with AVX-512**, which [earlier versions had](real-benchmark.md#figures-that-the-manual-no-longer-has).
+Over 28,639 tokens, the KL divergence from the float model is 0.0029 for us, 0.0062 for int8 and 0.146 for int4.
+
+#### Beside llama.cpp, and with 4 bits
+
+These are whole passes of the same model at 313d71b6, on 8 cores of a Zen 3, with 400 tokens of context in each stream. Ours come from the example `passes`, and include sampling.
+llama.cpp's come from `llama-batched-bench`, which does not sample. It was f5e6915c2, built for the machine, with weights in Q4_0. There were three alternated rounds, and other tenants slowed the third.
+
+| streams | our 8 bits, ms | our [4 bits](../docs/real-models.md#8-bits-or-4), ms | llama.cpp's best of six settings, ms | its best over our median with 4 bits |
+|---|---|---|---|---|
+| 1 | 30.0, 27.1, 24.5 | 15.7, 15.5, 16.9 | 19.0 | 1.2 |
+| 8 | 40.5, 33.8, 40.3 | 30.9, 31.1, 75.4 | 89.2 | 2.9 |
+| 32 | 105, 101, 155 | 101, 100, 180 | 297 | 2.9 |
+
+Each of its settings ran once, and the best was `--flash-attn off`. We prefilled 480 tokens a second in either format, and it 174 at most. **This comparison has not been made with AVX-512, or through the two servers.**
+To time 4 bits yourself, give `--model` the file that `BITS=4 cargo run --release -p draftmesh-hub --example convert MODEL` prints.
+
+### With drafts
+
+These targets are SmolLM2-360M-Instruct, [enlarged](../docs/real-benchmark.md#models-that-cost-what-large-ones-do) to the cost of larger models. Its drafter is the 135M, which agrees with it 67 to 69% of the time, but with the true 1.7B only 63%.
+Each row is one anchor on a VM of a Zen 5, whose 8 vCPUs also ran the gateway and the clients. Peers used AVX2, on other VMs. Each load had three such anchors, which ran the arms in three different orders.
+**The VMs' memory bandwidth varied from 15 to 90 GB/s**, often within minutes, so a single ratio can be wrong by a quarter. All 210 replies that were compared with `generate` were equal.
+
+#### A mixture of 30B
+
+**Peers make replies about 1.2 to 1.3 times as fast.** The drafter is enlarged to a 0.6B's cost, and each client has 1.5 peers of two threads. The build is 71ca6223, and each trial measured 21 to 50 replies. Times are the TPOT at p50.
+
+| clients | no drafts, ms | own drafts, ms | both, ms | speed-up from both | the same at p99 | over own drafts |
+|---|---|---|---|---|---|---|
+| 16 | 351 | 334 | 263 | 1.33 | 1.26 | 1.27 |
+| 16 | 211 | 201 | 166 | 1.27 | 1.36 | 1.21 |
+| 16 | 187 | 176 | 199 | 0.94 | 0.99 | 0.89 |
+| 32 | 281 | 257 | 227 | 1.24 | 1.07 | 1.13 |
+| 32 | 274 | 312 | 231 | 1.19 | 1.26 | 1.35 |
+| 32 | 284 | 301 | 282 | 1.01 | 1.02 | 1.07 |
+
+**`both` broke the rule on first tokens**, so these runs do not count under it. At 16 clients the median TTFT was 1.43 s, against 0.89 with no drafts. At 32, only the p99 was over its limit, by 7 ms.
+In the third row the anchor mispriced its passes, and verified almost no draft. Drafts that cost nothing to make would give about 1.45 here. [The journal](peers-beside-a-mixture.md) says where the rest goes.
+
+#### A dense model of 1.7B
+
+**[Teams of peers](../docs/drafting.md#teams) make one stream about 2.4 times as fast, and four streams about twice as fast. The anchor's own drafts do nearly as well.** There were 12 and 24 peers of four threads.
+The build is a0746be0, and each trial measured 5 or 6 replies at one client, and 13 or 14 at four. Every rule was kept.
+
+| clients | no drafts, ms | own drafts, ms | both, ms | speed-up from both | the same at p99 | over own drafts |
+|---|---|---|---|---|---|---|
+| 1 | 48.2 | not finished | 18.0 | 2.67 | 2.48 | |
+| 1 | 33.3 | 12.0 | 13.7 | 2.43 | 2.62 | 0.88 |
+| 1 | 36.0 | 18.8 | 15.9 | 2.27 | 2.32 | 1.19 |
+| 4 | 49.6 | 24.3 | 23.9 | 2.08 | 1.92 | 1.01 |
+| 4 | 44.3 | 23.8 | 22.7 | 1.95 | 2.19 | 1.05 |
+| 4 | 36.0 | 20.9 | 19.0 | 1.90 | 1.71 | 1.10 |
+
+Expect less with only AVX2 on the anchor. [The journal](real-teams.md) has runs there, and replays of the true pair.
+
+#### A small model on a busy anchor
+
+**With only AVX2, peers do not speed up a busy anchor.** The target in the next table is the 360M itself, at ba307806, which is before teams held their steps. It ran on Zen 3 VMs of 8 vCPUs.
+The peers were on other VMs, with the 135M, the target's smaller copy and the target itself. Each figure is the TPOT at p50 in ms, as the median of three alternated rounds.
+
+| clients | peers | their cores | no drafts | own drafts | peers alone | both | speed-up from both |
+|---|---|---|---|---|---|---|---|
+| 1 | 1 | 4 | 8.3 | 8.2 | 7.5 | 7.7 | 1.08 |
+| 8 | 12 | 48 | 17.2 | 17.2 | 17.9 | 17.8 | 0.97 |
+| 32 | 48 | 96 | 44.8 | 44.4 | 45.3 | 49.3 | 0.91 |
+| 128 | 128 | 256 | 183 | 156 | 164 | 184 | 1.00 |
+
+The VMs' speed drifted by up to a quarter. That explains the two lower figures at 128 clients, which had only two rounds and verified almost no draft.
+At 32 and 128 clients, `both` also broke the rule on first tokens, by 1% and 5%.
+
+Arithmetic is the limit: on these processors an accepted draft token costs 0.9 to 1.0 of a decoded one. Earlier versions [gained 0.95 to 1.25 times with AVX-512](real-peers-under-load.md), where it costs about 0.65.
+**Never run many peers on an anchor's machine**, since they slow its passes.
+
+### A whole evening
+
+Three such anchors had 400 clients, and one anchor was killed during the measurement. There were 400 peers with one thread each. A fifth lied, half of those only after an honest start. A tenth left each minute and were replaced.
+
+| replies | TPOT at p50, ms | at p99, ms | TTFT at p50, s | at p99, s | longest gap, s | streams broken | requests refused | replies compared with `generate` | that differed |
+|---|---|---|---|---|---|---|---|---|---|
+| 649 | 248 | 448 | 1.0 | 7.3 | 4.2 | 0 | 7,659 | 16 | 0 |
+
+**That is more load than these anchors admit**, even before the kill, so the run does not count as a timing. The refusals include each retry. There was no run without drafts.
+An earlier version [served the same evening on Zen 5s](real-benchmark.md#figures-that-the-manual-no-longer-has) with no refusal.

@@ -58,7 +58,7 @@ Nothing simpler helped either. These are TPOTs at 32 streams with real peers, in
 So the model's threads are unchanged. After the fixes above, two rounds gave 28.4 and 27.0 ms with drafts, and 28.7 and 31.0 without.
 
 ## The release's programs
-The next cluster's VMs were all Zen 3s, where the earlier ones had been Zen 5s. So [its figures](../docs/real-benchmark.md#with-drafts) do not show what these fixes gained. These are each round's TPOT in ms, at ba307806.
+The next cluster's VMs were all Zen 3s, where the earlier ones had been Zen 5s. So [its figures](real-benchmark.md#with-drafts) do not show what these fixes gained. These are each round's TPOT in ms, at ba307806.
 
 | clients | no drafts | own drafts | peers alone | both | quarantines | in seconds with peers |
 |---|---|---|---|---|---|---|

@@ -104,7 +104,7 @@ Wrong drafts and the time between passes are the only waste, and together they a
 
 ## Real peers beside the enlarged mixture
 
-The largest real job that we ran is one anchor of 8 vCPUs with 32 clients and 48 peers, which is under a tenth of the full size. These are [the manual's three runs](../docs/real-benchmark.md#a-mixture-of-30b), as medians for TPOT and TTFT, and means for the rest.
+[The evening](the-evening.md#where-the-time-goes) has the same table for the release, on three anchors. The first real job that we traced was one anchor of 8 vCPUs with 32 clients and 48 peers, which is under a tenth of the full size. These are [three runs](real-benchmark.md#a-mixture-of-30b), as medians for TPOT and TTFT, and means for the rest.
 
 | | no drafts | both (the default) |
 |---|---|---|

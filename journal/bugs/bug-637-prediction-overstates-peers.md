@@ -6,7 +6,7 @@
 
 **Change.** Each pass is charged [0.4 ms for each stream that has a peer](../predicting.md#what-peers-messages-cost).
 
-**How close that comes.** The measurements behind the predictions for [the release's real runs](../../docs/real-benchmark.md#with-drafts) were not kept, so a test rebuilds them from published figures.
+**How close that comes.** The measurements behind the predictions for [the release's real runs](../real-benchmark.md#with-drafts) were not kept, so a test rebuilds them from published figures.
 The target's passes follow those runs' times with no drafts, and a draft token costs 0.95 of a decoded one, as they found. A prompt's token is taken to cost 0.6 of one.
 The peers' speeds are [the 1.7B's on two threads](../smaller-copy.md), scaled by size. The drafters are the stand-in's, with agreements of 0.69, 0.91 and 1. These are the speed-ups from both kinds of draft.
 
