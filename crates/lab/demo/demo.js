@@ -52,7 +52,7 @@ const EXPERIMENTS = {
       const { mesh, baseline } = demo.conditions.patrons ?? {};
       if (!mesh?.tpot_ms || !baseline?.tpot_ms) return "";
       const [ours, theirs] = [mesh, baseline].map((it) => it.tpot_ms.toFixed(0));
-      return ` Their median is ${ours} ms a token, against ${theirs}; ${mesh.failed} of ${(mesh.finished + mesh.failed).toLocaleString("en")} failed.`;
+      return ` Their median TPOT is ${ours} ms, against ${theirs}; ${mesh.failed} of ${(mesh.finished + mesh.failed).toLocaleString("en")} failed.`;
     },
   },
 

@@ -59,6 +59,37 @@ test("nothing is shown without the operator's key, or after signing out", async 
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
 });
 
+// Bug 1531.
+test("the sentence about the terminals is clear of the tiles, and a chart's last time is whole", async (t) => {
+  const page = await newPage(t, browser, { locale: "en-US", timezoneId: "UTC" });
+  await page.addInitScript(() => {
+    const { prototype } = CanvasRenderingContext2D;
+    const { fillText } = prototype;
+    prototype.fillText = function (text, x, y) {
+      if (String(text).startsWith("12:00"))
+        window.overhang = x + this.measureText(text).width / 2 - this.canvas.width;
+      fillText.call(this, text, x, y);
+    };
+  });
+  const noon = Date.UTC(2027, 0, 1, 12) / 1000;
+  const json = { from: noon - 600, to: noon, step_s: 5, points: [{ at: noon - 600 }], events: [] };
+  await page.route("**/operator/history*", (route) => route.fulfill({ json }));
+  await page.goto(`${cluster.url}/operator`);
+  await page.getByLabel("Operator’s key").fill(cluster.operator_key);
+  await page.keyboard.press("Enter");
+  await page.waitForFunction(() => "overhang" in window);
+  const { overhang, gap } = await page.evaluate(() => {
+    const [sentence, tiles] = document.querySelectorAll("#terminals-gain, .tiles");
+    sentence.textContent = "Terminals have lately made replies faster.";
+    const gap = tiles.getBoundingClientRect().top - sentence.getBoundingClientRect().bottom;
+    return { overhang: window.overhang, gap };
+  });
+  assert(
+    overhang <= 0 && gap >= 8,
+    `the time overhangs by ${overhang} px, and the gap is ${gap} px`,
+  );
+});
+
 function startPeer(...own) {
   const [program, , ...flags] = cluster.node("fleet-0").command;
   const borrowed = ["--join", "--join-token-file"].flatMap((flag) => [
@@ -282,7 +313,7 @@ test("the dashboard follows the leader's death, a reload, a lost quorum and the 
   const card = (name) => page.getByRole("article").filter({ hasText: name });
   await sees("All 3 anchors are serving.");
   await page.locator("#speedup", { hasText: /\d×/ }).waitFor();
-  await page.getByText(/\d+% of the gain is from peers/).waitFor();
+  await page.getByText(/\d+% of accepted drafts are from peers/).waitFor();
   const leader = await card("Leader").getByRole("heading").textContent();
 
   await cluster.kill(leader);

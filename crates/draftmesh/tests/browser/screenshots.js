@@ -43,7 +43,7 @@ async function shootDemo() {
   const page = await visit(small.demo, 1280, 872);
   await page.getByText("tokens are identical").waitFor();
   await page.getByRole("button", { name: "Add the evening’s load" }).click();
-  await page.getByText("Their median is").waitFor({ timeout: 0 });
+  await page.getByText("Their median TPOT is").waitFor({ timeout: 0 });
   await shoot(page, "demo", { fullPage: true });
   await Promise.all([page.close(), small.stop()]);
 }

@@ -78,7 +78,8 @@ function makeChart(target, lines) {
     {
       width: target.clientWidth,
       height: HEIGHT,
-      padding: [8, 12, 0, 0],
+      // A time is centred on its tick, so half of the last one can lie beyond the plot.
+      padding: [8, 32, 0, 0],
       cursor: { y: false, drag: { x: false }, sync: { key: "history" } },
       // Start the axis at zero, so that a small variation does not look like an event.
       scales: {

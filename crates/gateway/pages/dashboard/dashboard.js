@@ -32,10 +32,10 @@ function drawSpeedup({ speed: current, last_speed: last, terminals_gain }) {
   setText(byId("terminals-gain"), terminals_gain ?? "");
   const speed = current ?? last?.speed;
   const share = speed?.peers_share;
-  const sources = `${percent(share)} of the gain is from peers,\n${percent(1 - share)} from the anchors’ own drafts`;
+  const sources = `${percent(share)} of accepted drafts are from peers,\n${percent(1 - share)} from the anchors themselves`;
   setText(byId("speedup-sources"), typeof share === "number" ? sources : "");
   if (!speed) return drawTile("speedup", times(null), "No reply has been written yet");
-  const tpot = `${ms(speed.tpot_ms)} a token, against ${ms(speed.tpot_ms_without_peers)} with no drafts`;
+  const tpot = `TPOT is ${ms(speed.tpot_ms)}, against ${ms(speed.tpot_ms_without_peers)} with no drafts`;
   const style = { dateStyle: "short", timeStyle: "short" };
   const when = current
     ? ""

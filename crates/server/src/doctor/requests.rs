@@ -22,6 +22,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A new key reaches every gateway well within this time.
 const KEY_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_MODEL: &str = "default";
+const CHAT: &str = "chat/completions";
 const KEY_PREFIX: &str = "doctor-";
 
 /// Whether `name` is that of a key which this check makes for itself, and revokes when it is done.
@@ -81,7 +82,7 @@ impl Caller<'_> {
         let way = if model == DEFAULT_MODEL { way } else { format!("the model {model} at {way}") };
         let messages = [json!({"role": "user", "content": "Hello."})];
         let chat = json!({"model": model, "messages": messages, "max_tokens": 4});
-        match self.ask_with_credential(host, name, "chat/completions", &chat).await {
+        match self.ask_with_credential(host, name, CHAT, &chat).await {
             Ok((StatusCode::OK, _)) => {
                 findings.ok("reply", format!("{way} answers, in {:.1?}", began.elapsed()));
                 if model == DEFAULT_MODEL {
@@ -178,11 +179,14 @@ impl Caller<'_> {
         body: &Value,
         credential: &str,
     ) -> Result<(StatusCode, Value)> {
-        let request = Request::post(format!("https://{host}:{}/v1/{path}", self.port))
+        let mut request = Request::post(format!("https://{host}:{}/v1/{path}", self.port))
             .header(header::HOST, format!("{name}:{}", self.port))
-            .header(header::AUTHORIZATION, format!("Bearer {credential}"))
-            .header("x-draftmesh-assistant", "1")
-            .body(body.to_string())?;
+            .header(header::AUTHORIZATION, format!("Bearer {credential}"));
+        // Only the chat poses as the page's, since a gateway counts any refusal of the page as a failure.
+        if path == CHAT {
+            request = request.header("x-draftmesh-assistant", "1");
+        }
+        let request = request.body(body.to_string())?;
         let (status, body) =
             https::exchange(request, self.trust.clone(), Some(name), REPLY_TIMEOUT).await?;
         Ok((status, serde_json::from_slice(&body).unwrap_or_default()))

@@ -54,7 +54,7 @@ fn headlines(
     let speedup = speed.map_or("no replies are being written".into(), |speed| {
         let sources = speed.peers_share.map_or(String::new(), |share| {
             let (peers, own) = (percent(share), percent(1.0 - share));
-            format!("\ngain     {peers} from peers, {own} from the anchors' own drafts")
+            format!("\ndrafts   of those accepted, {peers} from peers and {own} from the anchors")
         });
         format!(
             "about {:.2}x: TPOT {:.1} ms, against {:.1} ms with no drafts; {:.0} tokens a second{sources}",

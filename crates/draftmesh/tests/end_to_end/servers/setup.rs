@@ -16,7 +16,7 @@ use stand_in::Weights;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
-use super::rig::{PROGRAM, Server, TIMEOUT, cluster, sum, until};
+use super::rig::{PROGRAM, Server, TIMEOUT, cluster, pilot, sum, until};
 
 /// Asserts that `doctor` fails, and that it names each fault with its fix.
 async fn assert_faults(server: &Server, flags: &str, faults: &[(&str, &str)]) {
@@ -30,6 +30,20 @@ async fn assert_faults(server: &Server, flags: &str, faults: &[(&str, &str)]) {
         assert!(lines.windows(2).any(is_named), "{fault}:\n{findings}");
     }
     assert!(!output.status.success());
+}
+
+/// Bug 1530. Each run asks for a reply, embeddings and a reranking, and a gateway counts them after a while.
+#[tokio::test]
+async fn none_of_the_doctors_requests_counts_as_failed_on_a_healthy_server() {
+    let server = pilot().await;
+    let (key, mut traffic) = (server.read("operator-key"), json!(null));
+    until(async || {
+        server.try_run("doctor").await;
+        traffic = server.http("GET /operator/status", &key, "").await.1["traffic"].clone();
+        traffic["requests"].as_u64() >= Some(3)
+    })
+    .await;
+    assert_eq!(traffic["errors"], 0, "{traffic}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,8 +19,8 @@ pub struct Speed {
     pub tpot_ms_without_peers: f64,
     /// `tpot_ms_without_peers` divided by `tpot_ms`.
     pub speedup: f64,
-    /// The share of the gain that comes from peers, if any draft token was accepted. The rest comes
-    /// from the anchors' own drafts. Each accepted token counts alike, since each saves one pass.
+    /// The peers' share of the accepted draft tokens, if any was accepted. The rest are the anchors' own.
+    /// This is not what peers gain, since anchors with no peers would draft more.
     pub peers_share: Option<f64>,
 }
 
