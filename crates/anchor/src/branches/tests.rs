@@ -247,3 +247,16 @@ fn losing_an_anchor_moves_only_its_own_branches() {
     let moved = Vec::from_iter(before.iter().zip(&after).filter(|(old, new)| old != new));
     assert!((20..60).contains(&moved.len()) && moved.iter().all(|(old, _)| **old == anchors[0]));
 }
+
+/// Bug 1415. No terminal joins with the file, and none can say why.
+#[test]
+#[should_panic(expected = "terminals went on fetching it")]
+fn a_file_that_no_terminal_can_load_is_fetched_by_only_a_few() {
+    let mut scene = Scene::new();
+    let fetches = (0..40).filter(|&token| {
+        scene.run(100, 200, DrafterUse::default());
+        scene.ask(token, Purpose::Further, false).inspect(|it| scene.finish(it)).is_some()
+    });
+    let fetches = fetches.count();
+    assert!(fetches <= 16, "terminals went on fetching it, and {fetches} of 40 did");
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use protocol::{ChatTurn, Privacy};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::*;
 use crate::level_of_first_turn;
@@ -78,6 +78,37 @@ fn the_directory_hears_of_a_turn_that_it_missed_although_every_gateway_has_resta
         eventually(async || (privacy_of(Request::chat(2)).await == "open").then_some(())).await;
         assert_eq!(privacy_of(Request::chat(1)).await, "open");
     });
+}
+
+/// Whether the directory hears of a turn that the second cell ran without it, once every gateway has restarted.
+fn is_missed_turn_heard_of(service: Service) -> bool {
+    let mut service = service.adding_both();
+    start_gateways(&mut service);
+    service.run(until_linked(0, 5));
+    service.cut_power(nodes(DIRECTORY));
+    service.run(async {
+        let answer = turn(false).keyed("draftmesh-cell-1-a").insist(0).await;
+        assert_eq!((answer.cell(), answer.privacy()), (1, "private"));
+    });
+    (0..3).for_each(|group| service.sim.bounce(gateway(group)));
+    recover_directory(&mut service);
+    service.run(async {
+        let heard =
+            eventually(async || level_of_first_turn().await.filter(|it| *it == Privacy::Private));
+        timeout(Duration::from_secs(15), heard).await.is_ok()
+    })
+}
+
+/// Bug 1343, as it remains in a cell whose ledger is at version 21. Each service has one anchor down.
+#[test]
+#[should_panic(expected = "the directory never heard of the turn")]
+fn a_missed_turn_outlasts_its_gateway_in_a_cell_whose_upgrade_is_unfinished() {
+    let mut upgraded = Service::apart();
+    upgraded.run(async { sleep(Duration::from_secs(5)).await });
+    upgraded.cut_power(nodes(1).end - 1..nodes(1).end);
+    assert!(is_missed_turn_heard_of(upgraded));
+    let unfinished = Service::apart_in_mid_upgrade_with(1, |_, _| {});
+    assert!(is_missed_turn_heard_of(unfinished), "the directory never heard of the turn");
 }
 
 /// The cell may have had notes of later turns. The directory allows a minute for a turn to be admitted.

@@ -10,7 +10,7 @@ use protocol::cells::operating::{CellChange, CellsError, CellsRequest};
 use protocol::cells::{Layout, Stage};
 use protocol::serving::ToGateway;
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::*;
 use crate::service::*;
@@ -50,6 +50,27 @@ fn a_cell_with_other_weights_waits_until_its_namesakes_have_them_too() {
             assert_eq!(request.insist(0).await.cell(), cell);
         }
     });
+}
+
+/// Bug 1430. The other cell could have served each request at once.
+#[test]
+#[should_panic(expected = "it waited for the restarted cell")]
+fn no_request_waits_for_a_cell_whose_new_model_the_directory_has_yet_to_permit() {
+    let mut service = changing_weights();
+    service.run(async { paths(DIRECTORY, 1).for_each(|(from, to)| turmoil::hold(from, to)) });
+    restart(&mut service, 1);
+    let longest = service.run(async {
+        let waits = (0..8).map(async |chat| {
+            let began = Instant::now();
+            assert_eq!(Request::chat(chat).send(0).await.cell(), 0);
+            began.elapsed()
+        });
+        join_all(waits).await.into_iter().max().unwrap()
+    });
+    assert!(
+        longest < Duration::from_secs(1),
+        "it waited for the restarted cell, and took {longest:?}"
+    );
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! The count of a prompt's tokens that were read from the KV cache.
 
+use std::time::Duration;
+
 use model::{Message, Role};
 use protocol::CallerId;
+use tokio::time::sleep;
 
 use crate::cluster::{Cluster, opening};
 
@@ -21,4 +24,31 @@ fn only_a_prompt_that_its_own_scope_has_sent_before_is_reported_as_cached() {
             assert!(due.contains(&cached), "stream {stream}: {cached} of {prompt_tokens}");
         }
     });
+}
+
+/// Bug 1381. The prefill that the first anchor has just finished still counts as its load.
+#[test]
+#[should_panic(expected = "the prompt was computed again")]
+fn a_prompt_that_is_repeated_just_as_its_reply_ends_is_read_from_the_cache() {
+    let missed = Cluster::start().with_gateway(0, async |gateway| {
+        let mut missed = Vec::new();
+        for (round, sentences) in (0..).zip([26, 38, 44]) {
+            // The leader then forgets the earlier rounds' prefill.
+            sleep(Duration::from_secs(6)).await;
+            for stream in [2 * round, 2 * round + 1] {
+                let mut asking = opening(stream);
+                let question = format!("Borrow {round} books. ").repeat(sentences);
+                asking.chat.messages = vec![Message::new(Role::User, question)];
+                asking.chat.max_tokens = Some(1);
+                gateway.open(asking).await.unwrap();
+                gateway.follow(stream).await;
+                gateway.until_all_end().await;
+            }
+            if gateway.replies[&(2 * round + 1)].summary.unwrap().cached_tokens == 0 {
+                missed.push(round);
+            }
+        }
+        missed
+    });
+    assert!(missed.is_empty(), "the prompt was computed again in rounds {missed:?}");
 }

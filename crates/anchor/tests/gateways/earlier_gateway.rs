@@ -106,3 +106,17 @@ fn no_gateway_is_given_a_summary_that_a_gateway_of_the_last_release_would_lack()
         assert!(summary_of(gateway, 3).await.is_some());
     });
 }
+
+/// Bug 1380, as it remains once the upgrade is complete.
+#[test]
+#[should_panic(expected = "the gateways differed")]
+fn gateways_agree_on_a_summary_while_one_of_the_last_release_has_linked_to_only_one_anchor() {
+    let mut cluster = Cluster::start_with(|it| it.ledger.retention = Duration::from_secs(600));
+    let (through_earlier, through_upgraded) = cluster.with_gateway(0, async |gateway| {
+        until_version_2_is(gateway, true, 100).await;
+        let links = Links::new(Arc::new(Simulated), Identity::unchecked()).of_last_release();
+        let mut earlier = Gateway::linked_by(links, 1).await;
+        (summary_of(&mut earlier, 1).await, summary_of(gateway, 1).await)
+    });
+    assert_eq!(through_earlier, through_upgraded, "the gateways differed");
+}

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Patron } from "./patron.js";
-import { Cluster, assertAccessible, launch, stopAll } from "./rig.js";
+import { Cluster, assertAccessible, expectedToFail, launch, stopAll } from "./rig.js";
 
 const NOTICE = "the assistant no longer sees its oldest messages";
 const LINE = "The assistant no longer sees what is above this line.";
@@ -77,6 +77,21 @@ test("a reply that filled the context is continued, and a lost file is named", a
   await patron.getsExactlyTheRightReply();
   assert.equal(await firstSeen(patron), reply);
 });
+
+// Bug 1453. The file, both questions and a whole second reply would fit, but not the first reply too.
+test(
+  "a file that takes most of the context outlasts a second question",
+  expectedToFail(/file was dropped/, async (t) => {
+    const patron = await arrive(t, 300);
+    await patron.attach("act.txt", Buffer.from(words(7700)));
+    await patron.sees("The file is attached");
+    for (const question of ["What is this?", "Who wrote it?"]) {
+      await patron.ask(question);
+      await patron.getsExactlyTheRightReply();
+    }
+    assert.equal(await patron.page.getByText("attach it again").count(), 0, "the file was dropped");
+  }),
+);
 
 test("a chat that outgrows a request goes on too, and keeps its first question", async (t) => {
   const patron = await arrive(t, 5);

@@ -6,7 +6,16 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { COMPLETIONS, Patron } from "./patron.js";
-import { Cluster, assertAccessible, launch, markup, newPage, stopAll, until } from "./rig.js";
+import {
+  Cluster,
+  assertAccessible,
+  expectedToFail,
+  launch,
+  markup,
+  newPage,
+  stopAll,
+  until,
+} from "./rig.js";
 
 const SYSTEM_PROMPT = { role: "system", content: "The library closes at eight." };
 const PHONE = { viewport: { width: 320, height: 568 }, isMobile: true, hasTouch: true };
@@ -128,6 +137,17 @@ test("Markdown is rendered while it streams", async (t) => {
   }
   await assertAccessible(patron.page);
 });
+
+// Bug 1451.
+test(
+  "LaTeX is shown as mathematics",
+  expectedToFail(/shown as it was written/, async (t) => {
+    const patron = await arrive(t, 10);
+    await receive(patron, "That is $3 \\times 4$ books in all.");
+    await patron.sees("in all.");
+    assert.match(await patron.shown(), /3\s*×\s*4/, "the LaTeX was shown as it was written");
+  }),
+);
 
 test("hostile Markdown runs no script, fetches nothing and cannot dress up as the page", async (t) => {
   const patron = await arrive(t, 10);

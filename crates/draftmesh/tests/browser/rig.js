@@ -194,6 +194,9 @@ export async function newPage(test, browser, options = {}) {
   return page;
 }
 
+/** Marks the test of a known bug, as `should_panic` does in Rust. It passes only if it fails with `reason`. */
+export const expectedToFail = (reason, body) => (test) => assert.rejects(body(test), reason);
+
 /** All of a page's HTML but its script and styles, which are the same for everyone. */
 export const markup = (page) =>
   page.evaluate(() => {

@@ -377,3 +377,23 @@ fn an_anchor_that_comes_back_to_a_busy_cluster_gets_new_streams_at_once_though_i
     let given = (400..420).filter(|&stream| cluster.owner(stream) == 2).count();
     assert!(given >= 7, "{given} of 20");
 }
+
+/// Bug 1402. An anchor whose share is nothing gives its peer to one that has a share.
+#[test]
+#[should_panic(expected = "the peer was passed around")]
+fn an_only_peer_moves_at_most_once_while_only_private_chats_run() {
+    let (mut cluster, mut holder, mut moves) = (Cluster::measured(), 0, 0);
+    for stream in 0..20 {
+        for anchor in 0..3 {
+            cluster.report(anchor, if anchor == holder { ONE_PEER } else { 0.0 }, (0.0, 0.0));
+        }
+        cluster.open_mixed(stream..stream + 1, 1);
+        cluster.run(SECOND, &[0, 1, 2]);
+        stream.checked_sub(2).inspect(|&earlier| cluster.finish(earlier));
+        let wanted = cluster.wants_peers();
+        if !wanted[holder as usize] {
+            (holder, moves) = (wanted.iter().position(|&it| it).unwrap() as u32, moves + 1);
+        }
+    }
+    assert!(moves <= 1, "the peer was passed around, and moved {moves} times");
+}

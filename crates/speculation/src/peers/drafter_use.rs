@@ -39,3 +39,19 @@ impl Peers {
         used
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::peers::scene::{FAST, Scene, TOO_SLOW};
+
+    /// Bug 1414. Terminals fetch a first drafter only while this count is short.
+    #[test]
+    #[should_panic(expected = "the slow peers counted")]
+    fn peers_that_are_too_slow_for_any_job_do_not_count_as_enough() {
+        let mut scene = Scene::new(0);
+        scene.add_proven(FAST);
+        assert_eq!(scene.peers.pool_use().peers, 1);
+        (0..5).for_each(|_| _ = scene.add_proven(TOO_SLOW));
+        assert_eq!(scene.peers.pool_use().peers, 1, "the slow peers counted");
+    }
+}

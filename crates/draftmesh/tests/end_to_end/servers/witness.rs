@@ -97,6 +97,29 @@ async fn a_recovery_on_the_witness_alone_does_not_claim_that_anything_is_served(
     assert!(said.contains("nothing is served") && !said.contains("is serving"), "{said}");
 }
 
+/// Bug 1407.
+#[tokio::test]
+#[should_panic(expected = "the recovery did not ask the witness")]
+async fn a_witness_that_was_stopped_just_after_it_joined_can_run_a_recovery() {
+    let mut machines = [(); 4].map(|()| Server::bare());
+    let [a, b, c, witness] = machines.each_ref().map(|machine| machine.name.clone());
+    let [first, others @ ..] = &mut machines;
+    first.invite(&format!("init {a} {b} {c} --witness {witness} --stand-in"), others).await;
+    until(async || machines[3].secrets().membership().is_some()).await;
+    for machine in &mut machines {
+        machine.stop().await;
+    }
+    // This is the folder's list until the witness has seen that it votes.
+    let [anchors @ .., witness] = &mut machines;
+    witness.secrets().set_anchors(&anchors.each_ref().map(Server::address)).unwrap();
+    witness.start();
+    until(async || witness.is_accepted_by(witness).await).await;
+
+    let output = witness.try_run("anchors recover --yes --never-a-cell --replies keep").await;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!complaint.contains("no answer"), "the recovery did not ask the witness: {complaint}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn sites_on_which_a_witness_gets_no_fourth_vote_need_consent_and_doctor_reports_them() {
     let mut machines = [(); 4].map(|()| Server::bare());

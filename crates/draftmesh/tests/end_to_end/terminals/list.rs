@@ -23,6 +23,21 @@ impl Library {
         Self::relying_on_peers(3, topology).await
     }
 
+    /// Also returns the path of its model, which takes minutes to download.
+    async fn with_slow_downloads() -> (Self, String) {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
+        let model = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
+        let library = Self::open_with(|usual| Settings {
+            anchors: 1,
+            model: Some(model.trim().into()),
+            draft_models: vec![model.trim().into()],
+            anchor_flags: ["--download-rate=1", "--cache-mib=256"].map(Into::into).into(),
+            ..usual
+        })
+        .await;
+        (library, model)
+    }
+
     /// Waits until the anchors' replicas have this many rows between them.
     async fn until_saved_rows(&self, rows: usize) {
         self.until("the rows", |seen| seen.sum("draftmesh_ledger_terminals") == rows as f64).await;
@@ -225,16 +240,7 @@ async fn a_terminal_that_is_running_but_does_not_join_is_listed_with_the_reason(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_terminal_says_why_it_has_no_draft_model_or_else_which_it_has() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
-    let model = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
-    let library = Library::open_with(|usual| Settings {
-        anchors: 1,
-        model: Some(model.trim().into()),
-        draft_models: vec![model.trim().into()],
-        anchor_flags: ["--download-rate=1", "--cache-mib=256"].map(Into::into).into(),
-        ..usual
-    })
-    .await;
+    let (library, model) = Library::with_slow_downloads().await;
     for (name, flag, state, reason) in [
         ("slow", "--threads=1", State::Starting, "Still downloading"),
         ("small", "--memory-mib=1", State::Blocked, "Too little memory"),
@@ -250,6 +256,16 @@ async fn a_terminal_says_why_it_has_no_draft_model_or_else_which_it_has() {
         model.contains(drafter.split(' ').next().unwrap()) && drafter.ends_with(" MB)"),
         "{drafter}"
     );
+}
+
+/// Bug 1413.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the list could not tell")]
+async fn a_terminal_that_is_downloading_is_told_apart_from_one_that_is_not_needed() {
+    let (library, _) = Library::with_slow_downloads().await;
+    let _peer = library.named("first").arg("--threads=1").spawn().unwrap();
+    let reason = library.until_shown("first", State::Starting, "downloading").await.reason;
+    assert!(!reason.contains("needed"), "the list could not tell: {reason}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

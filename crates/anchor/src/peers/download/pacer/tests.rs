@@ -1,5 +1,7 @@
 //! The pacer against a model of a link, in simulated time.
 
+use std::collections::BTreeMap;
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -19,6 +21,8 @@ struct Link {
     patrons: f64,
     /// The mean time by which the terminal's answers are late.
     lateness_ms: f64,
+    /// How many downloads cross it at once, each with its own pacer.
+    downloads: usize,
 }
 
 const BRANCH: Link = Link {
@@ -27,12 +31,15 @@ const BRANCH: Link = Link {
     burst_bytes: 0.0,
     patrons: 0.0,
     lateness_ms: 0.0,
+    downloads: 1,
 };
 
 #[derive(Debug)]
 struct Outcome {
-    /// The share of the link that the download took.
+    /// The share of the link that the downloads took.
     share: f64,
+    /// The share that they took in their busiest second.
+    peak_share: f64,
     /// The longest that a packet would have waited, for all but one in a hundred of the chunks.
     queue_ms: f64,
 }
@@ -43,21 +50,24 @@ impl Link {
         let mut exponential = |mean: f64| -mean * random.random::<f64>().ln();
         let (rate, at) =
             (self.mbit_per_s * 1e6 / 8.0, |time| began + Duration::from_secs_f64(time));
-        let (mut pacer, mut answers) = (Pacer::new(began), VecDeque::<(f64, u64)>::new());
+        let mut pacers = Vec::from_iter((0..self.downloads).map(|_| Pacer::new(began)));
+        let mut answers = VecDeque::<(f64, usize, u64)>::new();
         let (mut now, mut free_at, mut next_packet, mut total) = (0.0_f64, 0.0_f64, 0.0, 0.0);
-        let mut queues = Vec::new();
+        let (mut queues, mut seconds) = (Vec::new(), BTreeMap::<u64, f64>::new());
         while now < SECONDS {
-            let next =
-                pacer.next().map(|(due, bytes)| ((due - began).as_secs_f64().max(now), bytes));
-            if let Some((time, number)) =
+            let chunks = pacers.iter().enumerate().filter_map(|(id, it)| Some((it.next()?, id)));
+            let next = chunks
+                .min()
+                .map(|((due, bytes), id)| ((due - began).as_secs_f64().max(now), id, bytes));
+            if let Some((time, id, number)) =
                 answers.pop_front_if(|it| next.is_none_or(|next| it.0 <= next.0))
             {
                 now = time;
-                pacer.note_answer(number, at(now));
+                pacers[id].note_answer(number, at(now));
                 continue;
             }
-            let bytes;
-            (now, bytes) = next.expect("an answer is due otherwise");
+            let (id, bytes);
+            (now, id, bytes) = next.expect("an answer is due otherwise");
             while self.patrons > 0.0 && next_packet < now {
                 free_at = free_at.max(next_packet) + 1500.0 / rate;
                 next_packet += exponential(1500.0 / rate / self.patrons);
@@ -67,14 +77,18 @@ impl Link {
                 (free_at - self.burst_bytes / rate - now).max(bytes as f64 / LINE_BYTES_PER_S);
             let answered = now + queue + (self.round_trip_ms + exponential(self.lateness_ms)) / 1e3;
             let answered = answers.back().map_or(answered, |last| last.0.max(answered));
-            answers.push_back((answered, pacer.note_sent(bytes, at(now))));
+            answers.push_back((answered, id, pacers[id].note_sent(bytes, at(now))));
             queues.push(queue * 1e3);
             total += bytes as f64;
+            *seconds.entry(now as u64).or_default() += bytes as f64;
         }
         queues.sort_by(f64::total_cmp);
-        let outcome =
-            Outcome { share: total / rate / SECONDS, queue_ms: queues[queues.len() * 99 / 100] };
-        let Self { mbit_per_s, round_trip_ms, burst_bytes, patrons, lateness_ms } = self;
+        let outcome = Outcome {
+            share: total / rate / SECONDS,
+            peak_share: seconds.into_values().fold(0.0, f64::max) / rate,
+            queue_ms: queues[queues.len() * 99 / 100],
+        };
+        let Self { mbit_per_s, round_trip_ms, burst_bytes, patrons, lateness_ms, .. } = self;
         eprintln!(
             "{mbit_per_s} {round_trip_ms} {burst_bytes} {patrons} {lateness_ms}: {outcome:.3?}"
         );
@@ -123,4 +137,36 @@ fn a_terminal_that_answers_late_does_not_stall_its_download() {
         let outcome = Link { lateness_ms, ..BRANCH }.download();
         assert!((least_share..0.5).contains(&outcome.share), "{outcome:?}");
     }
+}
+
+/// Bug 1410.
+#[test]
+#[should_panic(expected = "it took over half of the link")]
+fn a_download_takes_under_half_of_a_shaped_link_in_every_second() {
+    let Outcome { peak_share, .. } = Link { burst_bytes: 1e6, ..BRANCH }.download();
+    assert!(peak_share < 0.5, "it took over half of the link for a second: {peak_share}");
+}
+
+/// Bug 1410.
+#[test]
+#[should_panic(expected = "the download was slow")]
+fn a_download_takes_nearly_half_of_a_shaped_link_whose_burst_is_small() {
+    let Outcome { share, .. } = Link { burst_bytes: 32e3, ..BRANCH }.download();
+    assert!(share >= 0.4, "the download was slow, and took {share} of the link");
+}
+
+/// Bug 1411.
+#[test]
+#[should_panic(expected = "the download was slow")]
+fn a_download_takes_a_quarter_of_the_link_despite_jitter_of_10_ms() {
+    let Outcome { share, .. } = Link { lateness_ms: 10.0, ..BRANCH }.download();
+    assert!(share >= 0.25, "the download was slow, and took {share} of the link");
+}
+
+/// Bug 1412. Each model's anchors give the branch a turn.
+#[test]
+#[should_panic(expected = "they took over half of the link")]
+fn the_downloads_for_two_models_together_take_under_half_of_the_link() {
+    let Outcome { share, .. } = Link { downloads: 2, ..BRANCH }.download();
+    assert!(share < 0.5, "they took over half of the link: {share}");
 }
