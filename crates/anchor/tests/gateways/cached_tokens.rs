@@ -26,9 +26,8 @@ fn only_a_prompt_that_its_own_scope_has_sent_before_is_reported_as_cached() {
     });
 }
 
-/// Bug 1381. The prefill that the first anchor has just finished still counts as its load.
+/// Bug 1381.
 #[test]
-#[should_panic(expected = "the prompt was computed again")]
 fn a_prompt_that_is_repeated_just_as_its_reply_ends_is_read_from_the_cache() {
     let missed = Cluster::start().with_gateway(0, async |gateway| {
         let mut missed = Vec::new();
