@@ -65,6 +65,10 @@ fn rows(Weight { name, shape, origin }: Weight, seed: u64) -> Vec<f32> {
     if name.ends_with("norm.weight") {
         return vec![1.0; shape[0]];
     }
+    // The logarithm of a recurrent state's decay. If it were positive, a long text would overflow the state.
+    if name.ends_with("ssm_a") {
+        return vec![-1.0; shape[0]];
+    }
     let is_output = ["attn_output", "ssm_out", "ffn_down"].iter().any(|it| name.contains(it));
     let (most, spread) = match name == EMBEDDING {
         true => (DISTINCT_TOKENS, 1.0),
