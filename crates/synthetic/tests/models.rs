@@ -57,9 +57,12 @@ fn small_model(layers: usize) -> TempDir {
 }
 
 fn logits(file: &Path) -> Vec<f32> {
+    logits_after(file, [40, 7, 200].map(Token).to_vec())
+}
+
+fn logits_after(file: &Path, tokens: Vec<Token>) -> Vec<f32> {
     let hardware = Hardware::new(NonZero::<u16>::MIN);
     let mut model = CpuTarget::load(file, &Default::default(), hardware).unwrap();
-    let tokens = [40, 7, 200].map(Token).to_vec();
     let blocks = block_table(&model, 0, tokens.len());
     model.forward(&[Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }]);
     model.logits(0, None).by_token().iter().map(|it| it.1).collect()
@@ -81,6 +84,23 @@ fn an_enlarged_model_has_more_weights_and_the_same_logits() {
         let error = (error / squares(&mut expected.iter().copied())).sqrt();
         assert!(error < 0.04, "{flags}: {error}");
     }
+}
+
+#[test]
+fn a_random_recurrent_state_stays_finite_through_a_long_text() {
+    let folder = small_model(1);
+    let config = json!({
+        "model_type": "qwen3_5_text", "hidden_size": 256, "intermediate_size": 256, "vocab_size": 320,
+        "num_hidden_layers": 2, "full_attention_interval": 2, "num_attention_heads": 2,
+        "num_key_value_heads": 1, "head_dim": 128, "linear_conv_kernel_dim": 4,
+        "linear_key_head_dim": 32, "linear_value_head_dim": 32, "linear_num_key_heads": 8,
+        "linear_num_value_heads": 16, "max_position_embeddings": 8192, "eos_token_id": 257,
+    });
+    fs::write(folder.path().join("shape.json"), config.to_string()).unwrap();
+    make(folder.path(), "random shape.json hybrid.gguf --tokenizer .");
+    let tokens = (0..8_000).map(|index| Token(index % 5)).collect();
+    let logits = logits_after(&folder.path().join("hybrid.gguf"), tokens);
+    assert!(logits.iter().all(|it| it.is_finite()) && logits.iter().any(|&it| it != 0.0));
 }
 
 #[test]
