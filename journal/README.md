@@ -94,6 +94,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
 - [four-bit-weights.md](four-bit-weights.md): the 4-bit format of large targets, the few neurons that caused a third of its error, and why further tokens are no cheaper.
 - [starting.md](starting.md): where the 11 s of an anchor's start went, and how batches and threads shortened it.
+- [anchor-speed.md](anchor-speed.md): every run of whole anchors beside llama.cpp and OpenVINO, and which aims for speed were missed.
 
 ## Families and files of models
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
