@@ -31,7 +31,7 @@ Ministral took 112 ms for one stream, where a forward pass had taken 75 on anoth
 ## Every trial of `bench-real`
 
 The rounds had seeds 1, 2 and 3, and the second ran the sides in reverse. All others had seed 1. No request was refused, and no stream broke. One reply was compared with `generate`, and was equal. With so few replies, p99 is the slowest one.
-OpenVINO's third trial at 32 streams was cut off by the VM's time limit. At 32 streams on 8 cores, the median TPOT of every side is up to a quarter below its mean gap, since the first replies to end had met few new prompts.
+OpenVINO's third trial at 32 streams was cut off for lack of time. At 32 streams on 8 cores, the median TPOT of every side is up to a quarter below its mean gap, since the first replies to end had met few new prompts.
 
 | side | cores | streams | replies | TPOT at p50 and p99, ms | TTFT at p50 and p99, ms | output, tokens a second | prefill, tokens a second | GiB |
 |---|---|---|---|---|---|---|---|---|
