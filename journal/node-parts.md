@@ -41,6 +41,6 @@ Both happen with no `await` between them.
 | option | why not |
 |---|---|
 | One task that owns all the state, as in etcd's Raft. | Every read by a link's task would become a message, which changes when a vote or a read is answered. |
-| One enum for a replica's phase, such as waiting, founding or running. | Those are not exclusive. A replica that awaits a choice can also be gathering pledges for a recovery. Considering it showed bug 1500: the hold outlasts that recovery. |
+| One enum for a replica's phase, such as waiting, founding or running. | Those are not exclusive. A replica that awaits a choice can also be gathering pledges for a recovery. Considering it showed [bug 1500](bugs/bug-1500-a-hold-outlasted-a-recovery.md): the hold outlasted that recovery. |
 | An enum for each of the other six flags. | Each is a fact of its own, such as a veto or a coming stop, so an enum would exclude no combination. |
 | Parts for the 15 files that still take `Node`. | They start the parts, need a `Report`, or send a request that their own replica may answer. Each of those needs most of the parts. |

@@ -42,7 +42,7 @@ use crate::founding::foundings::Orders;
 use crate::founding::orders;
 use crate::founding::plan;
 use crate::membership::rollbacks::Writes;
-use crate::membership::standing::Hold;
+use crate::membership::standing::HoldGuard;
 use crate::membership::survey::{Admission, Survey};
 use crate::membership::{description, last_copies};
 use crate::node::Node;
@@ -83,12 +83,12 @@ enum Step {
 
 /// Returns once Raft may be started on this replica's log.
 pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Error> {
-    let mut survey = Survey::new(node);
+    let (mut survey, hold) = (Survey::new(node), node.standing.hold_guard());
     let Admission { ballot, floor, has_lost_log, .. } = loop {
         let step = tokio::select! {
             biased;
             Some((order, obeyed)) = ordered.recv() => Err((order, obeyed)),
-            step = next_step(node, &mut survey) => Ok(step?),
+            step = next_step(node, &mut survey, Some(&hold)) => Ok(step?),
         };
         let has_founded = match step {
             Ok(Step::TakePart(admission)) => break admission,
@@ -165,7 +165,7 @@ async fn lower_floor(node: &Node) -> Error {
     loop {
         sleep(BETWEEN_SURVEYS).await;
         let mut survey = Survey::new(node);
-        match next_step(node, &mut survey).await {
+        match next_step(node, &mut survey, None).await {
             Ok(Step::TakePart(Admission { floor, .. })) => node.standing.floor.lower(floor),
             Ok(_) => return Error::Recovering,
             Err(refusal) => return refusal,
@@ -233,8 +233,12 @@ pub(crate) async fn has_lost_writes(node: &Node) -> bool {
     matches!(survey.writes, Writes::LostBy(_))
 }
 
-/// Asks until this replica may take a step, or is refused.
-async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> {
+/// Asks until this replica may take a step, or is refused. There is no `hold` once Raft runs.
+async fn next_step(
+    node: &Node,
+    survey: &mut Survey<'_>,
+    hold: Option<&HoldGuard<'_>>,
+) -> Result<Step, Error> {
     let (settings, started, mut ready_since) = (&*node.settings, Instant::now(), None);
     loop {
         let next = survey.round().await?;
@@ -270,11 +274,9 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
             record_joining(node, members.log_id().index()).await;
         }
         let trusted = settings.trust_disk && started.elapsed() > TRUST_DISK_AFTER;
-        let is_stopped = !survey.may_go_on() && node.raft.get().is_none();
-        node.standing.set_hold(is_stopped.then_some(match survey.writes {
-            Writes::LostBy(_) => Hold::LostWrites,
-            _ => Hold::OtherLedger,
-        }));
+        if let Some(hold) = hold {
+            hold.set(survey.hold());
+        }
         let step = match () {
             () if matches!(survey.writes, Writes::GivenUp) => return Err(Error::GivenUp),
             () if is_superseded => return Err(Error::Superseded),

@@ -18,6 +18,21 @@ pub(crate) enum Hold {
     LostWrites,
 }
 
+/// The only way to set a replica's [`Hold`]. It lifts the hold when it is dropped, which is before Raft starts.
+pub(super) struct HoldGuard<'a>(&'a Mutex<Option<Hold>>);
+
+impl HoldGuard<'_> {
+    pub(super) fn set(&self, hold: Option<Hold>) {
+        *lock(self.0) = hold;
+    }
+}
+
+impl Drop for HoldGuard<'_> {
+    fn drop(&mut self) {
+        self.set(None);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Standing {
     hold: Mutex<Option<Hold>>,
@@ -34,8 +49,8 @@ impl Standing {
         *lock(&self.hold)
     }
 
-    pub(super) fn set_hold(&self, hold: Option<Hold>) {
-        *lock(&self.hold) = hold;
+    pub(super) fn hold_guard(&self) -> HoldGuard<'_> {
+        HoldGuard(&self.hold)
     }
 
     /// Whether a log that ends with `last` has made up for all that the disk may have lacked at the start.

@@ -16,6 +16,7 @@ use crate::founding::precedence::Rivalry;
 use crate::membership::lost_disks::LostDisks;
 use crate::membership::policy::{Member, any_quorum_resumes};
 use crate::membership::rollbacks::{Writes, have_parted};
+use crate::membership::standing::Hold;
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
@@ -277,6 +278,14 @@ impl<'a> Survey<'a> {
             && !matches!(self.writes, Writes::LostBy(_))
             && !self.has_met_the_others()
             && (self.node.log.chosen().is_none() || self.node.report().has_chosen(&self.best))
+    }
+
+    /// Why that ledger may not go on.
+    pub(super) fn hold(&self) -> Option<Hold> {
+        (!self.may_go_on()).then_some(match self.writes {
+            Writes::LostBy(_) => Hold::LostWrites,
+            _ => Hold::OtherLedger,
+        })
     }
 
     /// Whether a leader serves this replica's ledger from a log that has parted from its own.

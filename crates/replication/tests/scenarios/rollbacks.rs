@@ -7,7 +7,8 @@ use protocol::cluster::Awaited;
 use crate::branches::{force_recovery, keep};
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
-use crate::recovery::{id, plan};
+use crate::recovery::{carry_out, id, plan};
+use crate::splits::{serve_apart, the_others_stop};
 
 const LATER: &str = "only on the later disks";
 
@@ -69,6 +70,59 @@ fn later_disks_that_are_put_back_one_at_a_time_are_kept_and_serve_once_all_are_b
         cluster.commits_through(&[0, 1, 2]);
         assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == [LATER]));
     }
+}
+
+/// Anchors 1 and 2 wait for a choice and are recovered instead. Returns the source of that recovery, which has
+/// not restarted since it waited, and then the other two anchors.
+fn recover_instead_of_choosing(seed: u64) -> (Cluster, [usize; 3]) {
+    let mut cluster = serve_apart(3, seed);
+    cluster.heal();
+    the_others_stop(&mut cluster);
+    cluster.kill(0);
+    cluster.disk(0).wipe();
+    let recovery = plan(&mut cluster).unwrap();
+    let source = recovery.source.0 as usize;
+    carry_out(&mut cluster, recovery);
+    cluster.start(0);
+    cluster.until(|it| it.status(0).serving && it.members(0)[0] == [0, 1, 2]);
+    assert_eq!(cluster.take_restarts(), []);
+    (cluster, [source, 0, 3 - source])
+}
+
+/// Bug 1500.
+#[test]
+fn later_disks_wait_for_an_anchor_that_lacks_their_writes_although_it_once_awaited_a_choice() {
+    let (mut cluster, [source, one, other]) = recover_instead_of_choosing(12);
+    let restored = [one, other];
+    let put_back = |cluster: &mut Cluster, disks: [DiskCopy; 2]| {
+        for (anchor, copy) in restored.into_iter().zip(disks) {
+            cluster.restart_after(anchor, |disk| disk.roll_back(&copy));
+        }
+    };
+    begin_timeline(&mut cluster, 1, false);
+    cluster.run(ms(300));
+    let images = restored.map(|anchor| cluster.disk(anchor).copy());
+    cluster.isolate(source);
+    keep(&mut cluster, one, LATER);
+    cluster.run(ms(300));
+    restored.into_iter().for_each(|anchor| cluster.kill(anchor));
+    let later = restored.map(|anchor| cluster.disk(anchor).copy());
+    put_back(&mut cluster, images);
+    cluster.heal();
+    go_on(&mut cluster);
+    cluster.run(ms(300));
+
+    put_back(&mut cluster, later);
+    cluster.always(ms(20_000), |it| restored.iter().all(|anchor| !it.status(*anchor).serving));
+    for anchor in restored {
+        assert_eq!(cluster.awaited(anchor), Some(Awaited::Choice(vec![id(source)])));
+        assert_eq!(cluster.stored(anchor).kept, ["after the order", LATER]);
+    }
+
+    // After a restart it really does wait, so it no longer stops them.
+    cluster.restart_after(source, |_| {});
+    cluster.commits_through(&restored);
+    assert_eq!(cluster.stored(source).kept, ["after the order", "since the rollback"]);
 }
 
 #[test]
