@@ -141,13 +141,21 @@ fn from_html(html: &str) -> Result<String, ExtractionError> {
     Ok(Vec::from_iter(lines).join("\n").replace('│', " | "))
 }
 
-/// A page that cannot be read fails the whole file, since no one would notice that it was missing.
+/// A page or a word that cannot be read fails the whole file, since no one would notice that it was missing.
 fn from_pdf(file: &[u8]) -> Result<String, ExtractionError> {
     let options = ParseOptions::new().sequential().with_error_mode(ErrorMode::Strict);
     let pdf = unpdf::parse_bytes_with_options(file, options).map_err(|error| match error {
         unpdf::Error::Encrypted | unpdf::Error::InvalidPassword => ExtractionError::Encrypted,
         _ => unreadable(format!("it is damaged, or is not a PDF file ({error})")),
     })?;
+    // Even in its strict mode, the parser reads what is left of a file, and skips text whose font it cannot use.
+    let quality = &pdf.extraction_quality;
+    if quality.xref_reconstructed || quality.pages_incomplete {
+        return Err(unreadable("it is damaged or cut short; copy it again, or save it again"));
+    }
+    if quality.suppressed_text_runs > 0 {
+        return Err(unreadable("one of its fonts cannot be read; save its text as a .txt file"));
+    }
     let mut text = String::new();
     for page in &pdf.pages {
         for block in &page.elements {

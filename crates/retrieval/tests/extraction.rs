@@ -11,7 +11,7 @@ fn extract(name: &str, file: impl AsRef<[u8]>) -> Result<String, ExtractionError
     Extractor::default().extract(Format::of(name)?, file.as_ref().to_vec().into())
 }
 
-/// A PDF file whose pages are drawn by these `contents`.
+/// A PDF file whose pages are drawn by these `contents`. Its font `/G` does not say which letters it draws.
 fn pdf(contents: &[&str]) -> Vec<u8> {
     let kids = String::from_iter((0..contents.len()).map(|page| format!("{} 0 R ", 4 + 2 * page)));
     let mut objects = vec![
@@ -20,7 +20,9 @@ fn pdf(contents: &[&str]) -> Vec<u8> {
         "<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>".to_owned(),
     ];
     for content in contents {
-        let (next, font) = (objects.len() + 2, "/Resources<</Font<</F 3 0 R>>>>");
+        let glyphs = "<</Type/Font/Subtype/Type0/BaseFont/Glyphs/Encoding/Identity-H>>";
+        let (next, font) =
+            (objects.len() + 2, format!("/Resources<</Font<</F 3 0 R/G{glyphs}>>>>"));
         objects.push(format!("<</Type/Page/Parent 2 0 R/Contents {next} 0 R{font}>>"));
         objects.push(format!("<</Length {}>>\nstream\n{content}\nendstream", content.len()));
     }
@@ -80,6 +82,19 @@ fn a_file_that_gives_no_text_is_refused_with_the_cause() {
         let refusal = extract(name, file).unwrap_err().to_string();
         assert!(refusal.contains(cause), "{name}: {refusal}");
     }
+}
+
+/// Bug 1582.
+#[test]
+fn a_pdf_file_is_refused_if_only_some_of_its_text_can_be_read() {
+    let whole = pdf(&[&line("Dogs may come in"), &line("only on a lead.")]);
+    let second_page = whole.windows(7).position(|it| it == b"6 0 obj").unwrap();
+    let refusal = extract("rules.pdf", &whole[..second_page]).unwrap_err().to_string();
+    assert!(refusal.contains("cut short"), "{refusal}");
+
+    let page = "BT /F 12 Tf 50 700 Td (Dogs are ) Tj /G 12 Tf <005100520057> Tj /F 12 Tf ( allowed.) Tj ET";
+    let refusal = extract("rules.pdf", pdf(&[page])).unwrap_err().to_string();
+    assert!(refusal.contains("fonts cannot be read"), "{refusal}");
 }
 
 #[test]
