@@ -35,7 +35,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             request = requests.recv(), if answers.len() < MAX_UNANSWERED => match request {
                 Ok(FromGateway::Revocations(revoked)) => announcements.note_revocations(revoked),
                 Ok(request) => {
-                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request));
+                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), version, request));
                 }
                 Err(_) => return,
             }
@@ -52,6 +52,7 @@ async fn answer(
     anchor: AnchorId,
     ledger: Ledger,
     directory: Directory,
+    link_version: u8,
     request: FromGateway,
 ) -> Option<ToGateway> {
     // Until it has read every cell, a recovered directory may lack a key or its revocation.
@@ -104,7 +105,7 @@ async fn answer(
             ToGateway::KeysChanged { request_id, outcome }
         }
         FromGateway::ChangePage { request_id, change } => {
-            let outcome = confirmed(ledger.change_page(change).await).await;
+            let outcome = confirmed(ledger.change_page(change, link_version).await).await;
             ToGateway::PageChanged { request_id, outcome }
         }
         FromGateway::ChangeDocument { request_id, change } => {

@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
 use protocol::export::Export;
 use protocol::keys::{Grant, Grants, KeyChange, KeyLimits, KeyRefusal, Kind};
-use protocol::page::{PageChange, PageRefusal};
+use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{
     End, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, ToGateway,
 };
@@ -381,6 +381,16 @@ impl Gateway {
         loop {
             if let ToGateway::PageChanged { outcome, .. } = self.receiver.recv().await.unwrap() {
                 return outcome.unwrap();
+            }
+        }
+    }
+
+    pub(crate) async fn page_at(&mut self, revision: u64) -> Page {
+        loop {
+            if let ToGateway::Page(page) = self.receiver.recv().await.unwrap()
+                && page.revision == revision
+            {
+                return page;
             }
         }
     }

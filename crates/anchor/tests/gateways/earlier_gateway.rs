@@ -14,12 +14,16 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Gateway, key, opening};
 
+async fn earlier_gateway(anchor: u32) -> Gateway {
+    let links = Links::new(Arc::new(Simulated), Identity::unchecked()).of_last_release();
+    Gateway::linked_by(links, anchor).await
+}
+
 /// Links a gateway of 0.3 to every anchor, until the result is dropped.
 async fn link_earlier_gateway() -> JoinSet<()> {
     let mut readers = JoinSet::new();
     for anchor in 0..3 {
-        let links = Links::new(Arc::new(Simulated), Identity::unchecked()).of_last_release();
-        let mut gateway = Gateway::linked_by(links, anchor).await;
+        let mut gateway = earlier_gateway(anchor).await;
         readers.spawn_local(async move { gateway.until(|_| false).await });
     }
     readers
@@ -58,6 +62,15 @@ async fn summary_of(gateway: &mut Gateway, stream: u128) -> Option<Summary> {
     gateway.replies.remove(&stream).unwrap().summary
 }
 
+fn with_terms() -> Page {
+    Page { terms: [(String::new(), "Be kind.".into())].into(), ..Page::default() }
+}
+
+fn change_to(page: Page, nonce: u128) -> PageChange {
+    let operator = key("operator", Kind::OperatorKey).caller();
+    PageChange { id: ChangeId { operator, after: ChangeCount(0), nonce }, replaces: None, page }
+}
+
 #[test]
 fn version_2_of_prompts_waits_while_a_gateway_of_the_last_release_is_linked() {
     Cluster::start().with_gateway(0, async |gateway| {
@@ -74,11 +87,7 @@ fn version_2_of_prompts_waits_while_a_gateway_of_the_last_release_is_linked() {
 
 #[test]
 fn terms_of_use_wait_for_a_gateway_of_the_last_release_which_would_not_show_them() {
-    let change = |nonce| {
-        let operator = key("operator", Kind::OperatorKey).caller();
-        let page = Page { terms: [(String::new(), "Be kind.".into())].into(), ..Page::default() };
-        PageChange { id: ChangeId { operator, after: ChangeCount(0), nonce }, replaces: None, page }
-    };
+    let change = |nonce| change_to(with_terms(), nonce);
     Cluster::start().with_gateway(0, async move |gateway| {
         let earlier = link_earlier_gateway().await;
         until_version_2_is(gateway, false, 100).await;
@@ -86,6 +95,19 @@ fn terms_of_use_wait_for_a_gateway_of_the_last_release_which_would_not_show_them
         drop(earlier);
         until_version_2_is(gateway, true, 200).await;
         assert_eq!(gateway.change_page(change(2)).await, Ok(()));
+    });
+}
+
+/// Bug 1583.
+#[test]
+fn a_gateway_of_the_last_release_that_saves_the_page_does_not_erase_the_terms_of_use() {
+    Cluster::start().with_gateway(0, async |gateway| {
+        until_version_2_is(gateway, true, 100).await;
+        assert_eq!(gateway.change_page(change_to(with_terms(), 1)).await, Ok(()));
+        let page = Page { system_prompt: "Be brief.".into(), ..Page::default() };
+        assert_eq!(earlier_gateway(1).await.change_page(change_to(page, 2)).await, Ok(()));
+        let saved = gateway.page_at(2).await;
+        assert_eq!((&*saved.system_prompt, saved.terms), ("Be brief.", with_terms().terms));
     });
 }
 

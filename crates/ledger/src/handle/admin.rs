@@ -159,12 +159,16 @@ impl Ledger {
     }
 
     /// Replaces the chat page's settings, if the operator's key is in force when the change is
-    /// applied.
+    /// applied. A gateway whose link is too old to carry the terms of use leaves those as they are.
     pub async fn change_page(
         &self,
-        change: PageChange,
+        mut change: PageChange,
+        link_version: u8,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        if change.page.has_additions() && !self.can_add_to_page() {
+        if link_version < protocol::documents::LINK_VERSION {
+            self.catch_up().await?;
+            change.page.terms = self.local.page.borrow().terms.clone();
+        } else if change.page.has_additions() && !self.can_add_to_page() {
             return Ok(Err(PageRefusal::NotUpgraded));
         }
         self.commit_page(Command::ChangePage(change)).await

@@ -112,8 +112,10 @@ impl Connection {
                 });
             }
             FromGateway::ChangePage { request_id, change } => {
+                let link_version = self.link_version;
                 self.ask_ledger(|ledger| async move {
-                    ToGateway::PageChanged { request_id, outcome: ledger.change_page(change).await }
+                    let outcome = ledger.change_page(change, link_version).await;
+                    ToGateway::PageChanged { request_id, outcome }
                 });
             }
             FromGateway::ChangeDocument { request_id, change } => {
