@@ -44,6 +44,8 @@ fn rehearse(usual: Rehearsal, disruptions: &[&str]) -> [Outcome; 3] {
 #[test]
 fn the_speed_up_is_there_within_a_minute_of_opening_and_closing_pauses_no_reply() {
     let [plain, usual, day] = rehearse(busy_anchor(500), &["opening@10s+30s", "closing@70s+4s"]);
+    // The loss is a share of the usual run's gain, so it would be small if both runs let their peers in late.
+    assert!(usual.tpot_ms(0.5) < plain.tpot_ms(0.5) / 1.3, "the usual run has little speed-up");
     let lost = day.seconds_lost(&usual, plain.tpot_ms(0.5), 50..70);
     assert!(lost < 2.0, "{lost:.1} s of the last 20 were lost");
     assert!(day.seconds_lost(&usual, plain.tpot_ms(0.5), 71..76) > 4.0, "the peers never left");
