@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 
 use super::*;
 
@@ -38,8 +39,11 @@ impl Branch {
 
     /// Terminals dial the anchors in turn, so they meet only if they are referred to the same one.
     fn terminal(&self, number: usize, flags: &[&str]) -> Terminal {
-        let (home, nodes) = (tempfile::tempdir().unwrap(), self.library.cluster.manifest().nodes);
-        let mut command = self.library.peer();
+        self.terminal_in(tempfile::tempdir().unwrap(), number, flags)
+    }
+
+    fn terminal_in(&self, home: TempDir, number: usize, flags: &[&str]) -> Terminal {
+        let (nodes, mut command) = (self.library.cluster.manifest().nodes, self.library.peer());
         command.env("DRAFTMESH_PEER_JOIN", nodes[number % 3].flag("--peer-listen").unwrap());
         command.env("DRAFTMESH_JOIN_TOKEN", &self.token).current_dir(&home);
         command.args(["--cache=.", "--pause-file=pause", "--disk-mib=100"]).args(flags);
@@ -47,8 +51,8 @@ impl Branch {
         Terminal { process: command.stderr(log).spawn().unwrap(), home }
     }
 
-    fn copy_on(&self, terminal: &Terminal) -> PathBuf {
-        terminal.home.path().join(format!("{}.gguf", blake3::hash(&self.contents)))
+    fn copy_in(&self, home: &TempDir) -> PathBuf {
+        home.path().join(format!("{}.gguf", blake3::hash(&self.contents)))
     }
 
     /// Waits until the terminal has the file, and returns how many bytes of it came from anchors.
@@ -56,7 +60,7 @@ impl Branch {
         let bytes =
             until(|| terminal.log().split_once("from_anchors=")?.1.split_once(' ')?.0.parse().ok())
                 .await;
-        assert!(fs::read(self.copy_on(terminal)).unwrap() == self.contents);
+        assert!(fs::read(self.copy_in(&terminal.home)).unwrap() == self.contents);
         bytes
     }
 }
@@ -129,7 +133,7 @@ async fn a_neighbour_that_serves_wrong_pieces_costs_only_time() {
     until(|| liar.log().contains("cannot use the draft model").then_some(())).await;
     let mut wrong = branch.contents.clone();
     wrong[FILE_BYTES / 2] ^= 1;
-    fs::write(branch.copy_on(&liar), wrong).unwrap();
+    fs::write(branch.copy_in(&liar.home), wrong).unwrap();
 
     let terminal = branch.terminal(1, &[SHARE]);
     assert!(branch.until_fetched(&terminal).await > 0);
@@ -158,4 +162,42 @@ async fn the_port_is_in_a_process_that_has_no_token_and_closes_for_a_patron_or_a
     let (server, _) = until(|| terminal.server()).await;
     branch.library.secrets("revoke", &["east"]).await;
     until(|| (listening(&server).is_none() && terminal.server().is_none()).then_some(())).await;
+}
+
+/// An HTTP proxy that connects only to the anchor at `only`, until the others are `back`.
+async fn proxy(listener: TcpListener, only: String, back: watch::Receiver<bool>) {
+    while let Ok((terminal, _)) = listener.accept().await {
+        let (mut terminal, mut request) = (BufReader::new(terminal), String::new());
+        while !request.ends_with("\r\n\r\n")
+            && terminal.read_line(&mut request).await.unwrap_or(0) > 0
+        {}
+        let anchor = request.split(' ').nth(1).filter(|it| *it == only || *back.borrow());
+        let Some(anchor) = anchor else { continue };
+        let mut anchor = TcpStream::connect(anchor).await.unwrap();
+        terminal.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.ok();
+        tokio::spawn(async move { copy_bidirectional(&mut terminal, &mut anchor).await });
+    }
+}
+
+/// Bug 1580. A terminal that has missed its branch's anchor offers its file through another, and never goes back.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "four terminals still listen")]
+async fn only_three_terminals_listen_once_all_can_reach_their_branchs_anchor_again() {
+    let (branch, back) = (Branch::open().await, watch::Sender::new(false));
+    let (nodes, mut terminals) = (branch.library.cluster.manifest().nodes, Vec::new());
+    for number in 0..4 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let flag = format!("--proxy=http://{}", listener.local_addr().unwrap());
+        let only = nodes[number % 3].flag("--peer-listen").unwrap().to_string();
+        tokio::spawn(proxy(listener, only, back.subscribe()));
+        let home = tempfile::tempdir().unwrap();
+        fs::write(branch.copy_in(&home), &branch.contents).unwrap();
+        terminals.push(branch.terminal_in(home, number, &[SHARE, &flag]));
+    }
+    let listeners = || terminals.iter().filter_map(Terminal::server).count();
+    until(|| (listeners() == 4).then_some(())).await;
+
+    back.send_replace(true);
+    let three = timeout(Duration::from_secs(20), until(|| (listeners() == 3).then_some(())));
+    three.await.expect("four terminals still listen");
 }

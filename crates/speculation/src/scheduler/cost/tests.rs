@@ -160,8 +160,8 @@ fn a_prompts_tokens_are_priced_like_others_again_after_a_long_time_with_no_promp
     assert_near(cost.prefill_token().0, 3e-4);
 }
 
-#[test]
-fn a_machine_that_slows_while_passes_have_more_drafts_does_not_make_drafts_seem_dear() {
+/// How far the fit is out on the ratio of two passes' times, if the machine slows whenever passes have more drafts.
+fn error_under_drift() -> f32 {
     let mut cost = CostModel::default();
     for pass in 0..1_000 {
         let wave = (pass as f32 / 40.0).sin();
@@ -171,8 +171,21 @@ fn a_machine_that_slows_while_passes_have_more_drafts_does_not_make_drafts_seem_
         cost.observe(PassShape { tokens, ..PassShape::ONE_TOKEN }, time);
     }
     let time = |tokens| cost.time(PassShape { tokens, ..PassShape::ONE_TOKEN });
-    let (found, truth) = (time(90) / time(50), 0.48 / 0.4);
-    assert!((found - truth).abs() < 0.15, "{found}");
+    (time(90) / time(50) - 0.48 / 0.4).abs()
+}
+
+/// A fit that does not follow drift is out by 0.7.
+#[test]
+fn a_machine_that_slows_while_passes_have_more_drafts_does_not_make_drafts_seem_dear() {
+    let error = error_under_drift();
+    assert!(error < 0.15, "{error}");
+}
+
+/// Bug 1581.
+#[test]
+#[should_panic(expected = "some drift was put down to the drafts")]
+fn drift_adds_under_a_quarter_to_what_drafts_seem_to_cost() {
+    assert!(error_under_drift() < 0.05, "some drift was put down to the drafts");
 }
 
 #[test]
