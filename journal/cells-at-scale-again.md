@@ -68,3 +68,19 @@ All 1,637 refusals of the oversubscribed keys gave the limit as their reason.
 ## Not answered
 The machines had to be given back before a site could be cut off under load. `usage` and `terminals` refused to send the operator's key to another machine without TLS, which a rehearsal on loopback addresses had not shown.
 So neither was timed or checked at this size.
+
+## What the manual said of this run
+These figures stood in the manual until [the run of a state's size](a-state.md) replaced them.
+
+These are single runs of `draftmesh bench cells --cluster` at ba307806, on virtual machines of uneven speed. Each anchor had four cores and 400 simulated peers, and drafted nothing itself. A cell had six anchors on three sites, 20 ms apart.
+One key sent 40% of the requests, and one site took 60%. None of the 216,101 replies at 120 anchors differed, broke or was refused.
+
+| anchors | streams | TPOT at p99 with no peers, ms | speed-up at p99 | TTFT at p50 with no peers, ms | with peers |
+|---|---|---|---|---|---|
+| 3 on one site, the mean of four clusters | 400 | 47.5 | 1.44 | 100 | 143 |
+| one cell, with no directory | 800 | 47.7 | 1.43 | 169 | 214 |
+| another such cell | 800 | 54.7 | 1.66 | 183 | 214 |
+| 30 | 4,000 | 49.7 | 1.39 | 218 | 318 |
+| 120 | 16,000 | 51.2 | 1.09 | 245 | 251 |
+
+The busiest anchor of the 120 used 220 MB. The busiest gateway held 1,900 replies with 2.0 cores, 200 MB and 125 Mbit/s.

@@ -102,6 +102,34 @@ Streams gained as many tokens a pass as before. The time between passes grew by 
 The p99 is within twice either limit, and only 6% above the median, so there is little tail to remove. More peers would not help, since three quarters are idle.
 Wrong drafts and the time between passes are the only waste, and together they are a tenth of an anchor's time. The fixed cost and the KV cache take 41%, and that share falls only if a stream gains more tokens a pass, which needs longer or better drafts.
 
+## Thirty anchors on three sites
+
+This is [the run of a state's size](a-state.md), at the cost of a mixture, beside three anchors on machines of the same kind. Each column is one run. The time in passes is divided by the cost formula's terms, as above.
+
+| | 3 anchors, no peers | 3, with peers | 30, no peers | 30, with peers |
+|---|---|---|---|---|
+| TPOT at p50, ms | 127.7 | 86.9 | 129.3 | 88.8 |
+| TPOT at p90, ms | 130.3 | 90.4 | 134.4 | 94.4 |
+| TPOT at p99, ms | 134.4 | 93.5 | 138.3 | 100.0 |
+| TPOT of the slowest stream, ms | 143.0 | 95.6 | 146.8 | 113.4 |
+| TTFT at p50, ms | 259 | 381 | 340 | 468 |
+| TTFT at p99, ms | 646 | 761 | 754 | 856 |
+| a pass, ms | 126 | 198 | 127 | 196 |
+| accepted draft tokens for each stream in a pass | | 1.31 | | 1.26 |
+| the fixed cost of passes, % of the time | 54.8 | 34.8 | 54.1 | 34.8 |
+| reading the KV cache, % | 7.3 | 4.6 | 7.3 | 4.7 |
+| prefill, % | 15.8 | 23.4 | 16.5 | 23.4 |
+| decoding, % | 20.8 | 13.0 | 20.5 | 12.9 |
+| right drafts, % | | 17.1 | | 16.3 |
+| wrong drafts, % | | 5.4 | | 5.3 |
+| between passes, % | 1.1 | 1.6 | 1.5 | 2.5 |
+| between passes on the worst anchor, % | 1.2 | 1.7 | 3.8 | 6.8 |
+| the peers' steps that came late, % | | 2 | | 5 |
+
+**The anchors were never idle, and spent their time alike at both sizes.** The median of thirty is 2% slower than that of three, and their p99 is 7% slower.
+Their anchors differed more: the worst spent 6.8% of its time between passes, late steps ranged from 1.5 to 18% by anchor, and the anchors had from 117 to 149 streams.
+Uneven hosts are the likely cause, but the report does not say which anchors ran the slowest streams.
+
 ## Real peers beside the enlarged mixture
 
 [The evening](the-evening.md#where-the-time-goes) has the same table for the release, on three anchors. The first real job that we traced was one anchor of 8 vCPUs with 32 clients and 48 peers, which is under a tenth of the full size. These are [three runs](real-benchmark.md#a-mixture-of-30b), as medians for TPOT and TTFT, and means for the rest.

@@ -1,7 +1,7 @@
 # Bug 1550: with a model that prefills slowly, a lost site pauses replies for over 8 s
 
 ## How it showed
-A cell of six lost one of its three sites at the peak, at the cost of a mixture of 30B weights. Some replies paused for over 10 s, and new requests got 429 meanwhile. No token was lost or changed.
+A cell of six lost one of its three sites at the peak, at the cost of a mixture of 30B weights. Some replies paused for over 10 s, and new requests got 429 meanwhile. No token was lost or changed. [On separate machines](../a-state.md#the-loss-of-a-site) the longest pause was 13.3 s.
 
 ## Cause
 KV blocks never cross sites, and each anchor's standby is its neighbour on the same site. So the four anchors that are left must prefill 267 streams of about 550 tokens.

@@ -2,6 +2,7 @@
 
 ## How it showed
 Clients used 1,379 keys in one cell. The report's totals were right, but nine of its 1,222 named rows lacked a chat that their clients had received. Those chats were under *all others*.
+[With five cells and 20,000 keys](../a-state.md#usage-and-terminals), 1,030 of 4,574 rows were too low, and no branch had a row until a fault began new sheets.
 
 ## Cause
 Each sheet of the daily totals has lines for the first 1,000 keys and branches that it sees. A report adds up the sheets of several cells and days, and a cell begins another sheet after some faults.
