@@ -720,7 +720,7 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1483](bug-1483-terms-were-saved-beside-a-cell-of-0.3.md): terms of use were saved although a cell still ran release 0.3.
 - [1500](bug-1500-a-hold-outlasted-a-recovery.md): a recovered anchor served while it reported that it awaited a choice.
 - [1550](bug-1550-a-lost-site-takes-longer-with-a-slow-model.md): with a model that prefills slowly, a lost site pauses replies for over 8 s.
-- [1551](bug-1551-rows-are-short-beyond-1000-keys.md): beyond 1,000 keys in a day, a key's row in `usage` can be short.
+- [1551](bug-1551-rows-are-short-beyond-1000-keys.md): beyond 1,000 keys in a day, a key's row in `usage` was short, and did not say so.
 - [1530 and 1531](bug-1530-doctor-and-dashboard-mislead.md): `doctor`'s requests counted as failures, and small faults of the dashboard.
 - [1580](bug-1580-terminals-stay-with-another-anchor.md): terminals that once missed their branch's anchor keep serving through another.
 - [1581](bug-1581-some-drift-is-put-down-to-drafts.md): some of a machine's drift is still put down to drafts.

@@ -1,8 +1,8 @@
 //! Adds the lines of sheets up into the rows of a report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::usage::{Sheet, Subject, Tally};
+use protocol::usage::{Lines, Sheet, Subject, Tally};
 use secrets::{Grant, Kind};
 
 use super::report::{Figures, Grouping, Period, Row};
@@ -12,12 +12,34 @@ const OTHERS: &str = "all others";
 const UNKNOWN_KEY: &str = "unknown key";
 const UNKNOWN_TOKEN: &str = "unknown token";
 const NO_MODEL: &str = "no model";
+const AT_LEAST: &str = " (at least)";
 
 pub(super) struct Sums {
     per: Period,
     by: Option<Grouping>,
-    periods: BTreeMap<String, BTreeMap<Group, Tally>>,
+    periods: BTreeMap<String, PeriodSums>,
     rows: usize,
+}
+
+#[derive(Default)]
+struct PeriodSums {
+    groups: BTreeMap<Group, Tally>,
+    /// The subjects that have had a line wherever some use was counted under [`Subject::Others`], so that
+    /// none of theirs can be there. It is `None` while there has been no such use.
+    whole: Option<BTreeSet<Subject>>,
+}
+
+impl PeriodSums {
+    /// Notes that these `lines` count some use of this `model` under [`Subject::Others`].
+    fn note_overflow(&mut self, lines: &Lines, model: &str) {
+        let subjects = lines.iter().filter(|line| line.0 == model).map(|line| line.1);
+        let still_whole = subjects.filter(|&it| self.is_whole(it)).collect();
+        self.whole = Some(still_whole);
+    }
+
+    fn is_whole(&self, subject: Subject) -> bool {
+        subject == Subject::Others || self.whole.as_ref().is_none_or(|it| it.contains(&subject))
+    }
 }
 
 /// What a row is about. A key that is called `all patrons` is still not one of them.
@@ -38,9 +60,10 @@ impl Sums {
     }
 
     pub(super) fn add(&mut self, sheet: &Sheet) {
-        let groups = self.periods.entry(self.per.of(sheet.id.day)).or_default();
-        self.rows -= groups.len();
-        for (model, subject, tally) in sheet.lines().iter() {
+        let sums = self.periods.entry(self.per.of(sheet.id.day)).or_default();
+        self.rows -= sums.groups.len();
+        let lines = sheet.lines();
+        for (model, subject, tally) in lines.iter() {
             let Tally { chats_read, terminal_tokens, .. } = tally;
             let of_terminals = Tally { chats_read, terminal_tokens, ..Tally::default() };
             let of_callers = Tally { chats_read: 0, terminal_tokens: 0, ..tally };
@@ -51,13 +74,17 @@ impl Sums {
                 Some(Grouping::Branch) => (Group::Subject(subject), of_terminals),
             };
             if tally != Tally::default() {
-                *groups.entry(group).or_default() += tally;
+                if group == Group::Subject(Subject::Others) {
+                    sums.note_overflow(&lines, model);
+                }
+                *sums.groups.entry(group).or_default() += tally;
             }
         }
-        self.rows += groups.len();
+        self.rows += sums.groups.len();
     }
 
     /// The rows and their total. Keys that have had the same name share a row, so a key can be replaced.
+    /// A row's name says so if some of its use may be under "all others".
     pub(super) fn into_rows<'a>(
         self,
         grants: impl Iterator<Item = &'a Grant>,
@@ -67,20 +94,32 @@ impl Sums {
                 Kind::JoinToken => Subject::Branch(grant.token_id()),
                 _ => Subject::Key(grant.caller().into()),
             };
-            (Group::Subject(subject), &grant.name)
+            (subject, &grant.name)
         }));
+        let mut namesakes = BTreeMap::<_, Vec<_>>::new();
+        names.iter().for_each(|(&subject, &name)| namesakes.entry(name).or_default().push(subject));
         let (mut rows, mut total) = (Vec::new(), Tally::default());
-        for (period, groups) in self.periods {
+        for (period, mut sums) in self.periods {
             let mut named = BTreeMap::<_, Tally>::new();
-            for (group, tally) in groups {
-                let name = names.get(&group).map(|&name| Group::Named(name.clone()));
-                *named.entry(name.unwrap_or(group)).or_default() += tally;
+            for (group, tally) in std::mem::take(&mut sums.groups) {
+                let name = match &group {
+                    Group::Subject(subject) => names.get(subject),
+                    _ => None,
+                };
+                *named.entry(name.map_or(group, |&it| Group::Named(it.clone()))).or_default() +=
+                    tally;
                 total += tally;
             }
-            rows.extend(named.into_iter().map(|(group, tally)| Row {
-                period: period.clone(),
-                name: group.into_name(),
-                figures: tally.into(),
+            rows.extend(named.into_iter().map(|(group, tally)| {
+                let is_whole = match &group {
+                    Group::Service => true,
+                    Group::Subject(subject) => sums.is_whole(*subject),
+                    Group::Named(name) => {
+                        namesakes.get(name).into_iter().flatten().all(|&it| sums.is_whole(it))
+                    }
+                };
+                let name = group.into_name().map(|it| if is_whole { it } else { it + AT_LEAST });
+                Row { period: period.clone(), name, figures: tally.into() }
             }));
         }
         (rows, total.into())
@@ -106,12 +145,13 @@ impl Group {
 fn is_like_a_label(name: &str) -> bool {
     let before_id = name.rsplit_once(' ').map(|(label, _)| label);
     matches!(name, PATRONS | OTHERS | NO_MODEL)
+        || name.ends_with(AT_LEAST)
         || matches!(before_id, Some(UNKNOWN_KEY | UNKNOWN_TOKEN))
 }
 
 #[cfg(test)]
 mod tests {
-    use protocol::usage::{Day, Lines, SheetId};
+    use protocol::usage::{Day, SheetId};
     use secrets::KeyLimits;
 
     use super::*;
@@ -165,22 +205,39 @@ mod tests {
         }
     }
 
-    /// Bug 1551. The key has a chat in each of two cells, and comes too late for a line in the second.
+    /// Bug 1551. Each key has a chat in two cells, and two come too late for a line in the second.
     #[test]
-    #[should_panic(expected = "its row lacks a chat")]
-    fn a_key_that_has_a_row_has_all_its_use_there_however_many_keys_are_busy() {
-        let key =
-            |number| Grant::new("key", Kind::ApiKey, KeyLimits::default(), &format!("{number}"));
-        let chat = Tally { chats: 1, ..Tally::default() };
-        let line = |number| ("", Subject::Key(key(number).caller().into()), chat);
+    fn a_row_has_all_its_keys_use_or_says_that_it_may_not() {
+        let key = |name, secret| Grant::new(name, Kind::ApiKey, KeyLimits::default(), secret);
+        let keys = [("early", "1"), ("late", "2"), ("late (at least)", "3"), ("replaced", "4")]
+            .map(|(name, secret)| key(name, secret));
+        let replacement = key("replaced", "5");
+        let subject = |key: &Grant| Subject::Key(key.caller().into());
+        let strangers = (0..Lines::MAX).map(|number| {
+            subject(&Grant::new("", Kind::ApiKey, KeyLimits::default(), &format!("s{number}")))
+        });
+        let crowded = [&keys[0], &keys[2], &keys[3]].map(subject).into_iter().chain(strangers);
+        let crowded = crowded.chain([&keys[1], &replacement].map(subject));
         let mut sums = Sums::new(Period::All, Some(Grouping::Key));
-        for (ledger, keys) in [(0, 0..1), (1, 0..Lines::MAX + 1)] {
-            let id = SheetId { day: Day(20_270_101), ledger };
-            sums.add(&Sheet::new(id, 1, &keys.rev().map(line).collect()));
+        for (ledger, subjects) in
+            [(0, keys.each_ref().map(subject).into()), (1, Vec::from_iter(crowded))]
+        {
+            let lines =
+                subjects.into_iter().map(|it| ("", it, Tally { chats: 1, ..Tally::default() }));
+            sums.add(&Sheet::new(SheetId { day: Day(20_270_101), ledger }, 1, &lines.collect()));
         }
-        let (rows, _) = sums.into_rows([key(0)].iter());
-        let own = rows.iter().find(|row| row.name.as_deref() == Some("key"));
-        assert!(own.is_none_or(|row| row.figures.chats == 2), "its row lacks a chat");
+        let rows = sums.into_rows(keys.iter().chain([&replacement])).0.into_iter();
+        let rows = rows.map(|row| format!("{}: {}", row.name.unwrap(), row.figures.chats));
+        assert_eq!(
+            Vec::from_iter(rows.filter(|row| !row.starts_with(UNKNOWN_KEY))),
+            [
+                "all others: 5",
+                "early: 2",
+                "late (at least): 1",
+                "named \"late (at least)\": 2",
+                "replaced (at least): 2",
+            ]
+        );
     }
 
     #[test]
