@@ -33,6 +33,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 ## Measuring
 - [benchmark.md](benchmark.md): what the benchmark measures, why its headline is a p99, and the rules that keep it fair.
 - [baseline.md](baseline.md): the speed of the first complete version, which later ones are compared with.
+- [release-runs-0.4.md](release-runs-0.4.md): every run behind the figures of release 0.4, beside 0.3 and the first version, and the checks of its packages and of earlier bugs.
 - [release-runs.md](release-runs.md): every run behind the figures of release 0.2, and each target. **Superseded** by [docs/results.md](../docs/results.md).
 - [where-the-time-goes.md](where-the-time-goes.md): the main job at full size beside its limit, what the anchors spend their time on, and why the slowest streams are slowest.
 - [scaling.md](scaling.md): the bottlenecks that appeared when the cluster grew to 30 anchors.
