@@ -726,3 +726,4 @@ Bugs 601 to 693 were that release's known issues. Those from 700 on were found b
 - [1581](bug-1581-some-drift-is-put-down-to-drafts.md): some of a machine's drift is still put down to drafts.
 - [1582](bug-1582-a-damaged-pdf-lost-words.md): a PDF file that was cut short was accepted, with words missing.
 - [1583](bug-1583-an-old-gateway-erased-the-terms.md): saving the page at a gateway of 0.3 erased the terms of use.
+- [1584](bug-1584-a-request-is-cancelled-as-its-cluster-becomes-a-cell.md): a request can be cancelled if an anchor fails just as its cluster becomes a cell.
