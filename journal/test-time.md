@@ -38,3 +38,6 @@ The rig now waits until the process has stopped.
 
 `a_long_call_is_not_taken_for_a_hang` failed while a second build shared the machine. Its worker runs only on idle cores, and got none for long enough to count as hung. The sandbox's tests now reserve three cores each.
 That does not protect them from other programs, so they can still fail on a machine that has no idle core.
+
+`nor_does_one_break_when_a_cell_a_site_or_the_directory_is_lost` failed at a load of 240, beside an independent check, while the host was taking a quarter of the machine's time. Its `anchors recover` found a link silent, and changed nothing.
+The test does not repeat that command, so the directory stayed down. The test is unchanged. A test of the Python SDK also timed out once on a connection, at a load of 120, and its cause was not proved.

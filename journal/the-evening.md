@@ -10,7 +10,7 @@ The scheduler's last changes had not run beside real peers either.
 One machine cannot answer these. The evening's peers need 288 cores, and must not share the anchors' memory bus.
 The VMs differ by more than the effect, so each arm must run on the same anchors, three times. Three sets of anchors take turns with one fleet, which costs no more core-hours than one set for three times as long.
 
-The cluster had 72 machines of 8 cores at its largest, and took 378 core-hours. The programs were those of 36e4d366. Later commits changed the scheduler only in when a stream may rest, and in the first 16 passes of a new batch.
+The cluster had 72 machines of 8 cores at its largest, and took 378 core-hours. The programs were those of 36e4d366. Later commits changed the scheduler only in when a stream may rest, and in the first 16 passes of a new batch. Placement also came to favour a cached prompt a little more.
 
 ## First tokens came a pass too late
 [Earlier runs](real-benchmark.md#a-mixture-of-30b) broke the rule on first tokens at 16 streams (bug 1409). Their logs showed why. A pass may prefill about 175 tokens of this model, and the median prompt has 190.
