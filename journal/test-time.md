@@ -41,3 +41,6 @@ That does not protect them from other programs, so they can still fail on a mach
 
 `nor_does_one_break_when_a_cell_a_site_or_the_directory_is_lost` failed at a load of 240, beside an independent check, while the host was taking a quarter of the machine's time. Its `anchors recover` found a link silent, and changed nothing.
 The test does not repeat that command, so the directory stayed down. The test is unchanged. A test of the Python SDK also timed out once on a connection, at a load of 120, and its cause was not proved.
+
+`the_totals_outlive_a_cell_and_one_that_does_not_answer_is_named` demanded that a forgotten cell's last chats be missing from the totals. But the directory copies those every 20 s, and in one slow run that fell in the second before the cell was stopped.
+The test now allows that nothing was lost, and demands instead that the report names the forgotten cell.

@@ -179,7 +179,11 @@ async fn the_totals_outlive_a_cell_and_one_that_does_not_answer_is_named() {
         assert!(String::from_utf8(output).unwrap().contains("no answer came from cell-2"));
     }
     operator.run("cells forget 2 --yes").await;
-    assert!((before_third..chats).contains(&totals(operator).await[0]));
+    // The directory copies the totals every 20 s, so it may have all of that cell's chats, some or none.
+    let kept = totals(operator).await[0];
+    assert!((before_third..=chats).contains(&kept), "{kept} is not {before_third} to {chats}");
+    let forgotten = report(operator, "").await["forgotten"].to_string();
+    assert!(forgotten.contains("cell-2"), "the report does not say that it may be short");
     restore_usage_replacing(operator, &backup).await;
     assert_eq!(totals(operator).await[0], chats);
 }
