@@ -104,4 +104,4 @@ Each was run with its behaviour taken out of the product.
 - Peers drafted for the small recurrent models, but for no reply of Granite. No published recurrent model was run.
 - Replies with passages were compared with their own repeats, and not with `generate`. No check judged whether they answer well.
 - Backups, changes of model, the dashboard, Firefox, Windows and real links.
-- The fix of [bug 1551](bugs/bug-1551-rows-are-short-beyond-1000-keys.md), which is the only change to the programs since the candidate. It changes only the names of rows in `usage`.
+- The fix of [bug 1551](bugs/bug-1551-rows-are-short-beyond-1000-keys.md), which changes only the names of rows in `usage`, and [a narrower rule for a prompt's remainder](the-evening.md#a-queue-of-long-prompts). Those are the only changes to the programs since the candidate.

@@ -43,4 +43,4 @@ That does not protect them from other programs, so they can still fail on a mach
 The test does not repeat that command, so the directory stayed down. The test is unchanged. A test of the Python SDK also timed out once on a connection, at a load of 120, and its cause was not proved.
 
 `the_totals_outlive_a_cell_and_one_that_does_not_answer_is_named` demanded that a forgotten cell's last chats be missing from the totals. But the directory copies those every 20 s, and in one slow run that fell in the second before the cell was stopped.
-The test now allows that nothing was lost, and demands instead that the report names the forgotten cell.
+The test now allows that nothing was lost, and demands instead that the report names the forgotten cell. In such a run it no longer shows that the restore adds anything.

@@ -10,7 +10,7 @@ The scheduler's last changes had not run beside real peers either.
 One machine cannot answer these. The evening's peers need 288 cores, and must not share the anchors' memory bus.
 The VMs differ by more than the effect, so each arm must run on the same anchors, three times. Three sets of anchors take turns with one fleet, which costs no more core-hours than one set for three times as long.
 
-The cluster had 72 machines of 8 cores at its largest, and took 378 core-hours. The programs were those of 36e4d366. Later commits changed the scheduler only in when a stream may rest, and in the first 16 passes of a new batch. Placement also came to favour a cached prompt a little more.
+The cluster had 72 machines of 8 cores at its largest, and took 378 core-hours. The programs were those of 36e4d366. Later commits changed the scheduler in when a stream may rest, in the first 16 passes of a new batch, and in [which remainders a pass takes](#a-queue-of-long-prompts). Placement also came to favour a cached prompt a little more.
 
 ## First tokens came a pass too late
 [Earlier runs](real-benchmark.md#a-mixture-of-30b) broke the rule on first tokens at 16 streams (bug 1409). Their logs showed why. A pass may prefill about 175 tokens of this model, and the median prompt has 190.
@@ -34,6 +34,22 @@ On real machines, the median TTFT at 16 streams went from 1.43 s to 0.89 with bo
 
 **The change exposed a hole in promise 4.** One of the 360 cases of `drafts_that_turn_costly_in_a_batch_far_larger_than_any_before_keep_the_limit` reached 1.211. A burst of 32 prompts had put about 21 prompt tokens in every pass.
 The fit could not tell their time from the batch's, and expected 247 ms of a pass that took 201. That hid costly drafts, although the batch counted as timed. Passes without prefill are now believed only once 16 such passes have been timed. The test is unchanged.
+
+### A queue of long prompts
+With both changes and the new rule on rests, `peers_that_favour_one_anchor_draw_no_queue_of_200_clients_to_it` gave 1.286, where promise 4 allows 1.2. We took the changes out in turn, over the test's seed and seven more.
+
+| build | the test's seed | mean of eight | the worst | seeds over 1.2 |
+|---|---|---|---|---|
+| without any of the three | 1.05 | 1.12 | 1.21 | 1 |
+| with all three | 1.29 | 1.19 | 1.43 | 3 |
+| without the remainder | 1.12 | 1.16 | 1.27 | 3 |
+| without the rule on timed batches | 1.19 | 1.15 | 1.19 | 0 |
+| without the rule on rests | 1.25 | 1.18 | 1.33 | 3 |
+| with only the rule on rests | 1.10 | 1.15 | 1.26 | 2 |
+| **with all three, but a remainder only for a lone prompt** | 1.12 | 1.17 | 1.25 | 2 |
+
+We kept the last. A remainder needs a pass of its own only if no other prompt waits, and without the rule on timed batches the other test fails. The real runs and the rehearsals above had the wider rule, and were not repeated.
+The builds differ by little more than the seeds do, so **the test passes partly by the luck of its seed**, as it did before. That is bug 1571, whose test has a seed that fails.
 
 ## The results
 [The manual](../docs/real-benchmark.md#the-results) has every trial. These are the medians of the three ratios, each of which compares a set of anchors with itself.

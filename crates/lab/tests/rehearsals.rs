@@ -366,10 +366,10 @@ fn peers_that_rush_short_replies_keep_promise_4_when_400_clients_wait_for_prefil
     );
 }
 
-fn assert_no_queue_where_the_peers_are(clients: usize, prompt: usize) {
+fn assert_no_queue_where_the_peers_are(clients: usize, prompt: usize, seed: u64) {
     let dataset = Some(Dataset::Around { prompt, reply: 48 });
     let requests = Requests { dataset, ..Requests::default() };
-    let plain = Rehearsal { requests, policy: Policy::default(), ..alone(clients, 400) };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed, ..alone(clients, 400) };
     let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
     let p99 = |outcome: Outcome| outcome.quantile(0.99, |it| Some(it.from_send_ms()));
     let slowdown = p99(attacked.run_with_drafts_for(1)) / p99(plain.run());
@@ -378,12 +378,19 @@ fn assert_no_queue_where_the_peers_are(clients: usize, prompt: usize) {
 
 #[test]
 fn peers_that_favour_one_anchor_draw_no_queue_of_200_clients_to_it() {
-    assert_no_queue_where_the_peers_are(200, 1_000);
+    assert_no_queue_where_the_peers_are(200, 1_000, 1);
+}
+
+/// Bug 1571.
+#[test]
+#[should_panic(expected = "prompts queued on the anchor with the peers")]
+fn nor_do_they_draw_such_a_queue_with_another_seed() {
+    assert_no_queue_where_the_peers_are(200, 1_000, 2);
 }
 
 #[test]
 fn peers_that_favour_one_anchor_draw_no_queue_of_longer_prompts_to_it() {
-    assert_no_queue_where_the_peers_are(96, 2_000);
+    assert_no_queue_where_the_peers_are(96, 2_000, 1);
 }
 
 /// The prompts have a system prompt, so the peers fail one chat in four.

@@ -221,19 +221,18 @@ pub(super) fn in_turn(streams: &Streams, now: Instant) -> Vec<(&Stream, usize)> 
 /// Streams that have moved here are different. It is their longest pause that is promised, and that is
 /// least when they are prefilled in the fewest passes.
 pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
-    let chunk = (backlog(waiting) as f32 * overhead).sqrt().max(overhead).ceil().max(1.0) as usize;
+    let backlog: usize = waiting.iter().map(|(_, tokens)| tokens).sum();
+    let chunk = (backlog as f32 * overhead).sqrt().max(overhead).ceil().max(1.0) as usize;
     with_short_remainder(waiting, chunk).max(moved_tokens(waiting))
 }
 
-/// A chunk of so many `tokens`, and the rest of the backlog if that is at most half as many again. A short
+/// A chunk of so many `tokens`, and the rest of a lone prompt if that is at most half as many again. A short
 /// remainder would otherwise wait for a whole pass, in which a mixture would read most experts once more.
 fn with_short_remainder(waiting: &[(&Stream, usize)], tokens: usize) -> usize {
-    let backlog = backlog(waiting);
-    if backlog.saturating_sub(tokens) <= tokens / 2 { backlog.max(tokens) } else { tokens }
-}
-
-fn backlog(waiting: &[(&Stream, usize)]) -> usize {
-    waiting.iter().map(|(_, tokens)| tokens).sum()
+    match *waiting {
+        [(_, prompt)] if prompt.saturating_sub(tokens) <= tokens / 2 => prompt.max(tokens),
+        _ => tokens,
+    }
 }
 
 /// The most tokens that a pass should prefill, if that is `usual` for new prompts. Streams that have
@@ -393,6 +392,7 @@ mod tests {
         let backlogs = [101, 150, 151, 256];
         assert_eq!(backlogs.map(|it| most_tokens(&[(&stream, it)], 100)), [101, 150, 100, 100]);
         assert_eq!(backlogs.map(|it| chunk(&[(&stream, it)], 100.0)), [101, 150, 151, 160]);
+        assert_eq!(most_tokens(&[(&stream, 60), (&stream, 60)], 100), 100);
     }
 
     #[test]
