@@ -61,7 +61,7 @@ pub use unreplicated::Unreplicated;
 
 /// The newest version of the commands, of the state, and of what each command does to the state. The
 /// ledger moves to it once every anchor can run it. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 22;
+pub const VERSION: u32 = 23;
 
 /// The oldest version under which this release serves, beside anchors that have not been upgraded.
 pub const OLDEST_SERVED_VERSION: u32 = 21;

@@ -18,7 +18,7 @@ use crate::{Delays, Error, Identity, Io, Link, Purpose};
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// The versions that this release speaks. The newest is raised whenever anything that travels over a
 /// link changes, and the change is made only on links whose [`Link::version`] has it.
-pub const VERSIONS: RangeInclusive<u8> = 15..=16;
+pub const VERSIONS: RangeInclusive<u8> = 15..=17;
 /// The greetings of earlier versions give no range, so the rest of them is not read.
 const FIRST_WITH_RANGE: u8 = 14;
 
