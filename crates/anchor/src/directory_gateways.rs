@@ -14,10 +14,17 @@ use crate::gateways::{MAX_UNANSWERED, SEND_TIMEOUT, next_result};
 
 /// Serves one gateway until its link ends.
 pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory, link: Link) {
-    let version = link.version();
+    tokio::select! {
+        biased;
+        () = ledger.until_gateway_is_outdated(link.version()) => {}
+        () = exchange(anchor, &ledger, directory, link) => {}
+    }
+}
+
+async fn exchange(anchor: AnchorId, ledger: &Ledger, directory: Directory, link: Link) {
     let (mut sender, mut requests) = link.split();
     let mut announcements =
-        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() }, version);
+        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() });
     let mut answers = JoinSet::new();
     loop {
         let mut messages = Vec::new();
@@ -35,7 +42,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             request = requests.recv(), if answers.len() < MAX_UNANSWERED => match request {
                 Ok(FromGateway::Revocations(revoked)) => announcements.note_revocations(revoked),
                 Ok(request) => {
-                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), version, request));
+                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request));
                 }
                 Err(_) => return,
             }
@@ -52,7 +59,6 @@ async fn answer(
     anchor: AnchorId,
     ledger: Ledger,
     directory: Directory,
-    link_version: u8,
     request: FromGateway,
 ) -> Option<ToGateway> {
     // Until it has read every cell, a recovered directory may lack a key or its revocation.
@@ -105,7 +111,7 @@ async fn answer(
             ToGateway::KeysChanged { request_id, outcome }
         }
         FromGateway::ChangePage { request_id, change } => {
-            let outcome = confirmed(ledger.change_page(change, link_version).await).await;
+            let outcome = confirmed(ledger.change_page(change).await).await;
             ToGateway::PageChanged { request_id, outcome }
         }
         FromGateway::ChangeDocument { request_id, change } => {

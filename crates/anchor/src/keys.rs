@@ -25,7 +25,7 @@ pub(crate) async fn export(folder: Folder, ledger: Ledger) {
     ledger.joined().await;
     let (mut grants, mut page, mut is_failing) = (ledger.grants(), ledger.page(), false);
     loop {
-        let (export, folder) = (ledger.export(), folder.under_version(ledger.version()));
+        let (export, folder) = (ledger.export(), folder.clone());
         let (id, revision) = (export.ledger, export.revision());
         let Ok(written) = spawn_blocking(move || folder.set_export(export)).await else { return };
         match &written {

@@ -56,9 +56,6 @@ async fn answer(
         return Err(Error::OtherCluster);
     }
     Ok(match request {
-        CellRequest::Commit(update) if ledger.version() < update.first_ledger_version() => {
-            CellReply::Outdated
-        }
         CellRequest::Status => CellReply::Status(ledger.cell_status().await?),
         CellRequest::Commit(update) => {
             ledger.update_cell(generation, *update).await?;

@@ -158,14 +158,14 @@ impl CellLinks {
                 link.recv().await
             };
             let outcome = exchange.await;
-            if let Ok(_) | Err(Failure::Outdated) = outcome {
+            if outcome.is_ok() {
                 self.idle().insert(cell.cluster, link);
             }
             outcome
         };
         let idle = self.idle().remove(&cell.cluster);
         if let Some(link) = idle
-            && let outcome @ (Ok(_) | Err(Failure::Outdated)) = ask(link).await
+            && let outcome @ Ok(_) = ask(link).await
         {
             return outcome;
         }
@@ -238,7 +238,6 @@ pub(crate) struct CellLink {
     address: Address,
     cluster: Option<ClusterId>,
     generation: u64,
-    version: u8,
     requests: Sender<ToCell>,
     replies: mpsc::Receiver<Result<CellReply, link::Error>>,
     /// The link is read even while it is idle. Otherwise its keep-alives would seem to have been delayed.
@@ -247,17 +246,13 @@ pub(crate) struct CellLink {
 
 impl CellLink {
     fn new(link: Link, address: Address, cluster: Option<ClusterId>, generation: u64) -> Self {
-        let version = link.version();
         let ((requests, mut incoming), (received, replies)) = (link.split(), mpsc::channel(1));
         let mut reading = JoinSet::new();
         reading.spawn(async move { while received.send(incoming.recv().await).await.is_ok() {} });
-        Self { address, cluster, generation, version, requests, replies, _reading: reading }
+        Self { address, cluster, generation, requests, replies, _reading: reading }
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
-        if self.version < request.first_link_version() {
-            return Err(Failure::Outdated);
-        }
         let message = ToCell { cluster: self.cluster, generation: self.generation, request };
         let sent = timeout(ANSWER_TIMEOUT, self.requests.send(&message)).await;
         sent.or(Err(Failure::Late))?.map_err(|error| failure_at(&self.address, error))

@@ -7,7 +7,6 @@ use protocol::CellId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{CellDescription, Stage};
-use protocol::export::Export;
 use protocol::keys::Grants;
 
 use crate::cell_links::{CellLinks, Failure, promptly};
@@ -15,7 +14,7 @@ use crate::cell_links::{CellLinks, Failure, promptly};
 /// Returns once `cell` has committed all that this replica held at the call. If it can, it sends only the keys
 /// that have changed.
 pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<CellStatus, Failure> {
-    let (layout, mut export) = (cells.ledger.directory().layout, cells.ledger.export());
+    let (layout, export) = (cells.ledger.directory().layout, cells.ledger.export());
     // The layout may be that of a later generation, which has yet to learn the cell's orders.
     if cells.is_superseded() {
         return Err(CellsError::Importing.into());
@@ -28,28 +27,13 @@ pub(crate) async fn send(cells: &CellLinks, cell: &CellDescription) -> Result<Ce
         let revisions = earlier.revision()..export.revision();
         let changes =
             CellUpdate::CopyChanges(layout.clone(), export.since(&earlier).into(), revisions);
-        status = match cells.commit(cell, changes).await {
-            Err(Failure::Outdated) => None,
-            outcome => Some(outcome?),
-        };
+        status = Some(cells.commit(cell, changes).await?);
     }
     // A cell that has gone back to an old disk has ignored the changes.
     let status = match status.filter(|it| it.copy.is_some_and(|it| it.export >= export.revision()))
     {
         Some(status) => status,
-        None => {
-            let copy = |export: &Export| CellUpdate::Copy(layout.clone(), export.clone().into());
-            match cells.commit(cell, copy(&export)).await {
-                // A cell of release 0.3 must still get revocations and the page's other settings. The lower
-                // revision has it sent the documents and the terms once it has been upgraded.
-                Err(Failure::Outdated) if export.page.has_additions() => {
-                    export.page = export.page.without_additions();
-                    export.page.revision -= 1;
-                    cells.commit(cell, copy(&export)).await?
-                }
-                outcome => outcome?,
-            }
-        }
+        None => cells.commit(cell, CellUpdate::Copy(layout, export.clone().into())).await?,
     };
     copied().insert(cell.cluster, export);
     Ok(status)
@@ -68,10 +52,7 @@ async fn send_declines(
     if ids.is_empty() {
         return Ok(());
     }
-    match cells.commit(cell, CellUpdate::NoteDeclines(ids)).await {
-        Ok(_) | Err(Failure::Outdated) => Ok(()),
-        Err(failure) => Err(failure),
-    }
+    cells.commit(cell, CellUpdate::NoteDeclines(ids)).await.map(drop)
 }
 
 /// Sends a copy to each cell that is `wanted`, and returns those that have not committed it in time.

@@ -37,12 +37,8 @@ pub(crate) async fn take_in(
     id: CellId,
     cell: &CellDescription,
 ) -> Result<(), Failure> {
-    let missed = match cells.ask(cell, CellRequest::MissedTurns).await {
-        Ok(CellReply::MissedTurns(missed)) => missed,
-        Ok(_) => return Err(Failure::WrongReply),
-        // A cell keeps no notes until it has been upgraded.
-        Err(Failure::Outdated) => Vec::new(),
-        Err(failure) => return Err(failure),
+    let CellReply::MissedTurns(missed) = cells.ask(cell, CellRequest::MissedTurns).await? else {
+        return Err(Failure::WrongReply);
     };
     if missed.is_empty() {
         return Ok(());

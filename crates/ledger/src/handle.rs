@@ -9,6 +9,7 @@ mod holdings;
 mod keys;
 mod leases;
 mod peers;
+mod releases;
 mod roster;
 mod stalls;
 mod streams;
@@ -77,7 +78,9 @@ impl Ledger {
         let local = Arc::new(Local::new(&settings, model, Metrics::of(settings.role, registry)));
         let changes = OwnershipChanges::new(local.clone());
         let machine = Applier(local.clone());
-        let replica = Replica::start(settings.replication(model), machine, links, disk).await?;
+        let replica =
+            Replica::start(settings.replication(model), machine, links.clone(), disk).await?;
+        replica.hold_version_back(releases::HOLD_FOR);
         replica.register(registry);
 
         let departure = watch::Sender::new(Departure::Staying);
@@ -86,6 +89,7 @@ impl Ledger {
         let heartbeat =
             Heartbeater::new(settings.clone(), local.clone(), replica.clone(), departure.clone());
         tasks.spawn(heartbeat.run());
+        tasks.spawn(releases::refuse_last_once_upgraded(local.clone(), links));
         tasks.spawn(first_tokens::run(local.clone(), replica.clone()));
         if settings.role != Role::Witness {
             tasks.spawn(controller::run(local.clone(), replica.clone(), settings.today));

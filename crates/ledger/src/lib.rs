@@ -50,6 +50,7 @@ pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::expiry::{TOMBSTONE_LIFE, may_forget_erasure_within};
 pub use placement::policy::Policy;
+pub use protocol::versioned::OLDEST_SERVED_VERSION;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
 pub use state::ModelRecord;
@@ -62,9 +63,6 @@ pub use unreplicated::Unreplicated;
 /// The newest version of the commands, of the state, and of what each command does to the state. The
 /// ledger moves to it once every anchor can run it. `scripts/record-ledger` raises it.
 pub const VERSION: u32 = 23;
-
-/// The oldest version under which this release serves, beside anchors that have not been upgraded.
-pub const OLDEST_SERVED_VERSION: u32 = 21;
 
 /// The oldest version whose stored ledgers this release can open. It raises such a ledger before it serves.
 pub const OLDEST_VERSION: u32 = 20;

@@ -7,13 +7,13 @@ use std::time::Duration;
 use std::time::UNIX_EPOCH;
 
 use model::Fingerprint;
-use protocol::AnchorId;
 use protocol::cells::Layout;
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::keys::{Grant, Grants};
 use protocol::page::Page;
+use protocol::{Address, AnchorId};
 use serde::Deserializer;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -33,8 +33,6 @@ pub(crate) struct Local {
     pub anchor: AnchorId,
     pub model: LoadedModel,
     pub model_record: Option<crate::ModelRecord>,
-    /// Each link to a gateway of release 0.3 holds a clone of this.
-    pub earlier_gateways: Arc<()>,
     /// The reason, once the ledger has refused this anchor for having another model.
     pub other_model: watch::Sender<Option<ModelRefusal>>,
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
@@ -93,7 +91,6 @@ impl Local {
                 is_fallback: settings.gave_up_new_model,
             },
             model_record: settings.model_record.clone(),
-            earlier_gateways: Arc::default(),
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
             has_slow_commits: AtomicBool::new(false),
@@ -124,9 +121,6 @@ impl Local {
     pub(crate) fn command_for(&self, heartbeat: Heartbeat) -> Command {
         let (settings, started) = &self.clock;
         let time = settings.date(started.elapsed()).duration_since(UNIX_EPOCH).unwrap_or_default();
-        if !self.has_summaries() {
-            return Command::Heartbeat(heartbeat);
-        }
         Command::heartbeat(heartbeat, time.as_secs(), self.state().version())
     }
 
@@ -275,6 +269,11 @@ impl replication::Machine for Applier {
         let state = self.0.state();
         let target = state.settings().target();
         target.model == Some(self.0.model_id(target))
+    }
+
+    fn partners(&self) -> Vec<Vec<Address>> {
+        let layout = self.0.layout.borrow();
+        layout.iter().flat_map(|it| it.parts()).map(|(_, addresses)| addresses.into()).collect()
     }
 
     fn is_worth_salvaging(command: &Command) -> bool {

@@ -18,7 +18,7 @@ use crate::{Delays, Error, Identity, Io, Link, Purpose};
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// The versions that this release speaks. The newest is raised whenever anything that travels over a
 /// link changes, and the change is made only on links whose [`Link::version`] has it.
-pub const VERSIONS: RangeInclusive<u8> = 15..=17;
+pub const VERSIONS: RangeInclusive<u8> = 16..=17;
 /// The greetings of earlier versions give no range, so the rest of them is not read.
 const FIRST_WITH_RANGE: u8 = 14;
 
@@ -39,7 +39,7 @@ pub(crate) async fn as_dialler(
 pub(crate) async fn as_listener(
     io: Box<dyn Io>,
     identity: &Identity,
-    own: RangeInclusive<u8>,
+    own: impl FnOnce(Purpose) -> RangeInclusive<u8>,
     delays: Delays,
 ) -> Result<(Purpose, Link), Error> {
     let (mut io, is_anchor) = identity.answer(io).await?;
@@ -57,7 +57,7 @@ pub(crate) async fn as_listener(
         1..=8 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
-    let other = read_range(&mut *io, newest).await?;
+    let (own, other) = (own(purpose), read_range(&mut *io, newest).await?);
     // Answer even if no version is in both ranges, so that both ends can report the mismatch.
     greet(&mut *io, &own, &[]).await?;
     Ok((purpose, Link::new(io, purpose, newest_of_both(&own, &other)?, delays)))
@@ -124,7 +124,7 @@ mod tests {
 
     async fn answer(io: impl Io, own: RangeInclusive<u8>) -> Result<u8, u8> {
         version_of(
-            as_listener(Box::new(io), &Identity::unchecked(), own, Delays::default())
+            as_listener(Box::new(io), &Identity::unchecked(), |_| own, Delays::default())
                 .await
                 .map(|it| it.1),
         )
@@ -135,7 +135,7 @@ mod tests {
         for (dialler, listener, expected) in [
             (14..=14, 14..=14, (Ok(14), Ok(14))),
             (14..=15, 14..=14, (Ok(14), Ok(14))),
-            (14..=16, 15..=17, (Ok(16), Ok(16))),
+            (14..=16, 16..=17, (Ok(16), Ok(16))),
             (14..=15, 16..=17, (Err(17), Err(15))),
             (16..=17, 14..=15, (Err(15), Err(17))),
         ] {
@@ -146,13 +146,13 @@ mod tests {
 
     #[tokio::test]
     async fn the_last_release_is_linked_to_and_the_one_before_it_is_refused() {
-        for (other, expected) in [(14..=15, Ok(15)), (14..=14, Err(14))] {
+        for (other, expected) in [(15..=16, Ok(16)), (14..=15, Err(15))] {
             let (near, far) = duplex(64);
             assert_eq!(tokio::join!(dial(near, VERSIONS), answer(far, other.clone())).0, expected);
             let (near, far) = duplex(64);
             assert_eq!(tokio::join!(dial(near, other), answer(far, VERSIONS)).1, expected);
         }
-        assert!(Error::Version(14).to_string().contains("upgrade every server to 0.3 first"));
+        assert!(Error::Version(15).to_string().contains("stop every server"));
     }
 
     #[tokio::test]

@@ -58,8 +58,8 @@ pub enum Error {
     /// The other end is of a release that this one cannot talk to. This is its newest version.
     #[error(
         "the other end speaks link version {0}, and this release speaks only versions {oldest} to \
-         {newest}. A server of release 0.2 has version 14: upgrade every server to 0.3 first, or stop \
-         them all and start them with this release, as docs/upgrading.md says",
+         {newest}. Release 0.3 has version 15, and cannot run beside this one: stop every server, \
+         and start them all with this release, as docs/upgrading.md says",
         oldest = VERSIONS.start(),
         newest = VERSIONS.end()
     )]

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -35,17 +36,26 @@ pub struct Links {
     delays: Delays,
     /// The versions that it offers when it dials.
     versions: RangeInclusive<u8>,
+    /// See [`Self::refuse_last_release`]. Clones and listeners share it.
+    refuses_last_release: Arc<AtomicBool>,
 }
 
 impl Links {
     /// Links over `network`, to the rest of `identity`'s cluster.
     pub fn new(network: Arc<dyn Network>, identity: Identity) -> Self {
-        Self { network, identity, delays: Delays::default(), versions: VERSIONS }
+        let (delays, refuses_last_release) = Default::default();
+        Self { network, identity, delays, versions: VERSIONS, refuses_last_release }
     }
 
     /// Links that dial as the last release does, for tests of an upgrade.
     pub fn of_last_release(self) -> Self {
         Self { versions: *VERSIONS.start()..=*VERSIONS.start(), ..self }
+    }
+
+    /// From now on, this node's listeners refuse the last release's programs, and tell them which version they need.
+    /// Only its replicas are still answered, since they stop themselves once they hear of the ledger's version.
+    pub fn refuse_last_release(&self) {
+        self.refuses_last_release.store(true, Ordering::Relaxed);
     }
 
     /// The delays that this node has seen, on these links and in itself.
@@ -109,8 +119,7 @@ impl Links {
     pub fn incoming(&self, listener: Box<dyn Listener>) -> Incoming {
         Incoming {
             listener,
-            identity: self.identity.clone(),
-            delays: self.delays.clone(),
+            links: self.clone(),
             pending: PendingConnections::default(),
             handshakes: JoinSet::new(),
         }
@@ -120,8 +129,7 @@ impl Links {
 /// The links that others dial.
 pub struct Incoming {
     listener: Box<dyn Listener>,
-    identity: Identity,
-    delays: Delays,
+    links: Links,
     pending: PendingConnections,
     handshakes: JoinSet<Result<(Purpose, Link), Error>>,
 }
@@ -147,8 +155,7 @@ impl Incoming {
                 accepted = self.listener.accept_from() => match accepted {
                     Ok((io, from)) => {
                         let connection = self.pending.enter(from);
-                        let (identity, delays) = (self.identity.clone(), self.delays.clone());
-                        self.handshakes.spawn(greet(io, identity, delays, connection));
+                        self.handshakes.spawn(greet(io, self.links.clone(), connection));
                         self.pending.trim(max_handshakes());
                     }
                     Err(error) => {
@@ -172,11 +179,15 @@ fn max_handshakes() -> usize {
 
 async fn greet(
     io: Box<dyn Io>,
-    identity: Identity,
-    delays: Delays,
+    Links { identity, delays, refuses_last_release, .. }: Links,
     connection: PendingConnection,
 ) -> Result<(Purpose, Link), Error> {
-    let greeting = handshake::as_listener(io, &identity, VERSIONS, delays.clone());
+    let versions = |purpose| {
+        let is_strict =
+            purpose != Purpose::Replication && refuses_last_release.load(Ordering::Relaxed);
+        if is_strict { *VERSIONS.end()..=*VERSIONS.end() } else { VERSIONS }
+    };
+    let greeting = handshake::as_listener(io, &identity, versions, delays.clone());
     let greeting = delays.timeout(HANDSHAKE_TIMEOUT, greeting);
     connection.during(greeting).await.flatten().ok_or(Error::Silent)?
 }

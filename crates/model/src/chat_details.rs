@@ -46,14 +46,6 @@ impl Chat {
         }
     }
 
-    /// Fails if the chat would be misread by a release that knows nothing of its details.
-    pub fn check_without_details(&self) -> Result<(), Unservable> {
-        self.continues(PromptVersion::V1)?;
-        self.check_echo(PromptVersion::V1)?;
-        self.arguments(PromptVersion::V1)?;
-        self.check_speakers(|_| Ok(false))
-    }
-
     /// The arguments for the template. Fails if there are some, and this `version` of prompts has none.
     pub(crate) fn arguments(&self, version: PromptVersion) -> Result<Option<&str>, Unservable> {
         if self.template_arguments.is_some() && version < PromptVersion::V2 {

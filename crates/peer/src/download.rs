@@ -15,7 +15,6 @@ mod sealing;
 mod session;
 mod shared_folder;
 mod tally;
-mod whole_file;
 
 use std::io;
 use std::net::SocketAddr;

@@ -95,7 +95,7 @@ pub enum Awaited {
     /// Its ledger's history no longer reaches back to the writes that a gateway has seen. Only that gateway
     /// says this of an anchor.
     ForgottenHistory,
-    /// It serves from a ledger that still has the version of release 0.2. Only a gateway says this of an anchor.
+    /// It serves from a ledger that still has the version of release 0.3. Only a gateway says this of an anchor.
     OldLedger,
 }
 
@@ -171,9 +171,9 @@ impl fmt::Display for Awaited {
                 if no anchor was restored from an old copy meanwhile, restart this gateway, and \
                 otherwise bring back the later copy or run `draftmesh anchors choose`"
                 .into(),
-            Self::OldLedger => "the ledger still has version 20, that of release 0.2, and this \
-                gateway cannot serve from it; upgrade every anchor to 0.3, or remove those that are \
-                gone, as docs/upgrading.md says"
+            Self::OldLedger => "the ledger still has the version of release 0.3, and this \
+                gateway cannot serve from it; stop every server, and start them all with this \
+                release, as docs/upgrading.md says"
                 .into(),
             Self::Loss => "the ledger lacks confirmed writes that this gateway has seen, so it is \
                 an old copy; bring back the later one, or accept the loss by running `draftmesh \

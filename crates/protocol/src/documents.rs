@@ -13,8 +13,6 @@ use crate::changes::ChangeId;
 
 /// The first ledger version that holds documents.
 pub const LEDGER_VERSION: u32 = 22;
-/// The first link version that carries them.
-pub const LINK_VERSION: u8 = 16;
 /// The most text in all documents together. A founding imports them in one command, of at most 8 MiB.
 pub const MAX_BYTES: usize = 4 << 20;
 /// The most documents.

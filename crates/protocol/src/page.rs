@@ -83,7 +83,7 @@ pub enum PageRefusal {
     Unconfirmed(Vec<CellId>),
     /// The documents would exceed their limits. From link version 16.
     Full,
-    /// Some server has a release that knows nothing of documents or terms. From link version 16.
+    /// Only an anchor of release 0.4 says this, while it serves beside programs of 0.3.
     NotUpgraded,
 }
 
@@ -95,21 +95,13 @@ impl Page {
     }
 
     /// The page as a gateway is told of it. That asks for the documents' texts itself, and only for those it lacks.
-    pub fn announced(&self, link_version: u8) -> Self {
-        if link_version < crate::documents::LINK_VERSION {
-            return self.without_additions();
-        }
+    pub fn announced(&self) -> Self {
         Self { documents: self.documents.without_texts_of(&self.documents), ..self.clone() }
     }
 
-    /// Whether it has documents or terms, which release 0.3 cannot read.
+    /// Whether it has documents or terms, which ledgers before version 22 cannot hold.
     pub fn has_additions(&self) -> bool {
         !(self.documents.is_empty() && self.terms.is_empty())
-    }
-
-    /// The page as release 0.3 can read it.
-    pub fn without_additions(&self) -> Self {
-        Self { documents: Documents::default(), terms: Translated::new(), ..self.clone() }
     }
 
     /// The logo's media type, by its first bytes. SVG is not among these, since it can carry script.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! peer:   the question of `download`, followed by a Request
-//! anchor: REPLY_TAG and a Reply; or the answer of `download`, if it has none of those files or is of release 0.3
+//! anchor: REPLY_TAG and a Reply; or the answer of `download`, if it has none of those files
 //! then:   ToTerminal and FromTerminal messages, until either side hangs up
 //! ```
 //!

@@ -198,11 +198,6 @@ pub struct PeersGain {
     pub verdict: PeersVerdict,
 }
 
-impl PeersGain {
-    /// The first link version that carries it.
-    pub const LINK_VERSION: u8 = 16;
-}
-
 /// Whether an anchor expects its peers to make replies faster, and if not, why.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PeersVerdict {

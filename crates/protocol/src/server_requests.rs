@@ -54,7 +54,7 @@ pub enum Request {
         /// As in a `ReadLedger`.
         known: Option<MembershipId>,
     },
-    /// Asks for the settings with which the cluster's model was loaded. This needs no quorum. Release 0.3 hangs up.
+    /// Asks for the settings with which the cluster's model was loaded. This needs no quorum.
     ReadModelSettings,
 }
 

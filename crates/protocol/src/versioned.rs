@@ -9,6 +9,9 @@ use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+/// The oldest ledger version under which this release serves, beside anchors that have not been upgraded.
+pub const OLDEST_SERVED_VERSION: u32 = 22;
+
 /// Under this version every field is encoded.
 pub(crate) const NEWEST: u32 = u32::MAX;
 

@@ -122,6 +122,10 @@ impl Applier {
         lock(&self.applied).machine.may_vote(learner)
     }
 
+    pub(crate) fn partners(&self) -> Vec<Vec<protocol::Address>> {
+        lock(&self.applied).machine.partners()
+    }
+
     pub(crate) fn has_own_model(&self) -> bool {
         lock(&self.applied).machine.has_own_model()
     }

@@ -76,10 +76,9 @@ pub enum Error {
     },
     /// The ledger is too old for this release to serve from, and these members keep it so.
     #[error(
-        "this release cannot run beside a ledger that still has version 20, that of release 0.2. The \
-         version is held back by {}. Go back to the release that this server had, and upgrade each of \
-         those to 0.3 or remove it. Or stop every server, and then start them all with this release; \
-         see docs/upgrading.md",
+        "this release cannot run beside release 0.3 or an earlier one, and the ledger's version is held \
+         back by {}. Nothing has been changed. Stop every server, and then start them all with this \
+         release; see docs/upgrading.md",
         .0.join(" and ")
     )]
     Holdouts(Vec<String>),

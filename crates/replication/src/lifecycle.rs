@@ -72,8 +72,7 @@ pub(crate) async fn start(
         return Err(Error::OtherCluster);
     }
     let (foundings, ordered) = Foundings::new(Pledges::read(disk.clone()).await?);
-    let versions =
-        Versions { supported: machine.versions(), oldest_served: machine.oldest_served() };
+    let versions = Versions::new(machine.versions(), machine.oldest_served());
     let first = data.as_ref().map(|it| it.meta.last_membership.clone());
     for members in first.into_iter().chain([log.summary().members]) {
         versions::check(&versions.supported, members.membership())?;
@@ -162,7 +161,7 @@ async fn void_disk(node: &Node, cause: &Error, salvage: Salvage) -> io::Result<(
 async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
     let Startup { snapshot, stored, mut ordered, role } = startup;
     rejoin_and_restore(node, snapshot, stored, &mut ordered).await?;
-    let Node { cluster, condition, log, applier, versions, .. } = node;
+    let Node { cluster, condition, log, applier, .. } = node;
     let connections = cluster.connections.clone();
     let raft =
         Raft::new(node.settings.id, raft::config(), connections, log.clone(), applier.clone())
@@ -193,7 +192,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         never = health.consult_when_stalled() => Ok(never),
         never = follow_membership(cluster, raft) => Ok(never),
         never = silence::listen(cluster, raft) => Ok(never),
-        never = controller::run(cluster, condition, applier, versions, raft) => Ok(never),
+        never = controller::run(cluster, condition, applier, raft) => Ok(never),
         never = description::announce(node) => Ok(never),
         never = handover::pass_on(cluster, condition, raft) => Ok(never),
         never = deputy::volunteer(node) => Ok(never),

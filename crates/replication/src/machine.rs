@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use postcard::de_flavors::io::io::IOReader;
+use protocol::Address;
 use protocol::history::History;
 use protocol::{AnchorId, Malformed, decode, encode};
 use serde::de::DeserializeOwned;
@@ -57,6 +58,12 @@ pub trait Machine: Send + 'static {
     /// stops only on the word of one that serves and says so.
     fn has_own_model(&self) -> bool {
         true
+    }
+
+    /// Some addresses of each cluster that belongs to the same service. A new version comes into force in none of
+    /// them until all can run it. Only the leader is asked.
+    fn partners(&self) -> Vec<Vec<Address>> {
+        Vec::new()
     }
 
     /// Whether a command may be kept for good, where no erasure reaches it, when it is dropped from a log and may
@@ -166,6 +173,7 @@ pub(crate) trait ErasedMachine: Send {
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
     fn has_own_model(&self) -> bool;
+    fn partners(&self) -> Vec<Vec<Address>>;
     fn history(&self) -> Option<History>;
     fn freeze(&self, version: u32) -> FrozenState;
     fn thaw(&mut self, state: &FrozenState);
@@ -198,6 +206,10 @@ impl<M: Machine> ErasedMachine for M {
 
     fn has_own_model(&self) -> bool {
         Machine::has_own_model(self)
+    }
+
+    fn partners(&self) -> Vec<Vec<Address>> {
+        Machine::partners(self)
     }
 
     fn history(&self) -> Option<History> {

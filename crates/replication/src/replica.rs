@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::time::Duration;
 
 use link::{Delays, Link, Links, MAX_MESSAGE_BYTES};
 use openraft::LogIdOptionExt;
@@ -96,6 +97,11 @@ impl<M: Machine> Replica<M> {
     ) -> Option<T> {
         let stored = self.node.stored.clone().wait_for(Option::is_some).await.ok()?.clone()?;
         self.node.disk.io_mode().without_delay().run(move || stored.decode().map(read)).await
+    }
+
+    /// Keeps the ledger from moving to this release's newest version for the next `time`.
+    pub fn hold_version_back(&self, time: Duration) {
+        self.node.versions.hold_back_for(time);
     }
 
     /// The delays that this replica's node has lately seen.

@@ -8,13 +8,17 @@
 //! raised it.
 
 pub(crate) mod holdouts;
+mod partners;
 pub(crate) mod raise;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use openraft::Membership;
 use protocol::AnchorId;
+use tokio::time::Instant;
 
 use crate::membership::policy::Member;
 use crate::raft::SnapshotMeta;
@@ -26,15 +30,32 @@ use crate::{Error, Extensions};
 const EXTENSION: u32 = 30;
 /// The same for [`Machine::VERSION`](crate::Machine::VERSION).
 const NEWEST_EXTENSION: u32 = 35;
+/// The same for [`Versions::offered`].
+const OFFERED_EXTENSION: u32 = 50;
 
 /// The versions of the machine that this release has.
 pub(crate) struct Versions {
     pub(crate) supported: RangeInclusive<u32>,
     /// See [`Machine::OLDEST_SERVED_VERSION`](crate::Machine::OLDEST_SERVED_VERSION).
     pub(crate) oldest_served: u32,
+    held_back_until: Mutex<Instant>,
 }
 
 impl Versions {
+    pub(crate) fn new(supported: RangeInclusive<u32>, oldest_served: u32) -> Self {
+        Self { supported, oldest_served, held_back_until: Instant::now().into() }
+    }
+
+    pub(crate) fn hold_back_for(&self, time: Duration) {
+        *self.held_back_until.lock().expect("no holder panics") = Instant::now() + time;
+    }
+
+    /// The newest version to which this replica lets the ledger be raised.
+    pub(crate) fn offered(&self) -> u32 {
+        let is_held = Instant::now() < *self.held_back_until.lock().expect("no holder panics");
+        if is_held { self.oldest_served } else { self.newest() }
+    }
+
     pub(crate) fn newest(&self) -> u32 {
         *self.supported.end()
     }
@@ -47,6 +68,7 @@ impl Versions {
     /// Adds them to the extensions of a report.
     pub(crate) fn add_to(&self, extensions: &mut Extensions) {
         extensions.0.insert(NEWEST_EXTENSION, protocol::encode(&self.newest()));
+        extensions.0.insert(OFFERED_EXTENSION, protocol::encode(&self.offered()));
         extensions.0.insert(EXTENSION, protocol::encode(&self.oldest_served));
     }
 }
@@ -59,15 +81,22 @@ pub(crate) fn of_snapshot(meta: &SnapshotMeta) -> u32 {
     in_force(meta.last_membership.membership())
 }
 
-/// A release that does not say serves from any ledger that it can read.
-fn oldest_served_by(report: &Report) -> u32 {
-    report.extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or(0)
+/// The version that a report has under `extension`, or 0 if its release does not say.
+fn stated_in(report: &Report, extension: u32) -> u32 {
+    report.extensions.0.get(&extension).and_then(|it| protocol::decode(it).ok()).unwrap_or(0)
 }
 
-/// The newest version at which this replica can found a ledger. It is 0 for a release that does not say.
+fn oldest_served_by(report: &Report) -> u32 {
+    stated_in(report, EXTENSION)
+}
+
+fn offered_by(report: &Report) -> u32 {
+    stated_in(report, OFFERED_EXTENSION)
+}
+
+/// The newest version at which this replica can found a ledger.
 pub(crate) fn newest_of(report: &Report) -> u32 {
-    let newest = report.extensions.0.get(&NEWEST_EXTENSION);
-    newest.and_then(|it| protocol::decode(it).ok()).unwrap_or(0)
+    stated_in(report, NEWEST_EXTENSION)
 }
 
 /// The same members, with `version` in force.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use protocol::CallerId;
@@ -27,7 +26,6 @@ pub struct Keyring {
     known: watch::Sender<KnownKeys>,
     /// Revocations that hold under every ledger.
     permanent: Arc<Grants>,
-    ledger_version: Arc<AtomicU32>,
 }
 
 /// All that a [`Keyring`] has heard.
@@ -159,16 +157,6 @@ impl Keyring {
     /// The ledger that it follows.
     pub fn ledger(&self) -> Option<LedgerId> {
         self.known.borrow().export.ledger
-    }
-
-    /// Notes the version that is in force in that ledger.
-    pub fn set_ledger_version(&self, version: u32) {
-        self.ledger_version.store(version, Ordering::Relaxed);
-    }
-
-    /// The version that was last noted, or 0.
-    pub fn ledger_version(&self) -> u32 {
-        self.ledger_version.load(Ordering::Relaxed)
     }
 
     /// All that its ledger has, revoked ones included.

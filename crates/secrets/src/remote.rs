@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, select_ok, try_join_all};
-use link::{Identity, Links, Purpose, Receiver, Sender};
+use link::{Identity, Link, Links, Purpose, Receiver, Sender};
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
 use protocol::export::{EmbeddingDigests, ServerChange};
@@ -22,11 +22,6 @@ use crate::Export;
 /// An anchor answers well within this time, even if it has no quorum.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// An earlier link cannot open a [`Reading`] without the keys.
-const FIRST_WITH_LEDGER_ID: u8 = 16;
-/// An earlier link cannot ask for a model's settings.
-const FIRST_WITH_MODEL_SETTINGS: u8 = 16;
-
 /// An anchor gave no answer, for this reason.
 #[derive(Debug, thiserror::Error)]
 #[error("{address}: {reason}")]
@@ -39,7 +34,6 @@ pub struct NoAnswer {
 
 struct Connection {
     address: Address,
-    version: u8,
     requests: Sender<Request>,
     replies: Receiver<Reply>,
 }
@@ -47,8 +41,8 @@ struct Connection {
 impl Connection {
     async fn open(links: &Links, address: &Address) -> Result<Self, NoAnswer> {
         let (link, address) = (links.dial(address, Purpose::Keys).await, address.clone());
-        match link.map(|link| (link.version(), link.split())) {
-            Ok((version, (requests, replies))) => Ok(Self { address, version, requests, replies }),
+        match link.map(Link::split) {
+            Ok((requests, replies)) => Ok(Self { address, requests, replies }),
             Err(error) => Err(NoAnswer { address, reason: error.to_string() }),
         }
     }
@@ -155,15 +149,12 @@ pub async fn read_model_settings(
         .next()
 }
 
-/// The same from the one anchor at `address`, which must answer. Release 0.3 has no such settings.
+/// The same from the one anchor at `address`, which must answer.
 pub async fn read_model_settings_of(
     links: &Links,
     address: &Address,
 ) -> Result<BTreeMap<String, String>, NoAnswer> {
     let mut connection = Connection::open(links, address).await?;
-    if connection.version < FIRST_WITH_MODEL_SETTINGS {
-        return Ok(BTreeMap::new());
-    }
     let settings = |reply| if let Reply::ModelSettings(it) = reply { it } else { None };
     connection.ask(&Request::ReadModelSettings, settings).await
 }
@@ -240,10 +231,8 @@ impl Reading {
                 };
                 let known = known.cloned();
                 let request = match extent {
-                    Extent::LedgerId if connection.version >= FIRST_WITH_LEDGER_ID => {
-                        Request::ReadLedgerId { known }
-                    }
-                    _ => Request::ReadLedger { known },
+                    Extent::LedgerId => Request::ReadLedgerId { known },
+                    Extent::AllKeys => Request::ReadLedger { known },
                 };
                 let (export, changes) = connection.ask(&request, ledger).await?;
                 Ok(Self { export, changes, connection })

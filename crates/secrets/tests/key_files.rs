@@ -21,9 +21,9 @@ struct Server {
 }
 
 impl Server {
-    fn new(keys: usize, ledger_version: u32) -> Self {
+    fn new(keys: usize) -> Self {
         let root = tempfile::tempdir().unwrap();
-        let folder = Folder::at(root.path()).under_version(ledger_version);
+        let folder = Folder::at(root.path());
         folder.create(&[]).unwrap();
         let mut server = Self { root, folder, known: KnownKeys::default() };
         server.change(|it| {
@@ -60,7 +60,7 @@ impl Server {
 
 #[test]
 fn a_change_among_thousands_of_keys_writes_only_itself() {
-    let mut server = Server::new(20_000, 22);
+    let mut server = Server::new(20_000);
     let changes: [fn(&mut Export); 3] = [
         |it| _ = it.keys.merge([key(20_000)]),
         |it| _ = it.keys.merge([key(7).revoked()]),
@@ -78,19 +78,9 @@ fn a_change_among_thousands_of_keys_writes_only_itself() {
 }
 
 #[test]
-fn the_previous_release_can_read_the_files_until_the_ledgers_version_is_raised() {
-    let mut server = Server::new(1000, 21);
-    server.record(key(7).revoked());
-    server.assert_reads_back();
-    for text in server.texts() {
-        serde_json::from_str::<serde_json::Value>(&text).unwrap();
-    }
-}
-
-#[test]
 fn a_change_that_a_power_cut_has_left_unfinished_loses_no_other() {
     for torn in [&b"{\"ledger\":nu"[..], b"{\"name\":\"\xc3", b"\0\0\0", b"\0\0\0}}\n"] {
-        let mut server = Server::new(1000, 22);
+        let mut server = Server::new(1000);
         server.record(key(7).revoked());
         for path in server.paths() {
             OpenOptions::new().append(true).open(path).unwrap().write_all(torn).unwrap();
@@ -103,7 +93,7 @@ fn a_change_that_a_power_cut_has_left_unfinished_loses_no_other() {
 
 #[test]
 fn a_damaged_change_makes_the_file_corrupt_until_the_next_change_replaces_it() {
-    let mut server = Server::new(1000, 22);
+    let mut server = Server::new(1000);
     server.record(key(7).revoked());
     let ([path, _], [text, _]) = (server.paths(), server.texts());
     fs::write(path, text.replace("\n{", "\n")).unwrap();
@@ -114,9 +104,8 @@ fn a_damaged_change_makes_the_file_corrupt_until_the_next_change_replaces_it() {
 
 #[test]
 fn nodes_that_share_a_folder_record_each_change_once_and_undo_none() {
-    let mut server = Server::new(1000, 22);
-    let (other, old) =
-        (Folder::at(server.root.path()).under_version(22), server.known.export.clone());
+    let mut server = Server::new(1000);
+    let (other, old) = (Folder::at(server.root.path()), server.known.export.clone());
     other.set_export(old.clone()).unwrap();
     server.record(key(7).revoked());
     for export in [server.known.export.clone(), old] {
@@ -128,7 +117,7 @@ fn nodes_that_share_a_folder_record_each_change_once_and_undo_none() {
 
 #[test]
 fn a_file_is_written_afresh_once_it_has_doubled_or_has_a_key_that_the_ledger_lacks() {
-    let mut server = Server::new(1000, 22);
+    let mut server = Server::new(1000);
     let length = server.texts()[0].len();
     for _ in 0..10 {
         server.change(|it| {
@@ -144,7 +133,7 @@ fn a_file_is_written_afresh_once_it_has_doubled_or_has_a_key_that_the_ledger_lac
 
 #[test]
 fn a_new_document_writes_only_its_own_text_and_a_removed_ones_text_leaves_the_file() {
-    let mut server = Server::new(1, 22);
+    let mut server = Server::new(1);
     let mut set = |name: &str, text: Option<&str>| {
         server.change(|it| {
             it.page.revision += 1;

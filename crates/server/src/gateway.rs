@@ -185,7 +185,7 @@ async fn record_keys(keys: Keyring, mut recorded: KnownKeys, folder: Folder) {
             );
         }
         if now.export.ledger.is_some() {
-            let (before, folder) = (recorded.clone(), folder.under_version(keys.ledger_version()));
+            let (before, folder) = (recorded.clone(), folder.clone());
             let write = move || folder.set_gateway_keys(&before, &now).map(|()| now);
             match spawn_blocking(write).await {
                 Ok(Ok(now)) => recorded = now,

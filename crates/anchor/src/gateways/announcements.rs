@@ -19,10 +19,6 @@ use tokio::time::{Instant, sleep_until};
 
 use super::key_news::KeyNews;
 
-/// The link version from which a gateway is told of the ledger's version.
-const FIRST_WITH_LEDGER_VERSION: u8 = 16;
-/// The link version from which a gateway is told of a change of model.
-const FIRST_WITH_MODEL_CHANGES: u8 = 16;
 /// How often an anchor looks for new writes, and a lone one for a change of its membership.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often an anchor says how busy its cell is. A gateway hears that from each of the cell's anchors.
@@ -42,7 +38,6 @@ pub(crate) struct Announcements {
     /// As it was last sent.
     ledger_version: u32,
     key_news: KeyNews,
-    link_version: u8,
     /// The ledger knows of these for as long as they are kept here.
     reported_revocations: Arc<Vec<Grant>>,
     review: Instant,
@@ -58,7 +53,7 @@ pub(crate) struct Announcements {
 
 impl Announcements {
     /// `status` has the fields that never change.
-    pub(crate) fn new(ledger: Ledger, status: Status, link_version: u8) -> Self {
+    pub(crate) fn new(ledger: Ledger, status: Status) -> Self {
         fn unseen<T>(mut watched: watch::Receiver<T>) -> watch::Receiver<T> {
             watched.mark_changed();
             watched
@@ -69,8 +64,7 @@ impl Announcements {
             witnesses: Vec::new(),
             is_changing_model: false,
             ledger_version: 0,
-            key_news: KeyNews::new(link_version),
-            link_version,
+            key_news: KeyNews::default(),
             reported_revocations: Arc::default(),
             review: Instant::now(),
             say_load: Instant::now(),
@@ -126,8 +120,7 @@ impl Announcements {
     }
 
     fn next_ledger_version(&mut self) -> Option<ToGateway> {
-        let now =
-            (self.link_version >= FIRST_WITH_LEDGER_VERSION).then(|| self.ledger.version())?;
+        let now = self.ledger.version();
         let is_news = std::mem::replace(&mut self.ledger_version, now) != now;
         is_news.then_some(ToGateway::LedgerVersion(now))
     }
@@ -136,8 +129,7 @@ impl Announcements {
     fn next_model_change(&mut self) -> Option<ToGateway> {
         let now = self.ledger.is_changing_model();
         let is_news = std::mem::replace(&mut self.is_changing_model, now) || now;
-        (is_news && self.link_version >= FIRST_WITH_MODEL_CHANGES)
-            .then_some(ToGateway::ChangingModel(now))
+        is_news.then_some(ToGateway::ChangingModel(now))
     }
 
     fn next_setting(&mut self) -> Option<ToGateway> {
@@ -153,7 +145,7 @@ impl Announcements {
             return Some(keys);
         }
         if let Some(page) = take(&mut self.page).filter(|page| page.revision > 0) {
-            return Some(ToGateway::Page(page.verified().announced(self.link_version)));
+            return Some(ToGateway::Page(page.verified().announced()));
         }
         let layout = take(&mut self.layout)??;
         // A cell may have been waiting for this in order to serve.
@@ -180,7 +172,7 @@ impl Announcements {
                 Ok(()) = self.layout.changed() => self.layout.mark_changed(),
                 Ok(()) = self.serving.changed() => {
                     let is_serving = *self.serving.borrow_and_update();
-                    // A gateway takes a serving anchor that has named no version for one of an old release.
+                    // A gateway must know these before it can tell whether to use a serving anchor.
                     if let Some(news) = self.next_history(false).or_else(|| self.next_ledger_version()) {
                         self.serving.mark_changed();
                         return news;

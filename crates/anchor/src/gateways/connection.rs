@@ -10,7 +10,7 @@ use futures::FutureExt;
 use ledger::{Committed, Follower, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use protocol::StreamId;
-use protocol::report::{PeersGain, Report, Supplement};
+use protocol::report::{Report, Supplement};
 use protocol::serving::{FromGateway, Prefill, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -33,19 +33,19 @@ enum CloseReason {
     NotReading,
     #[error("it follows too many streams")]
     TooManyFollows,
+    #[error("the cluster has been upgraded, and it has not")]
+    Outdated,
 }
 
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
-    let version = link.version();
-    let _earlier_gateway =
-        (version < FromGateway::DETAILS_VERSION).then(|| service.ledger.note_earlier_gateway());
+    let (ledger, version) = (service.ledger.clone(), link.version());
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
     let model = service.model_name.clone();
     let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
-    let announcements = Announcements::new(service.ledger.clone(), status, version);
+    let announcements = Announcements::new(ledger.clone(), status);
     let mut connection = Connection {
         service,
         sender,
@@ -62,9 +62,12 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         process: None,
         details: None,
         grounding: None,
-        link_version: version,
     };
-    let Err(reason) = connection.run(receiver).await;
+    let reason = tokio::select! {
+        biased;
+        () = ledger.until_gateway_is_outdated(version) => CloseReason::Outdated,
+        Err(reason) = connection.run(receiver) => reason,
+    };
     tracing::info!(%reason, "a gateway's link ended");
 }
 
@@ -88,7 +91,6 @@ struct Connection {
     reports: JoinSet<Option<(u64, Report)>>,
     /// The gateway's process is named in the reports for as long as this is kept.
     process: Option<Arc<u64>>,
-    link_version: u8,
     /// These belong to the chat in the gateway's next message.
     details: Option<model::ChatDetails>,
     /// The same for its grounding.
@@ -136,9 +138,7 @@ impl Connection {
                 Some(report) = next_result(&mut self.reports) => {
                     if let Some((request_id, report)) = report {
                         self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
-                        if let Some(gain) = report.work.peers_gain
-                            && self.link_version >= PeersGain::LINK_VERSION
-                        {
+                        if let Some(gain) = report.work.peers_gain {
                             self.send(ToGateway::PeersGain(gain)).await?;
                         }
                         self.send(ToGateway::Report { request_id, report: report.into() }).await?;
@@ -153,7 +153,7 @@ impl Connection {
                     }
                 }
                 updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
-                Ok(()) = prefills.changed(), if self.link_version >= Prefill::LINK_VERSION => {
+                Ok(()) = prefills.changed() => {
                     let latest = prefills.borrow_and_update().clone();
                     self.send_prefills(latest).await?;
                 }
@@ -199,10 +199,7 @@ impl Connection {
         }
         self.window.add(committed.iter().map(Committed::weight).sum());
         let summaries = Vec::from_iter(committed.iter().filter_map(Committed::summary));
-        if !summaries.is_empty()
-            && self.link_version >= protocol::serving::Summary::LINK_VERSION
-            && self.service.ledger.has_summaries()
-        {
+        if !summaries.is_empty() {
             self.send(ToGateway::Summaries(summaries)).await?;
         }
         let deliveries = committed.iter().map(Committed::to_delivery);

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use protocol::keys::{Grant, Grants};
 use protocol::serving::ToGateway;
 
-/// An earlier link carries the whole list in one message, at each change.
-const FIRST_WITH_CHANGES: u8 = 16;
 /// Few enough that making a message holds up no other link.
 const GRANTS_PER_MESSAGE: usize = 1024;
 
+#[derive(Default)]
 pub(super) struct KeyNews {
-    link_version: u8,
     /// What the gateway has, once it has been sent the rest.
     sent: Option<Arc<Grants>>,
     /// The last grant that was sent, while more of a list follows.
@@ -19,10 +17,6 @@ pub(super) struct KeyNews {
 }
 
 impl KeyNews {
-    pub(super) fn new(link_version: u8) -> Self {
-        Self { link_version, sent: None, unfinished: None }
-    }
-
     /// The next part of a list that has been begun.
     pub(super) fn rest(&mut self) -> Option<ToGateway> {
         let (keys, last) = (self.sent.clone()?, self.unfinished.take()?);
@@ -31,9 +25,6 @@ impl KeyNews {
 
     /// The first message that brings the gateway to `keys`. No [`rest`](Self::rest) may be left.
     pub(super) fn tell(&mut self, keys: Arc<Grants>) -> ToGateway {
-        if self.link_version < FIRST_WITH_CHANGES {
-            return ToGateway::Grants(keys.iter().cloned().collect());
-        }
         let is_near = |sent: &Arc<Grants>| {
             keys.revision() <= sent.revision() + GRANTS_PER_MESSAGE as u64 && keys.covers_all(sent)
         };
@@ -76,7 +67,7 @@ mod tests {
     fn a_new_link_carries_every_key_once_in_short_messages() {
         for count in [0, GRANTS_PER_MESSAGE, GRANTS_PER_MESSAGE + 1, 5000] {
             let (keys, mut heard) = (keys(count), Vec::new());
-            let all = messages(&mut KeyNews::new(16), &keys);
+            let all = messages(&mut KeyNews::default(), &keys);
             assert_eq!(all.len(), count.div_ceil(GRANTS_PER_MESSAGE).max(1));
             for (index, message) in all.iter().enumerate() {
                 match (message, index + 1 == all.len()) {
@@ -92,7 +83,7 @@ mod tests {
 
     #[test]
     fn a_change_among_thousands_of_keys_reads_and_sends_only_that_key() {
-        let (mut keys, mut news) = (keys(20_000), KeyNews::new(16));
+        let (mut keys, mut news) = (keys(20_000), KeyNews::default());
         messages(&mut news, &keys);
         for change in [key(20_000), key(7).revoked()] {
             keys.merge([change.clone()]);
@@ -103,11 +94,9 @@ mod tests {
     }
 
     #[test]
-    fn the_whole_list_is_sent_again_on_an_earlier_link_or_once_a_key_is_gone() {
-        for (link_version, count) in [(15, 3001), (16, 2)] {
-            let (mut news, now) = (KeyNews::new(link_version), keys(count));
-            messages(&mut news, &keys(3000));
-            assert_eq!(messages(&mut news, &now), [ToGateway::Grants(now.into())]);
-        }
+    fn the_whole_list_is_sent_again_once_a_key_is_gone() {
+        let (mut news, now) = (KeyNews::default(), keys(2));
+        messages(&mut news, &keys(3000));
+        assert_eq!(messages(&mut news, &now), [ToGateway::Grants(now.into())]);
     }
 }

@@ -54,19 +54,13 @@ fn a_directory_that_replaces_a_lost_one_has_the_documents_from_the_cells() {
 }
 
 #[test]
-fn no_document_is_added_while_a_server_has_yet_to_be_upgraded() {
-    let mut service = with_gateways(Service::apart_in_mid_upgrade_with(DIRECTORY, with_operator));
-    assert_eq!(service.run(save("a.txt", "maps")), 409);
-}
-
-/// Bug 1483. The directory itself could take them.
-#[test]
-fn neither_documents_nor_terms_of_use_are_added_while_a_cell_has_yet_to_be_upgraded() {
-    let mut service = Service::apart_in_mid_upgrade_with(1, with_operator).adding_both();
-    start_gateways(&mut service);
-    service.run(until_linked(0, 5));
-    let put = async |page| Request::by("op", "PUT /operator/page").with(page).send(0).await.status;
-    assert_eq!(service.run(save("a.txt", "maps")), 409);
-    assert_eq!(service.run(put(json!({"terms": {"": "Be kind."}}))), 409);
-    assert_eq!(service.run(put(json!({"greeting": {"": "Hello."}}))), 204);
+fn documents_and_terms_reach_a_cell_whose_upgrade_is_unfinished() {
+    let mut service = with_gateways(Service::apart_in_mid_upgrade_with(1, with_operator));
+    let terms = Request::by("op", "PUT /operator/page").with(json!({"terms": {"": "Be kind."}}));
+    assert_eq!(service.run(save("a.txt", "maps")), 204);
+    assert_eq!(service.run(async move { terms.send(0).await.status }), 204);
+    service.cut_power(nodes(0));
+    service.cut_power(nodes(DIRECTORY));
+    start_gateway(&mut service, 7, 1);
+    assert_eq!(service.run(sources_at(7)), json!(["a.txt"]));
 }

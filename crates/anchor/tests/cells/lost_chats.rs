@@ -99,9 +99,8 @@ fn is_missed_turn_heard_of(service: Service) -> bool {
     })
 }
 
-/// Bug 1343, as it remains in a cell whose ledger is at version 21. Each service has one anchor down.
+/// Bug 1343. Each service has one anchor down.
 #[test]
-#[should_panic(expected = "the directory never heard of the turn")]
 fn a_missed_turn_outlasts_its_gateway_in_a_cell_whose_upgrade_is_unfinished() {
     let mut upgraded = Service::apart();
     upgraded.run(async { sleep(Duration::from_secs(5)).await });

@@ -25,6 +25,7 @@ mod rollback;
 mod routing;
 mod service;
 mod sites;
+mod versions;
 
 use std::time::Duration;
 

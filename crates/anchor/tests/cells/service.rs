@@ -39,7 +39,7 @@ pub(crate) const THIRD_CELL: u16 = 4;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
 pub(crate) const SEEDS_PER_START: u64 = 10_000;
 /// The simulated time that the earlier release is given to found its ledger.
-const FOUNDING: Duration = Duration::from_secs(3);
+pub(crate) const FOUNDING: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
 /// What a node of a directory gives as its model's fingerprint.
 const NO_MODEL: Fingerprint = Fingerprint([0xff; 16]);
@@ -56,8 +56,10 @@ pub(crate) struct Setup {
     /// An anchor that is restarted has that other model, under the name of its first.
     pub restarts_with_other_weights: bool,
     /// This cell, or the directory, is founded at ledger version 20. A restart upgrades its first two nodes.
-    /// The third then stays down, and so holds the version at 21.
+    /// The third then stays down, and so holds the version at 22.
     pub old_group: Option<u16>,
+    /// Every node runs the last release until it is restarted.
+    pub begins_with_last_release: bool,
     /// The record of a private chat lasts this long, in place of a day.
     pub privacy_memory: Option<Duration>,
     pub adjust: Option<Adjust>,
@@ -69,6 +71,7 @@ impl Setup {
         has_sites: false,
         restarts_with_other_weights: false,
         old_group: None,
+        begins_with_last_release: false,
         privacy_memory: None,
         adjust: None,
     };
@@ -247,11 +250,16 @@ async fn node(
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
         ledger.privacy_memory = setup.privacy_memory.unwrap_or(ledger.privacy_memory);
-        let ended = match is_old && start == 0 {
-            true => earlier_release::run::<20>(ledger, model(), links(), disk.clone())
+        let ended = match start {
+            0 if is_old => earlier_release::run::<20>(ledger, model(), links(), disk.clone())
                 .await
                 .map_err(Error::Ledger),
-            false => run(ledger, cost, Arc::new(disk.clone()), setup, secrets.clone()).await,
+            0 if setup.begins_with_last_release => {
+                earlier_release::run::<22>(ledger, model(), links(), disk.clone())
+                    .await
+                    .map_err(Error::Ledger)
+            }
+            _ => run(ledger, cost, Arc::new(disk.clone()), setup, secrets.clone()).await,
         };
         match ended {
             Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,

@@ -136,28 +136,3 @@ async fn a_terminal_of_release_0_3_gets_the_whole_file() {
             == branch.contents[offset..]
     );
 }
-
-#[tokio::test]
-async fn a_terminal_resumes_a_download_from_an_anchor_of_release_0_3() {
-    let (listener, cache) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempdir().unwrap());
-    let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(async move {
-        let (contents, vocabulary) = (weights(1), Fingerprint([0; 16]));
-        let catalog = Catalog { vocabulary, files: vec![described(&contents)], is_complete: true };
-        loop {
-            let io = listener.accept().await.unwrap().0;
-            let mut socket = tokio_tungstenite::accept_async(io).await.unwrap();
-            socket.next().await;
-            socket
-                .send(Message::binary(protocol::encode(&(Answer::Ok(None), &catalog))))
-                .await
-                .unwrap();
-            if let Some(Ok(Message::Binary(request))) = socket.next().await {
-                let offset: usize = protocol::decode(&request).unwrap();
-                let half = contents[offset..offset + BYTES / 2].to_vec();
-                socket.send(Message::binary(half)).await.unwrap();
-            }
-        }
-    });
-    assert!(fetched(&downloader(&address, "token", cache.path())).await == Some(weights(1)));
-}

@@ -17,7 +17,6 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
 use protocol::export::Export;
 use protocol::keys::{Grant, Grants, KeyChange, KeyLimits, KeyRefusal, Kind};
-use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{
     End, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, ToGateway,
 };
@@ -372,25 +371,6 @@ impl Gateway {
                 ToGateway::Grants(grants) => self.grants = grants.into(),
                 ToGateway::ChangedGrants(grants) => _ = self.grants.merge(grants),
                 _ => {}
-            }
-        }
-    }
-
-    pub(crate) async fn change_page(&mut self, change: PageChange) -> Result<(), PageRefusal> {
-        self.send(FromGateway::ChangePage { request_id: 0, change }).await;
-        loop {
-            if let ToGateway::PageChanged { outcome, .. } = self.receiver.recv().await.unwrap() {
-                return outcome.unwrap();
-            }
-        }
-    }
-
-    pub(crate) async fn page_at(&mut self, revision: u64) -> Page {
-        loop {
-            if let ToGateway::Page(page) = self.receiver.recv().await.unwrap()
-                && page.revision == revision
-            {
-                return page;
             }
         }
     }

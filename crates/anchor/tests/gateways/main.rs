@@ -4,7 +4,6 @@ mod cached_tokens;
 mod caches;
 mod cluster;
 mod copies;
-mod earlier_gateway;
 mod earlier_release;
 mod evictions;
 mod founders;

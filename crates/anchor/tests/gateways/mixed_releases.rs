@@ -1,4 +1,4 @@
-//! Recoveries while a member that is away has yet to be upgraded, and so holds the ledger at version 21.
+//! Clusters in which a member or a gateway has yet to be upgraded, and so holds the ledger at version 22.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -144,6 +144,7 @@ fn privacy_of(sim: &mut turmoil::Sim, turn: OpenStream) -> Privacy {
 #[test]
 fn continued_chats_stay_private_after_a_recovery_whichever_release_founded_the_ledger() {
     assert_eq!(privacy_after_a_recovery::<{ ledger::VERSION }>(), Privacy::Private);
+    assert_eq!(privacy_after_a_recovery::<22>(), Privacy::Private);
     assert_eq!(privacy_after_a_recovery::<21>(), Privacy::Private);
     assert_eq!(privacy_after_a_recovery::<20>(), Privacy::Private);
 }
@@ -194,4 +195,26 @@ fn an_accepted_loss_is_recorded_although_a_member_of_an_earlier_release_is_away(
     let is_recorded = |history: &History| history.acceptances().count() > 0;
     assert_outlasts_a_restart::<20>(accept(), is_recorded);
     assert_outlasts_a_restart::<21>(accept(), is_recorded);
+}
+
+/// Bugs 1380 and 1602.
+#[test]
+fn the_version_waits_for_a_gateway_of_the_last_release_and_then_refuses_it() {
+    let (mut sim, _disks) = partly_upgraded::<22>();
+    sim.bounce(host(2));
+    sim.client("gateways", async {
+        let mut earlier = Gateway::linked_by(links().of_last_release(), 1).await;
+        let is_raised = |gateway: &Gateway| gateway.ledger_version == ledger::VERSION;
+        assert!(timeout(Duration::from_secs(20), earlier.until(is_raised)).await.is_err());
+        assert!(earlier.serving && earlier.open(opening(0)).await.is_ok());
+        drop(earlier);
+
+        for anchor in 0..3 {
+            Gateway::served_by(anchor).await.until(is_raised).await;
+            let again = links().of_last_release().dial(&address(anchor), Purpose::Gateway).await;
+            assert!(matches!(again, Err(link::Error::Version(17))));
+        }
+        Ok(())
+    });
+    sim.run().unwrap();
 }

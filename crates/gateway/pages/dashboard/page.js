@@ -128,8 +128,7 @@ async function save() {
   const { ok, body } = await sendInTurn({
     name: fromLines("Page name", fields.name.value),
     greeting: fromLines("Greeting", fields.greeting.value),
-    // A gateway of release 0.3 refuses the field, even if it is empty.
-    ...(Object.keys(terms).length && { terms }),
+    terms,
     logo: await chosenLogo(),
     system_prompt: fields.system_prompt.value.trim(),
     sampling: Object.fromEntries(SAMPLING.map(number)),

@@ -34,9 +34,6 @@ impl Service {
         replaces: Option<u64>,
         page: Page,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        if page.has_additions() && self.has_cell_without_additions() {
-            return Ok(Err(PageRefusal::NotUpgraded));
-        }
         let request = |request_id, id| FromGateway::ChangePage {
             request_id,
             change: PageChange { id, replaces, page: page.clone() },

@@ -29,8 +29,7 @@ impl Service {
     ) -> Result<watch::Sender<Routing>, Refusal> {
         let cells = self.cells_now();
         let may_start_now = turn.extra_privacy == ExtraPrivacy::None
-            && self.directory().is_some_and(|it| it.anchors_serving() > 0)
-            && cells.serving().all(|cell| cell.upstream.allows_pending_levels());
+            && self.directory().is_some_and(|it| it.anchors_serving() > 0);
         Ok(watch::Sender::new(match may_start_now {
             true => Routing::pending(cells.layout.directory.generation),
             false => self.ask_for_level(turn, BRIEF_TIMEOUT).await?,

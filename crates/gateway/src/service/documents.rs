@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use protocol::CallerId;
-use protocol::documents::{Document, DocumentChange, LEDGER_VERSION, PART_BYTES};
+use protocol::documents::{Document, DocumentChange, PART_BYTES};
 use protocol::page::PageRefusal;
 use protocol::serving::{FromGateway, Refusal};
 
@@ -17,20 +17,11 @@ impl Service {
         name: &str,
         document: Option<Document>,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        if document.is_some() && self.has_cell_without_additions() {
-            return Ok(Err(PageRefusal::NotUpgraded));
-        }
         let request = |request_id, id| FromGateway::ChangeDocument {
             request_id,
             change: DocumentChange { id, name: name.into(), document: document.clone() },
         };
         self.change(operator, request).await
-    }
-
-    /// Whether some cell could not yet keep documents or terms of use. A ledger refuses them for its own servers,
-    /// but a directory's does not know its cells' releases.
-    pub(super) fn has_cell_without_additions(&self) -> bool {
-        self.cells().is_some() && self.shared.has_part_before(LEDGER_VERSION)
     }
 
     /// The text of a document that was announced. Any cell may have it, and the directory has it first.

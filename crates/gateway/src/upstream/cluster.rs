@@ -88,11 +88,6 @@ impl Upstream {
         self.router().context_tokens
     }
 
-    /// Whether the cell can start a stream whose level is pending. One that is out of reach is not asked to.
-    pub(crate) fn allows_pending_levels(&self) -> bool {
-        self.router().allows_pending_levels()
-    }
-
     /// Ends a stream and the other choices of its completion, and has the ledger forget them,
     /// whether or not they were ever opened.
     pub(crate) async fn erase(

@@ -50,8 +50,8 @@ pub(super) struct AnchorConnection {
     pub(super) reported_revocations: Vec<Grant>,
     /// The hashes of the revocations from which that list was last worked out.
     pub(super) compared_revocations: [u128; 3],
-    /// The version of its anchor's ledger, or 0 if that is unknown.
-    pub(super) ledger_version: u32,
+    /// The version of its anchor's ledger, which the anchor states before it serves.
+    pub(super) ledger_version: Option<u32>,
 }
 
 impl AnchorConnection {

@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
-use model::Unservable;
 use protocol::Address;
-use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::serving::{FromGateway, ToGateway};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -76,8 +75,6 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
-    let link_version = link.version();
-    let has_details = link_version >= FromGateway::DETAILS_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -120,12 +117,7 @@ async fn pump(
                 }
                 message = queued.recv() => message,
             };
-            let Some(message) = message else { return Error::Closed };
-            // An anchor of release 0.3 runs the stream as private, without waiting for this.
-            if matches!(message, FromGateway::Level { .. }) && !has_details {
-                continue;
-            }
-            let mut message = message.for_link_version(link_version);
+            let Some(mut message) = message else { return Error::Closed };
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.
             if let FromGateway::Open { request_id, .. }
@@ -136,19 +128,8 @@ async fn pump(
                 continue;
             }
 
-            if let Some((request_id, chat)) = message.chat_mut().filter(|_| !has_details)
-                && let Err(Unservable { field, message, .. }) = chat.check_without_details()
-            {
-                let outcome = Err(Refusal::Invalid { field: field.into(), message });
-                upstream.router().handle(connection, ToGateway::Answer { request_id, outcome });
-                continue;
-            }
-            if let Some(answer) = message.refusal_under(link_version) {
-                upstream.router().handle(connection, answer);
-                continue;
-            }
-            let grounding = message.grounding_mut().and_then(Option::take).filter(|_| has_details);
-            let details = message.chat_mut().filter(|_| has_details).and_then(|it| it.1.details());
+            let grounding = message.grounding_mut().and_then(Option::take);
+            let details = message.chat_mut().and_then(|it| it.1.details());
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process

@@ -285,8 +285,8 @@ impl AnchorRouter {
                 unreachable!("its link puts the keys together")
             }
             ToGateway::LedgerVersion(version) => {
-                self.connections[connection.0].ledger_version = version;
-                self.share_copies();
+                self.connections[connection.0].ledger_version = Some(version);
+                self.review_losses();
             }
             ToGateway::Page(page) => {
                 self.connections[connection.0].page = Arc::new(KnownPage::new(page));
@@ -393,12 +393,6 @@ impl AnchorRouter {
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
         self.connections[connection.0].send(request(request_id));
-    }
-
-    pub(super) fn allows_pending_levels(&self) -> bool {
-        let versions = self.connections.iter().filter(|it| it.serving().is_some());
-        let version = versions.map(|it| it.ledger_version).max();
-        version.is_none_or(|it| it >= Routing::FIRST_WITH_PENDING_LEVELS)
     }
 
     /// Sends a later `routing` after an `Open`, unless that has been answered.

@@ -31,7 +31,6 @@ pub type Histories = Vec<(LedgerId, History)>;
 struct Heard {
     keys: Grants,
     page: Arc<KnownPage>,
-    ledger_version: u32,
     /// An operator has since accepted a loss, in which this cluster may have shared.
     may_be_lost: bool,
     /// The cluster has been a part of the service, so the gateway has taken in its keys and its page.
@@ -90,14 +89,6 @@ impl Shared {
     /// The chat page's settings as they were last heard of, or the built-in ones.
     pub(crate) fn page(&self) -> Arc<KnownPage> {
         lock(&self.page).clone()
-    }
-
-    /// Whether some part of the service was last heard to be under a ledger version before `version`.
-    pub(crate) fn has_part_before(&self, version: u32) -> bool {
-        let is_part = |cluster| self.has_joined(cluster) == Some(true);
-        lock(&self.heard)
-            .iter()
-            .any(|(&cluster, it)| is_part(cluster) && it.ledger_version < version)
     }
 
     pub(crate) fn unread(&self) -> MutexGuard<'_, Unread> {
@@ -201,7 +192,6 @@ impl Shared {
         cluster: Option<ClusterId>,
         keys: Option<(&Status, &Grants)>,
         page: &Arc<KnownPage>,
-        ledger_version: u32,
     ) {
         let mut heard = lock(&self.heard);
         self.hear_page(cluster, page);
@@ -209,17 +199,8 @@ impl Shared {
         self.hear_keys(status, keys);
         let is_part = |cluster| self.has_joined(cluster) == Some(true);
         let was_part = is_part(cluster) || heard.get(&cluster).is_some_and(|it| it.was_part);
-        let now = Heard {
-            keys: keys.clone(),
-            page: page.clone(),
-            ledger_version,
-            may_be_lost: false,
-            was_part,
-        };
+        let now = Heard { keys: keys.clone(), page: page.clone(), may_be_lost: false, was_part };
         let follows_loss = heard.insert(cluster, now).is_some_and(|before| before.may_be_lost);
-        self.keys.set_ledger_version(
-            heard.values().map(|it| it.ledger_version).fold(ledger_version, Ord::min),
-        );
         let has_lost_part =
             is_part(cluster) && heard.iter().any(|(&other, it)| it.was_part && !is_part(other));
         if !follows_loss && !has_lost_part {

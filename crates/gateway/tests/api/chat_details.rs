@@ -65,5 +65,4 @@ fn arguments_for_the_template_travel_as_details_and_wait_for_every_server() {
     let mut received = bare;
     received.add_details(whole.details().unwrap());
     assert_eq!(received, whole);
-    assert_eq!(whole.check_without_details().unwrap_err().field, "chat_template_kwargs");
 }

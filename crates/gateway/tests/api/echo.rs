@@ -76,10 +76,9 @@ async fn only_a_completion_is_echoed_and_only_an_echo_may_ask_for_no_tokens() {
 }
 
 #[test]
-fn echo_travels_as_a_detail_and_waits_for_every_server() {
+fn echo_travels_as_a_detail() {
     let (whole, ..) = parse_chat(br#"{"prompt": "Hi", "echo": true}"#).ok().unwrap();
     let mut received: Chat = protocol::decode(&protocol::encode(&whole)).unwrap();
     received.add_details(whole.details().unwrap());
     assert_eq!(received, whole);
-    assert_eq!(whole.check_without_details().unwrap_err().field, "echo");
 }

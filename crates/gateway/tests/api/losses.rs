@@ -89,15 +89,16 @@ async fn a_ledger_that_an_order_has_put_in_place_is_followed_although_it_lacks_w
     assert_eq!(health(&rig).await, 200);
 }
 
-/// Anchors of release 0.3 serve under ledger version 20, and tell of an empty history.
+/// Anchors of release 0.4 serve under ledger version 21 while any member has 0.3.
 #[tokio::test(start_paused = true)]
-async fn nothing_is_served_from_a_ledger_of_version_20_until_it_is_raised() {
+async fn nothing_is_served_from_a_ledger_of_version_21_until_it_is_raised() {
     let rig = Rig::start().await;
-    assert_eq!(serve_from(&rig, &History::default()).await, 503);
+    (0..3).for_each(|anchor| rig.say(anchor, ToGateway::LedgerVersion(21)));
+    assert_eq!(serve_from(&rig, &continued(&History::default(), 1, 5)).await, 503);
     for path in ["/health", "/v1/models", "/v1/responses/resp_1"] {
         assert!(rig.get(path).await.json().await.to_string().contains("docs/upgrading.md"));
     }
-    rig.say(0, ToGateway::History(continued(&History::default(), 1, 5)));
+    rig.say(0, ToGateway::LedgerVersion(22));
     settle().await;
     assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 1);
 }

@@ -117,16 +117,6 @@ impl Ledger {
         recorded.or(self.local.model_record.as_ref()).map(|it| it.settings.clone())
     }
 
-    /// Whether every gateway can show a reply's summary. Until then, none may be given one.
-    pub fn has_summaries(&self) -> bool {
-        self.local.has_summaries()
-    }
-
-    /// While the result is kept, this anchor prefers the settings of release 0.3 for new requests.
-    pub fn note_earlier_gateway(&self) -> std::sync::Arc<()> {
-        self.local.earlier_gateways.clone()
-    }
-
     /// The cluster's settings for new requests, or `None` if only a later release can follow them.
     pub fn request_settings(&self) -> Option<RequestSettings> {
         RequestSettings::read(self.local.state().settings().target().request_settings.in_force())
@@ -159,18 +149,11 @@ impl Ledger {
     }
 
     /// Replaces the chat page's settings, if the operator's key is in force when the change is
-    /// applied. A gateway whose link is too old to carry the terms of use leaves those as they are.
+    /// applied.
     pub async fn change_page(
         &self,
-        mut change: PageChange,
-        link_version: u8,
+        change: PageChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        if link_version < protocol::documents::LINK_VERSION {
-            self.catch_up().await?;
-            change.page.terms = self.local.page.borrow().terms.clone();
-        } else if change.page.has_additions() && !self.can_add_to_page() {
-            return Ok(Err(PageRefusal::NotUpgraded));
-        }
         self.commit_page(Command::ChangePage(change)).await
     }
 

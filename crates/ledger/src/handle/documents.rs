@@ -1,12 +1,11 @@
 //! The chat page's documents.
 
 use bytes::Bytes;
-use protocol::documents::{DocumentChange, LEDGER_VERSION, PART_BYTES, TextDigest};
+use protocol::documents::{DocumentChange, PART_BYTES, TextDigest};
 use protocol::page::PageRefusal;
 use protocol::serving::Refusal;
 
 use super::Ledger;
-use crate::Role;
 use crate::command::Command;
 
 impl Ledger {
@@ -15,17 +14,7 @@ impl Ledger {
         &self,
         change: DocumentChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
-        if self.version() < LEDGER_VERSION || (change.document.is_some() && !self.can_add_to_page())
-        {
-            return Ok(Err(PageRefusal::NotUpgraded));
-        }
         self.commit_page(Command::ChangeDocument(change)).await
-    }
-
-    /// Whether every server would serve the page's documents and terms. A gateway of release 0.3 would
-    /// answer patrons without them.
-    pub(super) fn can_add_to_page(&self) -> bool {
-        self.version() >= LEDGER_VERSION && (self.role() == Role::Directory || self.has_summaries())
     }
 
     /// A part of a document's text. It is not verified here, since its reader checks the whole by its digest.

@@ -153,7 +153,6 @@ impl Ledger {
         seal: Option<SealKey>,
         routing: Option<Routing>,
     ) -> Result<Opened, Refusal> {
-        let action = if self.version() < 22 { action.for_previous_release() } else { action };
         self.while_serving(async {
             if matches!(action, StreamAction::Erase | StreamAction::Supersede) {
                 Tombstones::of(&self.local.state(), &self.settings)

@@ -72,7 +72,7 @@ fn a_copy_of_changes_has_only_the_new_texts_and_is_no_use_to_a_ledger_that_lacks
     let (earlier, later) = (with("a.txt", &"a".repeat(10_000)), with("b.txt", "b"));
     let changes = later.since(&earlier);
     assert!(protocol::encoded_len(&changes) < 100);
-    assert!(protocol::encoded_len(&later.page.announced(16)) < 100);
+    assert!(protocol::encoded_len(&later.page.announced()) < 100);
     assert_eq!(changes.clone().completed_from(&earlier.page), Some(later));
     assert_eq!(changes.completed_from(&Page::default()), None);
 }

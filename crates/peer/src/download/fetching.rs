@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use link::Network;
 use protocol::Address;
-use protocol::download::{Catalog, ModelFile};
+use protocol::download::ModelFile;
 use protocol::pieces::{Digest, Purpose, REPLY_TAG, Reply, Request};
 use tokio::time::sleep;
 
@@ -15,7 +15,7 @@ use super::neighbours::Failures;
 use super::part::{LockedPart, Part};
 use super::session::{self, Outcome};
 use super::tally::Tally;
-use super::{DownloadError, Downloader, MAX_WRONG_DIGESTS, whole_file};
+use super::{DownloadError, Downloader, MAX_WRONG_DIGESTS};
 use crate::connection::Socket;
 use crate::{Availability, Dialer, Disconnect, Refused};
 
@@ -30,14 +30,6 @@ const OFFER_AGAIN: Duration = Duration::from_secs(60);
 enum Direction {
     Chosen(Socket, ModelFile, Vec<Digest>),
     Unneeded,
-    /// The anchor is of release 0.3, and has this file.
-    WholeFile(Socket, ModelFile),
-}
-
-/// The first message of an anchor's to a [`Request`].
-enum Response {
-    Reply(Reply),
-    Catalog(Catalog),
 }
 
 impl Downloader {
@@ -58,12 +50,10 @@ impl Downloader {
             let (socket, file, digests) =
                 match self.ask_direction(&mut dialer, files, purpose).await? {
                     Direction::Unneeded => return Ok(None),
-                    Direction::Chosen(socket, file, digests) => (socket, file, Some(digests)),
-                    Direction::WholeFile(socket, file) => (socket, file, None),
+                    Direction::Chosen(socket, file, digests) => (socket, file, digests),
                 };
             let path = self.cache.path(file);
-            let mut part = match unfinished.take().filter(|it| it.file == file && digests.is_some())
-            {
+            let mut part = match unfinished.take().filter(|it| it.file == file) {
                 Some(part) => part,
                 None => {
                     let Some(locked) = LockedPart::open(path.clone())? else {
@@ -72,13 +62,6 @@ impl Downloader {
                         continue;
                     };
                     tracing::info!("fetching a draft model of {} bytes", file.bytes);
-                    let Some(digests) = digests else {
-                        match whole_file::receive(socket, &locked, file).await {
-                            Ok(false) => dialer.stagger(),
-                            written => locked.finish(written.map(drop))?,
-                        }
-                        continue;
-                    };
                     if let Some(folder) = &self.sharing.folder {
                         folder.note_use(file).await;
                     }
@@ -169,19 +152,14 @@ impl Downloader {
         loop {
             let (socket, response) = dialer.dial(|to, at| self.request(to, at, &request)).await?;
             match response {
-                Response::Reply(Reply::Unneeded) => return Ok(Direction::Unneeded),
-                Response::Reply(Reply::Chosen { file, digests }) if files.contains(&file) => {
+                Some(Reply::Unneeded) => return Ok(Direction::Unneeded),
+                Some(Reply::Chosen { file, digests }) if files.contains(&file) => {
                     return Ok(Direction::Chosen(socket, file, digests));
                 }
-                Response::Reply(Reply::Referred(home)) if request.may_be_referred => {
+                Some(Reply::Referred(home)) if request.may_be_referred => {
                     self.home.send_replace(Some(home.clone()));
                     dialer.try_first(Some(home));
                     request.may_be_referred = false;
-                }
-                Response::Catalog(catalog)
-                    if let Some(&file) = files.iter().find(|it| catalog.files.contains(it)) =>
-                {
-                    return Ok(Direction::WholeFile(socket, file));
                 }
                 _ => {
                     self.home.send_replace(None);
@@ -199,11 +177,12 @@ impl Downloader {
         network: Arc<dyn Network>,
         anchor: Address,
         request: &Request,
-    ) -> Result<(Socket, Response), Disconnect> {
+    ) -> Result<(Socket, Option<Reply>), Disconnect> {
         let (socket, answer) = self.exchange(network, anchor, &protocol::encode(request)).await?;
         let response = match protocol::decode(&answer) {
-            Ok((REPLY_TAG, reply)) => Response::Reply(reply),
-            _ => Response::Catalog(super::catalog_in(&answer)?.0),
+            Ok((REPLY_TAG, reply)) => Some(reply),
+            // An anchor that has none of the files answers with its catalog.
+            _ => super::catalog_in(&answer).map(|_| None)?,
         };
         Ok((socket, response))
     }

@@ -119,28 +119,6 @@ pub enum CellUpdate {
     NoteDeclines(BTreeSet<CallerId>),
 }
 
-impl CellRequest {
-    /// The link version from which an anchor understands this.
-    pub fn first_link_version(&self) -> u8 {
-        match self {
-            Self::Commit(update) if update.first_ledger_version() > 21 => 16,
-            Self::MissedTurns => 16,
-            _ => 15,
-        }
-    }
-}
-
-impl CellUpdate {
-    /// The ledger version from which a cell can commit this.
-    pub fn first_ledger_version(&self) -> u32 {
-        match self {
-            Self::CopyChanges(..) | Self::ForgetMissedTurns(_) | Self::NoteDeclines(_) => 22,
-            Self::Copy(_, export) if export.page.has_additions() => 22,
-            _ => 21,
-        }
-    }
-}
-
 /// An anchor's answer, which it gives only once it has caught up with its ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CellReply {
@@ -166,7 +144,7 @@ pub enum CellReply {
     Model(ModelReport),
     /// The latest write that this generation of the directory has had it note.
     LastWrite(WriteId),
-    /// The cell has made no change, since its ledger's version is too early for that.
+    /// A cell of release 0.4 has made no change, since its upgrade from 0.3 is unfinished.
     Outdated,
     /// The next copies, each with its number. It is empty at the end.
     Claims(Vec<(u64, ClaimCopy)>),

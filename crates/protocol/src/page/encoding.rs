@@ -1,4 +1,4 @@
-//! Adds the documents and the terms to a page's encoding, which release 0.3 must be able to read while there are none.
+//! Adds the documents and the terms to a page's encoding, and keeps the bytes of a stored page that has neither.
 //!
 //! A page is inside many messages, commands and files, and all of those must carry its additions. So in place of
 //! a new form of each, the page itself has several. In JSON, each addition is a field that may be absent. In a

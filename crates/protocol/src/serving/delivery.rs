@@ -83,11 +83,6 @@ pub struct Summary {
     pub completed: u64,
 }
 
-impl Summary {
-    /// The first link version that carries one.
-    pub const LINK_VERSION: u8 = 16;
-}
-
 /// How far a stream's owner has come with its prompt. No ledger records it, and it can fall after a failover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prefill {
@@ -95,11 +90,6 @@ pub struct Prefill {
     pub done: u32,
     /// The length of the prompt.
     pub tokens: u32,
-}
-
-impl Prefill {
-    /// The first link version that carries one.
-    pub const LINK_VERSION: u8 = 16;
 }
 
 /// Statistics of a stream's drafts, counted only on the anchor that finished it.

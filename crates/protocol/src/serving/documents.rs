@@ -3,9 +3,8 @@
 use bytes::Bytes;
 use model::Chat;
 
-use super::{FromGateway, OpenStream, Refusal, ToGateway};
-use crate::documents::{Grounding, LINK_VERSION};
-use crate::page::PageRefusal;
+use super::{FromGateway, OpenStream};
+use crate::documents::Grounding;
 
 impl OpenStream {
     /// The chat as the model is to read it.
@@ -27,24 +26,6 @@ impl OpenStream {
 }
 
 impl FromGateway {
-    /// The answer to a request about documents or terms, if a link of this version cannot carry it.
-    pub fn refusal_under(&self, link_version: u8) -> Option<ToGateway> {
-        match *self {
-            _ if link_version >= LINK_VERSION => None,
-            Self::ChangePage { ref change, .. } if !change.page.has_additions() => None,
-            Self::ChangeDocument { request_id, .. } | Self::ChangePage { request_id, .. } => {
-                Some(ToGateway::PageChanged {
-                    request_id,
-                    outcome: Ok(Err(PageRefusal::NotUpgraded)),
-                })
-            }
-            Self::ReadDocument { request_id, .. } => {
-                Some(ToGateway::DocumentPart { request_id, outcome: Err(Refusal::Erased) })
-            }
-            _ => None,
-        }
-    }
-
     /// The grounding of a request that opens a stream.
     pub fn grounding_mut(&mut self) -> Option<&mut Option<Box<Grounding>>> {
         match self {

@@ -213,9 +213,6 @@ pub enum FromGateway {
 }
 
 impl FromGateway {
-    /// The first link version that has [`Self::Details`].
-    pub const DETAILS_VERSION: u8 = 16;
-
     /// The chat of a request that may be tokenized, and that request's id.
     pub fn chat_mut(&mut self) -> Option<(u64, &mut Chat)> {
         match self {
@@ -234,16 +231,6 @@ impl FromGateway {
     /// An exact `Search` for a stream alone.
     pub fn search(request_id: u64, stream: StreamId) -> Self {
         Self::Search { request_id, stream: Some(stream), turn: None, is_exact: true }
-    }
-
-    /// The nearest message that a link of this version can carry.
-    pub fn for_link_version(mut self, version: u8) -> Self {
-        if let Self::Act { action, .. } = &mut self
-            && version < 16
-        {
-            *action = action.for_previous_release();
-        }
-        self
     }
 
     /// Parts an `OpenKeyed` into a plain `Open` and its twin. Any other message is left as it is.

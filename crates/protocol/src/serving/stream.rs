@@ -31,13 +31,6 @@ pub enum StreamAction {
     Supersede,
 }
 
-impl StreamAction {
-    /// The nearest action that release 0.3 has.
-    pub fn for_previous_release(self) -> Self {
-        if self == Self::Supersede { Self::Erase } else { self }
-    }
-}
-
 /// A secret that a sealed reply cannot be read without.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealKey(pub [u8; 32]);

@@ -23,7 +23,6 @@ use crate::membership::policy::{Change, Health, Member, MemberState, next_change
 use crate::membership::removals::unlist;
 use crate::membership::silence::absent_voters;
 use crate::raft::{LEASE, Members, TICK, Types, last_held};
-use crate::versions::{self, Versions};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// How long a demotion waits for the disks of the remaining voters, before the next change is chosen afresh.
@@ -34,7 +33,6 @@ pub(crate) async fn run(
     cluster: &Cluster,
     condition: &Condition,
     applier: &Applier,
-    versions: &Versions,
     raft: &Raft,
 ) -> Infallible {
     let (mut led_since, mut listed_since) = (Instant::now(), BTreeMap::new());
@@ -66,7 +64,7 @@ pub(crate) async fn run(
                 break;
             };
             let Some(change) = next_change(&replicas) else { break };
-            if !make(cluster, versions, raft, members, &replicas, change).await {
+            if !make(cluster, raft, members, &replicas, change).await {
                 break;
             }
             tracing::info!(?change, "changed the membership");
@@ -117,7 +115,6 @@ fn inspect(
 /// before it has been committed.
 async fn make(
     cluster: &Cluster,
-    versions: &Versions,
     raft: &Raft,
     members: &Members,
     replicas: &BTreeMap<AnchorId, MemberState>,
@@ -141,12 +138,6 @@ async fn make(
             if !can_commit_without(cluster, raft, &voters, id).await {
                 return false;
             }
-        }
-        // Release 0.3 takes any lock for a witness's, and would let two old disks resume together.
-        Change::LockWithoutTheDead
-            if versions::in_force(members.membership()) < versions.newest() =>
-        {
-            return false;
         }
         Change::Lock | Change::LockWithoutTheDead | Change::Unlock => {
             for (id, member) in &mut nodes {

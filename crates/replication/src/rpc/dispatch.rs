@@ -167,5 +167,5 @@ async fn offer_version(node: &Node) -> Option<u32> {
         return None;
     }
     node.log.flush().await;
-    Some(node.versions.newest())
+    Some(node.versions.offered())
 }

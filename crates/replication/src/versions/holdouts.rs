@@ -99,7 +99,7 @@ async fn find(
     listed.chain(refused.iter().map(|address| format!("the server at {address}"))).collect()
 }
 
-async fn ask(links: &Links, address: Address) -> (Result<Report, link::Error>, Address) {
+pub(super) async fn ask(links: &Links, address: Address) -> (Result<Report, link::Error>, Address) {
     let answer = timeout(ANSWER_TIMEOUT, introduce(links, &address)).await;
     (answer.unwrap_or(Err(link::Error::Silent)), address)
 }

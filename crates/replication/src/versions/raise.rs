@@ -8,7 +8,7 @@ use openraft::ChangeMembers;
 use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
-use super::{in_force, stamped};
+use super::{in_force, partners, stamped};
 use crate::applier::Raft;
 use crate::membership::controller::unchanged;
 use crate::membership::policy::Member;
@@ -24,7 +24,8 @@ const AWAIT_SILENT_FOR: Duration = Duration::from_secs(4);
 const AWAIT_STARTING_FOR: Duration = Duration::from_secs(60);
 
 /// Raises the version by one whenever every member, learners included, says that it can run the next.
-/// A member that is away may return with an old release, so it holds the version back.
+/// A member that is away may return with an old release, so it holds the version back. So do the
+/// [partners](crate::Machine::partners).
 ///
 /// Nothing is served from a ledger that is too old, so that is raised without the members that stay away.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
@@ -50,6 +51,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
             _ => !is_required || is_worth_awaiting(node, *id, member, leading_since).await,
         };
         if join_all(members.nodes().map(holds_back)).await.contains(&true) {
+            continue;
+        }
+        if !is_required && !partners::allow(next, node).await {
             continue;
         }
         let raised = stamped(members.membership(), next);

@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::Folder;
 use crate::{Error, Export};
 
-/// Release 0.3 cannot read the further lines, and a server may go back to it until this version is in force.
-const FIRST_APPENDING_VERSION: u32 = 22;
 /// A smaller file takes about as long to replace as to append to.
 const LEAST_BYTES_TO_APPEND_TO: u64 = 64 << 10;
 
@@ -75,7 +73,6 @@ pub(super) fn read(path: &Path) -> io::Result<String> {
 /// What a folder remembers of its files of keys. Its clones share that.
 #[derive(Clone, Default)]
 pub(super) struct KeyFiles {
-    ledger_version: u32,
     open: Arc<Mutex<BTreeMap<&'static str, OpenFile>>>,
 }
 
@@ -153,11 +150,6 @@ fn is_only_name(path: &Path, metadata: &Metadata) -> bool {
 }
 
 impl Folder {
-    /// The same folder, which records keys in the format that this version of the ledger allows.
-    pub fn under_version(&self, ledger_version: u32) -> Self {
-        Self(self.0.clone(), self.1.clone(), KeyFiles { ledger_version, ..self.2.clone() })
-    }
-
     /// Has a file hold `export`, if that `is_news` beside what it holds. The caller holds the folder's lock.
     pub(super) fn update_key_file(
         &self,
@@ -172,8 +164,7 @@ impl Folder {
         let is_news = is_news(&export, &present.map(|it| it.export.clone()).unwrap_or_default());
         file = file.or_else(|| OpenFile::new(&path, stored?));
         if is_news {
-            let may_append = self.2.ledger_version >= FIRST_APPENDING_VERSION;
-            file = file.filter(|_| may_append).and_then(|it| it.appended(&export));
+            file = file.and_then(|it| it.appended(&export));
             if file.is_none() {
                 let stored = Stored { is_closed: true, ..Stored::of(export) };
                 self.store(name, &stored)?;

@@ -25,9 +25,6 @@ impl Connection {
         if let Some((_, chat)) = message.chat_mut() {
             // An anchor that cannot follow the settings starts no stream, but can still find one.
             chat.settings = self.service.request_settings().unwrap_or_default();
-            if self.link_version < FromGateway::DETAILS_VERSION {
-                chat.settings.prompt_version = model::PromptVersion::V1;
-            }
         }
         match message {
             FromGateway::Details(details) => self.details = Some(details),
@@ -112,9 +109,8 @@ impl Connection {
                 });
             }
             FromGateway::ChangePage { request_id, change } => {
-                let link_version = self.link_version;
                 self.ask_ledger(|ledger| async move {
-                    let outcome = ledger.change_page(change, link_version).await;
+                    let outcome = ledger.change_page(change).await;
                     ToGateway::PageChanged { request_id, outcome }
                 });
             }

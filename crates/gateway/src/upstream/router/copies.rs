@@ -22,8 +22,7 @@ impl AnchorRouter {
         let keys = heard.max_by_key(|(_, keys)| keys.revision());
         let pages = self.serving().map(|it| &it.page);
         if let Some(page) = pages.max_by_key(|page| page.settings.revision) {
-            let version = self.serving().map(|it| it.ledger_version).max().unwrap_or_default();
-            self.shared.hear_copies(self.cluster, keys, page, version);
+            self.shared.hear_copies(self.cluster, keys, page);
         }
         if let Some((_, keys)) = keys {
             for history in self.serving().filter_map(|it| it.history.as_ref()) {

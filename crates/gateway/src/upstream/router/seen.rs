@@ -6,6 +6,7 @@ use protocol::AnchorId;
 use protocol::cluster::LedgerId;
 use protocol::history::{Comparison, History};
 use protocol::serving::Status;
+use protocol::versioned::OLDEST_SERVED_VERSION;
 
 use crate::upstream::connection::AnchorConnection;
 use crate::upstream::shared::Histories;
@@ -54,10 +55,10 @@ impl Seen {
     }
 }
 
-/// An anchor of release 0.3 serves under ledger version 20, whose history stays empty.
+/// An anchor of the last release goes on serving from such a ledger, beside anchors of the release before it.
 pub(super) fn serves_old_ledger(it: &AnchorConnection) -> bool {
     it.status.as_ref().is_some_and(|status| status.serving)
-        && it.history.as_ref().is_some_and(|history| *history == History::default())
+        && it.ledger_version.is_some_and(|version| version < OLDEST_SERVED_VERSION)
 }
 
 /// What the gateway has heard from the anchors that it has served from.
