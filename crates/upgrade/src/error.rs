@@ -12,7 +12,7 @@ pub enum Error {
     /// A later release wrote the data folder, or a build between two releases.
     #[error(
         "the ledger has {0}, from a build that this release cannot upgrade. Nothing has been changed. \
-         Go back to that build, or see \"Other builds\" in docs/upgrading.md"
+         Go back to that build, or see \"Other builds\" in docs/older-upgrades.md"
     )]
     OtherBuild(String),
     /// The data folder is damaged.
