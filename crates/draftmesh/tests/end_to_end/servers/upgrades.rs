@@ -265,6 +265,16 @@ async fn clusters_of_ledger_version_21_open_whole_after_a_stop_and_after_a_crash
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pilots_of_ledger_version_22_open_whole_after_a_stop_and_after_a_crash() {
+    join_all(["ledger-22-pilot-stopped", "ledger-22-pilot-crashed"].map(assert_opens_whole)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clusters_of_ledger_version_22_open_whole_after_a_stop_and_after_a_crash() {
+    join_all(["ledger-22-three-stopped", "ledger-22-three-crashed"].map(assert_opens_whole)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn backups_of_earlier_releases_restore_the_keys_the_revocations_and_the_page() {
     let check = async |fixture| {
         let site = Site::of(fixture).await;
@@ -276,7 +286,7 @@ async fn backups_of_earlier_releases_restore_the_keys_the_revocations_and_the_pa
         until(async || health(&new).await["anchors_serving"] == 1).await;
         let is_saved = |told: &&Value| {
             let line = told["request"]["line"].as_str().unwrap();
-            ["GET /v1/models", "GET /operator/page"].contains(&line)
+            ["GET /v1/models", "GET /operator/page", "GET /operator/documents"].contains(&line)
         };
         let saved = Vec::from_iter(site.record["told"].as_array().unwrap().iter().filter(is_saved));
         assert!(saved.len() >= 5);
@@ -284,15 +294,19 @@ async fn backups_of_earlier_releases_restore_the_keys_the_revocations_and_the_pa
             assert_is_repeated(&new, told).await;
         }
     };
-    join_all(["ledger-20-three-stopped", "ledger-21-three-stopped"].map(check)).await;
+    join_all(
+        ["ledger-20-three-stopped", "ledger-21-three-stopped", "ledger-22-three-stopped"]
+            .map(check),
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_anchor_refuses_to_start_beside_release_0_2_and_leaves_its_files_as_they_were() {
-    let mut site = Site::of("ledger-20-three-crashed").await;
+    let mut site = Site::of("ledger-21-three-crashed").await;
     let folders = |it: &Server| [DATA, "/etc/draftmesh/secrets"].map(|folder| files(it, folder));
     let before = folders(&site.servers[1]);
-    let old_anchor = tokio::spawn(greet_as_an_old_release(&site.servers[2], 14).await);
+    let old_anchor = tokio::spawn(greet_as_an_old_release(&site.servers[2], 15).await);
     site.servers[1].start();
     let anchor = site.servers[1].anchor.as_mut().unwrap();
     assert!(!timeout(TIMEOUT, anchor.wait()).await.unwrap().unwrap().success());
