@@ -55,7 +55,9 @@ fn a_directory_that_replaces_a_lost_one_has_the_documents_from_the_cells() {
 
 #[test]
 fn documents_and_terms_reach_a_cell_whose_upgrade_is_unfinished() {
-    let mut service = with_gateways(Service::apart_in_mid_upgrade_with(1, with_operator));
+    let mut service = Service::apart_in_mid_upgrade_with(1, with_operator).adding_both();
+    start_gateways(&mut service);
+    service.run(until_linked(0, 5));
     let terms = Request::by("op", "PUT /operator/page").with(json!({"terms": {"": "Be kind."}}));
     assert_eq!(service.run(save("a.txt", "maps")), 204);
     assert_eq!(service.run(async move { terms.send(0).await.status }), 204);

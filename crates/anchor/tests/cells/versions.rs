@@ -34,15 +34,14 @@ fn no_part_moves_on_while_any_other_has_a_member_away_or_a_gateway_of_the_last_r
     // Until they are one service, a gateway of the last release holds back each part.
     let hold = |group| async move {
         let (links, address) = (links().of_last_release(), &addresses(group)[0]);
-        let link = eventually(async || links.dial(address, Purpose::Gateway).await.ok()).await;
-        let (_requests, mut news) = link.split::<(), ToGateway>();
-        while news.recv().await.is_ok() {}
+        loop {
+            let link = eventually(async || links.dial(address, Purpose::Gateway).await.ok()).await;
+            let (_requests, mut news) = link.split::<(), ToGateway>();
+            while news.recv().await.is_ok() {}
+        }
     };
     for group in [0, 1, DIRECTORY] {
-        service.sim.host(format!("gateway-{group}"), move || async move {
-            hold(group).await;
-            Ok(())
-        });
+        service.sim.host(format!("gateway-{group}"), move || hold(group));
     }
     let mut service = service.adding_both();
     let after_a_while = || async {

@@ -56,9 +56,11 @@ impl Seen {
 }
 
 /// An anchor of the last release goes on serving from such a ledger, beside anchors of the release before it.
+/// The oldest such ledgers count no writes, so their history stays empty.
 pub(super) fn serves_old_ledger(it: &AnchorConnection) -> bool {
     it.status.as_ref().is_some_and(|status| status.serving)
-        && it.ledger_version.is_some_and(|version| version < OLDEST_SERVED_VERSION)
+        && (it.ledger_version.is_some_and(|version| version < OLDEST_SERVED_VERSION)
+            || it.history.as_ref().is_some_and(|history| *history == History::default()))
 }
 
 /// What the gateway has heard from the anchors that it has served from.
