@@ -88,6 +88,7 @@ async fn answer(
             let rows = ledger.inventory(generation).await?.terminals_after(last);
             CellReply::Records(Records::Terminals(rows))
         }
+        CellRequest::Outline => CellReply::Outline(ledger.export().outline()),
         CellRequest::Model => CellReply::Model(ledger.model_report()),
         CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
         CellRequest::Claims(first) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::{DirectoryCommand, Ledger};
-use link::{Link, Links, Purpose, Sender};
+use link::{Link, Links, LongMessages, Purpose, Sender};
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records, ToCell};
 use protocol::cells::leases::{LeaseReport, LeaseRequest};
 use protocol::cells::operating::{CellChange, CellsError};
@@ -153,11 +153,7 @@ impl CellLinks {
         request: CellRequest,
     ) -> Result<CellReply, Failure> {
         let ask = async |mut link: CellLink| {
-            let exchange = async {
-                link.send(request.clone()).await?;
-                link.recv().await
-            };
-            let outcome = exchange.await;
+            let outcome = link.ask(request.clone()).await;
             if outcome.is_ok() {
                 self.idle().insert(cell.cluster, link);
             }
@@ -198,8 +194,7 @@ impl CellLinks {
         let link = self.links.dial(address, Purpose::Cell).await;
         let link = link.map_err(|error| failure_at(address, error))?;
         let mut link = CellLink::new(link, address.clone(), cluster, self.generation);
-        link.send(CellRequest::Status).await?;
-        status_in(link.recv().await?).map(|status| (link, status))
+        status_in(link.ask(CellRequest::Status).await?).map(|status| (link, status))
     }
 
     /// Closes the link to a cluster that is no longer a cell.
@@ -238,6 +233,8 @@ pub(crate) struct CellLink {
     address: Address,
     cluster: Option<ClusterId>,
     generation: u64,
+    pub(crate) version: u8,
+    long_messages: LongMessages,
     requests: Sender<ToCell>,
     replies: mpsc::Receiver<Result<CellReply, link::Error>>,
     /// The link is read even while it is idle. Otherwise its keep-alives would seem to have been delayed.
@@ -246,10 +243,29 @@ pub(crate) struct CellLink {
 
 impl CellLink {
     fn new(link: Link, address: Address, cluster: Option<ClusterId>, generation: u64) -> Self {
+        let (version, long_messages) = (link.version(), link.long_messages());
         let ((requests, mut incoming), (received, replies)) = (link.split(), mpsc::channel(1));
         let mut reading = JoinSet::new();
         reading.spawn(async move { while received.send(incoming.recv().await).await.is_ok() {} });
-        Self { address, cluster, generation, requests, replies, _reading: reading }
+        Self {
+            address,
+            cluster,
+            generation,
+            version,
+            long_messages,
+            requests,
+            replies,
+            _reading: reading,
+        }
+    }
+
+    pub(crate) async fn ask(&mut self, request: CellRequest) -> Result<CellReply, Failure> {
+        self.send(request).await?;
+        self.recv().await
+    }
+
+    pub(crate) async fn commit(&mut self, update: CellUpdate) -> Result<CellStatus, Failure> {
+        status_in(self.ask(CellRequest::Commit(update.into())).await?)
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
@@ -259,12 +275,8 @@ impl CellLink {
     }
 
     pub(crate) async fn recv(&mut self) -> Result<CellReply, Failure> {
-        match timeout(ANSWER_TIMEOUT, self.replies.recv())
-            .await
-            .ok()
-            .flatten()
-            .ok_or(Failure::Late)?
-        {
+        let reply = self.long_messages.timeout(ANSWER_TIMEOUT, self.replies.recv()).await;
+        match reply.flatten().ok_or(Failure::Late)? {
             Ok(CellReply::Failed(reason)) => {
                 Err(Failure::Anchor { address: self.address.clone(), reason })
             }

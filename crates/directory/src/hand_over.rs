@@ -68,7 +68,7 @@ pub(crate) async fn forget(
     // A gateway that can still reach the cell may have sent it more requests meanwhile.
     takers.give_records_without(Some(id)).await?;
     for taker in takers.chosen.values() {
-        copies::send(cells, taker).await?;
+        copies::send(cells, taker, copies::Extent::All).await?;
     }
     Ok(())
 }
@@ -97,7 +97,7 @@ impl<'a> Takers<'a> {
     /// The cells other than `giver` that are in one of `stages`, and have just committed the latest keys.
     async fn find(cells: &'a CellLinks, giver: CellId, stages: &[Stage]) -> Result<Self, Failure> {
         let view = cells.ledger.directory();
-        let silent = copies::send_to(cells, |id| id != giver).await;
+        let silent = copies::send_to(cells, copies::Extent::All, |id| id != giver).await;
         let able = view.layout.cells.into_iter().filter(|(id, cell)| {
             let is_current = view.imported.contains(id) && !silent.contains(id);
             *id != giver && is_current && stages.contains(&cell.stage)

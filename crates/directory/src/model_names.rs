@@ -41,7 +41,7 @@ pub(crate) async fn settle(
         }
         let is_withheld = view.withheld.contains(&id);
         if is_noted && !is_withheld && view.imported.contains(&id) {
-            copies::send(cells, cell).await?;
+            copies::send(cells, cell, copies::Extent::Revocations).await?;
         }
         if is_noted != is_withheld {
             cells.commit(cell, CellUpdate::NoteWithheld(is_withheld)).await?;

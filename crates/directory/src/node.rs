@@ -14,6 +14,7 @@ use protocol::serving::Refusal;
 use tokio::sync::mpsc;
 
 use crate::cell_links::CurrentLinks;
+use crate::copies::Extent;
 use crate::leases::{Lender, Question};
 use crate::metrics::Metrics;
 use crate::routes::Routes;
@@ -84,7 +85,7 @@ impl Directory {
     /// What the operator is told of a change of the page that the directory's ledger has made. It succeeds only
     /// once every cell has it, since a site that is cut off goes on serving patrons with its own copy.
     pub async fn confirm_page(&self) -> Result<(), PageRefusal> {
-        let behind = copies::send_to_all(&self.cells.get()).await;
+        let behind = copies::send_to_all(&self.cells.get(), Extent::All).await;
         if behind.is_empty() { Ok(()) } else { Err(PageRefusal::Unconfirmed(behind)) }
     }
 
@@ -103,7 +104,7 @@ impl Directory {
                 Err(KeyRefusal::NotCopied)
             }
             (KeyAction::Revoke(_), Ok(()) | Err(KeyRefusal::NoSuchName)) => {
-                let behind = copies::send_to_all(&self.cells.get()).await;
+                let behind = copies::send_to_all(&self.cells.get(), Extent::Revocations).await;
                 if behind.is_empty() { outcome } else { Err(KeyRefusal::Unconfirmed(behind)) }
             }
             _ => outcome,

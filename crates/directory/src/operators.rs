@@ -175,7 +175,9 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>, is_change: bool) ->
     let statuses = view.layout.cells.iter().map(|(&id, cell)| async move {
         let status = match is_change && imported.contains(&id) {
             _ if view.is_rolled_back => Err(CellsError::RolledBack.into()),
-            true => promptly(copies::send(cells, &cell.description)).await,
+            true => {
+                promptly(copies::send(cells, &cell.description, copies::Extent::Revocations)).await
+            }
             false => promptly(cells.status(&cell.description)).await,
         };
         (id, status.map_err(|it| it.to_string()))

@@ -13,6 +13,7 @@ use ledger::{DirectoryCommand, DirectoryView, Ledger};
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Cell, CellDescription, Layout, Stage};
+use protocol::export::Export;
 use protocol::holdings::LOST_CELL;
 use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
@@ -100,7 +101,7 @@ async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), 
     }
     let (layout, export) = (view.layout.revision, ledger.export().revision());
     if status.copy.is_none_or(|copy| copy.layout < layout || copy.export < export) {
-        status = copies::send(cells, &cell.description).await?;
+        status = copies::send(cells, &cell.description, copies::Extent::All).await?;
     }
     match cell.stage {
         Stage::Joining if named.is_ok() => promote(cells, id, &view.layout).await,
@@ -137,7 +138,7 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     import_ancestors(cells, cell).await?;
     let mut commands =
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
-    let (mut records, former_layout, export) = cells.inventory(cell).await?;
+    let (mut records, former_layout, mut export) = cells.inventory(cell).await?;
     records.retain(|it| !matches!(it, Records::Usage(_) | Records::Terminals(_)));
     let has_record_of_loss = records.iter().any(|part| {
         matches!(part, Records::PrivateChats(chats) if chats.iter().any(|it| it.0 == LOST_CELL))
@@ -146,6 +147,8 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     for command in commands {
         cells.change(command).await?;
     }
+    let keys = Export { keys: std::mem::take(&mut export.keys), ..Export::default() };
+    cells.ledger.import(keys).await.or(Err(Failure::Late))?;
     let finish =
         DirectoryCommand::FinishImport { cell: id, former_layout: former_layout.clone(), export };
     loop {

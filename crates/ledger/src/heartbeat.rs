@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::cluster::Awaited;
+use protocol::export::Export;
 use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -153,8 +154,8 @@ impl Heartbeater {
             return Ok(Outcome::OtherModel(ModelRefusal::Serves(self.local.model.fingerprint)));
         }
         self.record_settings().await?;
-        if let Some(old_keys) = self.settings.old_keys.clone() {
-            self.replica.propose(Command::Import(old_keys)).await?;
+        for part in self.settings.old_keys.clone().into_iter().flat_map(Export::into_parts) {
+            self.replica.propose(Command::Import(part)).await?;
         }
         self.record_peer_access().await?;
         self.note_lost_chats().await?;

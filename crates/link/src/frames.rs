@@ -19,10 +19,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::round_trips::RoundTrips;
-use crate::{Delays, Error, Io, Purpose};
+use crate::{Delays, Error, Io, LongMessages, Purpose};
 
-/// The longest message that a link carries.
+/// The longest message that every link carries.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// The longest between holders of an anchor's certificate, from link version 17. A founding or a backup needs
+/// all the keys at once, and this has room for three million with the longest names.
+const MAX_TRUSTED_BYTES: usize = 1 << 30;
 
 const KEEP_ALIVE: Duration = Duration::from_millis(100);
 const PAD_EVERY: Duration = Duration::from_millis(250);
@@ -41,6 +44,8 @@ const READ_BYTES: usize = 16 << 10;
 /// A connection whose other end is of the same cluster.
 pub struct Link {
     version: u8,
+    max_bytes: usize,
+    long_messages: LongMessages,
     reader: ReadHalf<Box<dyn Io>>,
     silence_timeout: Duration,
     delays: Delays,
@@ -75,8 +80,11 @@ impl Link {
         let pads_seldom = Arc::<AtomicBool>::default();
         let writing = write_frames(writer, queued, round_trips.clone(), pads_seldom.clone());
         tokio::spawn(write_while_wanted(writing, unwanted.clone()));
+        let is_trusted = purpose != Purpose::Gateway && version >= 17;
         Self {
             version,
+            max_bytes: if is_trusted { MAX_TRUSTED_BYTES } else { MAX_MESSAGE_BYTES },
+            long_messages: LongMessages::default(),
             reader,
             silence_timeout,
             delays,
@@ -98,11 +106,18 @@ impl Link {
         self.round_trips.clone()
     }
 
+    /// Its long messages, for which a timeout must allow.
+    pub fn long_messages(&self) -> LongMessages {
+        self.long_messages.clone()
+    }
+
     /// Its two directions. Dropping the sender closes the link, after what was sent has left.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
         let Self { reader, silence_timeout, delays, round_trips, queue, unwanted, wanted, .. } =
             self;
         let sender = Sender {
+            max_bytes: self.max_bytes,
+            long_messages: self.long_messages.clone(),
             queue,
             pads_seldom: self.pads_seldom,
             unwanted: unwanted.clone(),
@@ -110,6 +125,8 @@ impl Link {
             message: PhantomData,
         };
         let receiver = Receiver {
+            max_bytes: self.max_bytes,
+            long_messages: self.long_messages,
             reader,
             buffer: BytesMut::new(),
             silence_timeout,
@@ -127,6 +144,8 @@ impl Link {
 
 /// The outward direction of a link.
 pub struct Sender<Out> {
+    max_bytes: usize,
+    long_messages: LongMessages,
     queue: mpsc::Sender<Vec<u8>>,
     pads_seldom: Arc<AtomicBool>,
     unwanted: CancellationToken,
@@ -145,9 +164,10 @@ impl<Out: Serialize> Sender<Out> {
     /// If cancelled, it has sent the whole message or none of it.
     pub async fn send(&mut self, message: &Out) -> Result<(), Error> {
         let bytes = protocol::encode(message);
-        if bytes.len() > MAX_MESSAGE_BYTES {
+        if bytes.len() > self.max_bytes {
             return Err(Error::TooLong(bytes.len()));
         }
+        self.long_messages.note(bytes.len());
         match self.unwanted.run_until_cancelled(self.queue.send(bytes)).await {
             Some(Ok(())) => Ok(()),
             _ => Err(Error::Closed),
@@ -157,6 +177,8 @@ impl<Out: Serialize> Sender<Out> {
 
 /// The inward direction of a link.
 pub struct Receiver<In> {
+    max_bytes: usize,
+    long_messages: LongMessages,
     reader: ReadHalf<Box<dyn Io>>,
     buffer: BytesMut,
     silence_timeout: Duration,
@@ -181,7 +203,10 @@ impl<In: DeserializeOwned> Receiver<In> {
         loop {
             match self.buffered_frame()? {
                 Some(frame) if frame.is_empty() => {}
-                Some(frame) => return Ok(protocol::decode(&frame)?),
+                Some(frame) => {
+                    self.long_messages.clear();
+                    return Ok(protocol::decode(&frame)?);
+                }
                 None => self.read_more().await?,
             }
         }
@@ -191,10 +216,11 @@ impl<In: DeserializeOwned> Receiver<In> {
         let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
         let header = u32::from_be_bytes(*header);
         let length = (header & !IS_PADDING) as usize;
-        if length > MAX_MESSAGE_BYTES {
+        if length > self.max_bytes {
             return Err(Error::TooLong(length));
         }
         if self.buffer.len() < HEADER_BYTES + length {
+            self.long_messages.note(HEADER_BYTES + length - self.buffer.len());
             return Ok(None);
         }
         self.buffer.advance(HEADER_BYTES);
@@ -334,6 +360,43 @@ mod tests {
         let waits = tokio::join!(reading_late, timeout(3 * second, prompt.recv()));
         assert!(waits.0.is_err() && waits.1.is_err());
         assert!(lazy.delays.allowance().max(prompt.delays.allowance()) < KEEP_ALIVE / 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_exchange_gets_the_time_that_its_long_messages_take_and_no_more() {
+        let [(near, mut relay_near), (mut relay_far, far)] =
+            [(); 2].map(|()| tokio::io::duplex(1 << 16));
+        // It carries 4 Mbit/s each way.
+        tokio::spawn(async move {
+            let (mut buffer, mut back) = (vec![0; 50_000], vec![0; 50_000]);
+            loop {
+                sleep(KEEP_ALIVE).await;
+                tokio::select! {
+                    Ok(length) = relay_near.read(&mut buffer) => relay_far.write_all(&buffer[..length]).await.unwrap(),
+                    Ok(length) = relay_far.read(&mut back) => relay_near.write_all(&back[..length]).await.unwrap(),
+                }
+            }
+        });
+        let [near, far] =
+            [near, far].map(|io| Link::new(Box::new(io), Purpose::Keys, 17, Delays::default()));
+        let long_messages = near.long_messages();
+        let (mut answers, mut questions) = far.split::<String, String>();
+        tokio::spawn(async move {
+            while let Ok(question) = questions.recv().await {
+                if !question.is_empty() {
+                    answers.send(&question).await.unwrap();
+                }
+            }
+        });
+        let (mut sender, mut receiver) = near.split::<String, String>();
+        let limit = Duration::from_secs(6);
+        let mut ask = async |question: String| {
+            sender.send(&question).await.unwrap();
+            long_messages.timeout(limit, receiver.recv()).await.map(|it| it.unwrap().len())
+        };
+        assert_eq!(ask("k".repeat(2 * MAX_MESSAGE_BYTES)).await, Some(2 * MAX_MESSAGE_BYTES));
+        let began = Instant::now();
+        assert_eq!((ask(String::new()).await, began.elapsed()), (None, limit));
     }
 
     #[tokio::test]

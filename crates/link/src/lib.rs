@@ -10,6 +10,7 @@ mod delays;
 mod frames;
 mod handshake;
 mod links;
+mod long_messages;
 mod names;
 mod network;
 mod pending_connections;
@@ -27,6 +28,7 @@ pub use delays::Delays;
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use handshake::VERSIONS;
 pub use links::{Incoming, Links};
+pub use long_messages::LongMessages;
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
@@ -67,7 +69,7 @@ pub enum Error {
     /// One end has refused the other's certificate.
     #[error("the two ends are not of one cluster; copy the same --secrets folder to every node")]
     Untrusted,
-    /// A message is longer than [`MAX_MESSAGE_BYTES`].
+    /// A message is longer than its link allows.
     #[error("a message of {0} bytes is too long")]
     TooLong(usize),
     /// The other end sent something that is not the expected kind of message.

@@ -113,7 +113,12 @@ impl Documents {
     /// The same list, without the texts that `known` has.
     pub fn without_texts_of(&self, known: &Self) -> Self {
         let known = known.texts();
-        self.with_texts(|it| it.text.clone().filter(|_| !known.contains_key(&it.digest)))
+        self.without_texts(|digest| known.contains_key(digest))
+    }
+
+    /// The same list, without each text that `is_known`.
+    pub fn without_texts(&self, is_known: impl Fn(&TextDigest) -> bool) -> Self {
+        self.with_texts(|it| it.text.clone().filter(|_| !is_known(&it.digest)))
     }
 
     /// The same list, with the texts that were left out of it. `None` if `known` lacks one of those.

@@ -3,10 +3,13 @@
 //!
 //! Every secrets folder and every backup has an [`Export`]. A ledger imports one only as it is founded.
 
+mod parts;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::parts::Outline;
 use crate::changes::ChangeCount;
 use crate::cluster::LedgerId;
 use crate::keys::{Grant, Grants, KeyAction};

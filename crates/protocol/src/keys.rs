@@ -11,7 +11,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::grants::Grants;
+pub use self::grants::{Grants, KeysOutline};
 use crate::changes::ChangeId;
 use crate::cluster::names;
 use crate::{CallerId, CellId, JoinTokenId, Privacy};

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, select_ok, try_join_all};
-use link::{Identity, Link, Links, Purpose, Receiver, Sender};
+use link::{Identity, Links, LongMessages, Purpose, Receiver, Sender};
 use protocol::changes::ChangeCount;
 use protocol::cluster::MembershipId;
 use protocol::export::{EmbeddingDigests, ServerChange};
@@ -34,6 +34,7 @@ pub struct NoAnswer {
 
 struct Connection {
     address: Address,
+    long_messages: LongMessages,
     requests: Sender<Request>,
     replies: Receiver<Reply>,
 }
@@ -41,8 +42,10 @@ struct Connection {
 impl Connection {
     async fn open(links: &Links, address: &Address) -> Result<Self, NoAnswer> {
         let (link, address) = (links.dial(address, Purpose::Keys).await, address.clone());
-        match link.map(Link::split) {
-            Ok((requests, replies)) => Ok(Self { address, requests, replies }),
+        match link.map(|link| (link.long_messages(), link.split())) {
+            Ok((long_messages, (requests, replies))) => {
+                Ok(Self { address, long_messages, requests, replies })
+            }
             Err(error) => Err(NoAnswer { address, reason: error.to_string() }),
         }
     }
@@ -57,7 +60,7 @@ impl Connection {
             self.requests.send(request).await?;
             self.replies.recv().await
         };
-        let reply = tokio::time::timeout(ANSWER_TIMEOUT, exchange).await;
+        let reply = self.long_messages.timeout(ANSWER_TIMEOUT, exchange).await;
         let outcome = match reply.unwrap_or(Err(link::Error::Silent)) {
             Ok(Reply::Failed(reason)) => Err(reason),
             Ok(reply) => expect(reply).ok_or("it answered another question".into()),

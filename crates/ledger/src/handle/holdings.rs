@@ -65,6 +65,19 @@ impl Ledger {
         reading.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
+    /// Returns once this ledger has committed what it lacked of `export`, which it does in parts.
+    pub async fn import(&self, export: Export) -> Result<(), Refusal> {
+        let own = self.export();
+        if !own.covers(&export) {
+            let lacking = Export { keys: export.keys.not_in(&own.keys).into(), ..export };
+            for part in lacking.into_parts() {
+                self.try_commit(Command::Import(part)).await.ok_or(Refusal::Unavailable)?;
+            }
+            self.until_exported().await;
+        }
+        Ok(())
+    }
+
     /// Returns once this ledger has committed those of `withdrawals` that it lacked.
     pub async fn repeat(
         &self,
@@ -74,10 +87,7 @@ impl Ledger {
         let revocations = Export::of(revoked.iter().map(Grant::revoked));
         let import = Export::combine([revocations, confirmed]);
         let commit = async |command| self.try_commit(command).await.ok_or(Refusal::Unavailable);
-        if !self.export().covers(&import) {
-            commit(Command::Import(import)).await?;
-            self.until_exported().await;
-        }
+        self.import(import).await?;
         if !private_chats.is_empty() {
             commit(Command::KeepPrivate(private_chats)).await?;
         }

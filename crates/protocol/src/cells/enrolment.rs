@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
-use crate::export::Export;
+use crate::export::{Export, Outline};
 use crate::history::WriteId;
 use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
@@ -76,6 +76,8 @@ pub enum CellRequest {
     Ancestors,
     /// From link version 16. Answered by [`CellReply::MissedTurns`].
     MissedTurns,
+    /// From link version 17. Answered by [`CellReply::Outline`].
+    Outline,
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -92,7 +94,8 @@ pub enum CellUpdate {
         /// The directory's layout.
         layout: Layout,
     },
-    /// Brings the cell's copies of the layout, the keys and the page up to date.
+    /// Brings the cell's copies of the layout, the keys and the page up to date. Stored logs have it, and a
+    /// directory of the last release sends it.
     Copy(Layout, Box<Export>),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
@@ -152,6 +155,8 @@ pub enum CellReply {
     Ancestors(Vec<u64>),
     /// All the turns that the directory has yet to take in.
     MissedTurns(Vec<MissedTurn>),
+    /// What the cell has of the keys and the page.
+    Outline(Outline),
 }
 
 /// A turn that a cell has run without hearing its chat's level from the directory.

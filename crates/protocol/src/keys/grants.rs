@@ -30,6 +30,13 @@ pub struct Grants {
     operators: Checked<BTreeSet<String>>,
 }
 
+/// Lets another node find which of its grants a copy [may lack](Grants::beyond). It takes about 5 KiB.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeysOutline {
+    added: Vec<u64>,
+    revoked: Vec<u64>,
+}
+
 impl Grants {
     /// Adds each of `grants` that is new or newly revoked. Returns whether anything changed.
     pub fn merge(&mut self, grants: impl IntoIterator<Item = Grant>) -> bool {
@@ -125,6 +132,18 @@ impl Grants {
     pub fn not_in(&self, other: &Self) -> Vec<Grant> {
         let mut digests = self.added.difference(&other.added);
         digests.append(&mut self.revoked.difference(&other.revoked));
+        self.with_digests(digests)
+    }
+
+    /// Its outline.
+    pub fn outline(&self) -> KeysOutline {
+        KeysOutline { added: self.added.outline(), revoked: self.revoked.outline() }
+    }
+
+    /// Its grants that the copy with this `outline` lacks or has not revoked, and the others of their groups.
+    pub fn beyond(&self, outline: &KeysOutline) -> Vec<Grant> {
+        let mut digests = self.added.beyond(&outline.added);
+        digests.append(&mut self.revoked.beyond(&outline.revoked));
         self.with_digests(digests)
     }
 

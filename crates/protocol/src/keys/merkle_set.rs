@@ -8,6 +8,7 @@ const BITS_PER_LEVEL: u32 = 4;
 const BRANCHES: usize = 1 << BITS_PER_LEVEL;
 /// A leaf that has more members becomes a branch.
 const MEMBERS_PER_LEAF: usize = 16;
+const OUTLINE_GROUPS: usize = 256;
 
 /// The set only grows. Clones share their nodes.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +38,10 @@ impl Default for Node {
 }
 
 impl Member {
+    fn group(&self) -> usize {
+        self.hash as usize % OUTLINE_GROUPS
+    }
+
     fn branch_at(&self, depth: u32) -> usize {
         (self.hash >> (depth * BITS_PER_LEVEL)) as usize % BRANCHES
     }
@@ -73,6 +78,33 @@ impl MerkleSet {
         let mut found = BTreeSet::new();
         self.collect_difference(other, 0, &mut found);
         found
+    }
+
+    /// Divides the members into a fixed number of groups, and gives a hash of each.
+    pub(super) fn outline(&self) -> Vec<u64> {
+        let mut hashes = vec![0_u128; OUTLINE_GROUPS];
+        self.for_each_member(&mut |it| {
+            hashes[it.group()] = hashes[it.group()].wrapping_add(it.hash)
+        });
+        hashes.into_iter().map(|hash| (hash >> u64::BITS) as u64).collect()
+    }
+
+    /// The members of every group that differs from another set's `outline`.
+    pub(super) fn beyond(&self, outline: &[u64]) -> BTreeSet<&str> {
+        let (own, mut found) = (self.outline(), BTreeSet::new());
+        self.for_each_member(&mut |member| {
+            if own.get(member.group()) != outline.get(member.group()) {
+                found.insert(&*member.text);
+            }
+        });
+        found
+    }
+
+    fn for_each_member<'a>(&'a self, visit: &mut impl FnMut(&'a Member)) {
+        match &*self.node {
+            Node::Leaf(members) => members.iter().for_each(visit),
+            Node::Branch(parts) => parts.iter().for_each(|part| part.for_each_member(visit)),
+        }
     }
 
     fn has(&self, member: &Member, depth: u32) -> bool {
