@@ -43,6 +43,8 @@ pub(super) async fn refuse_last_once_upgraded(local: Arc<Local>, links: Links) {
 }
 
 async fn until_upgraded(local: &Local) {
+    // Until then the state may be the empty one, which has the newest version.
+    _ = local.has_joined.subscribe().wait_for(|has_joined| *has_joined).await;
     let mut changes = local.changes();
     while local.state().version() < crate::VERSION {
         changes.changed().await.expect("the state has the sender");
