@@ -1,8 +1,13 @@
 //! Rendering a chat for a model that has a [`Dialect`](model::Dialect) of its own.
 
+use std::collections::{HashMap, VecDeque};
+
 use model::{CallFormat, Message, PromptOptions, Reasoning, Role, gemma, harmony};
 
 use crate::{ChatTemplate, Error, Piece, spell};
+
+/// The most bytes that giving each call a message of its own may add to a chat, by repeating its speaker's name.
+const MAX_REPEATED_BYTES: usize = 256 << 10;
 
 /// A rendered prompt, how its reply begins, and how that would spell a call.
 pub(crate) type Rendered = (Vec<Piece>, Reasoning, CallFormat);
@@ -21,6 +26,7 @@ impl ChatTemplate {
             known => known,
         });
         let known = PromptOptions { reasoning_effort, ..*options };
+        check_repeats(messages)?;
         let mut prompt = self.render_pieces(&harmony_messages(messages), &known, true)?;
         if options.reasoning_effort == Some("none") && !options.continues {
             prompt.extend(self.own_pieces(&Reasoning::InHarmony.tags().concat()));
@@ -54,6 +60,20 @@ impl ChatTemplate {
     }
 }
 
+/// A chat is reshaped outside the sandbox, so that must take time and memory in proportion to its size. This
+/// refuses one that [`harmony_messages`] would multiply.
+fn check_repeats(messages: &[Message]) -> Result<(), Error> {
+    let repeated = |it: &Message| {
+        let bytes: usize = it.name.iter().chain(&it.tool_call_id).map(String::len).sum();
+        bytes * it.tool_calls.len().saturating_sub(1)
+    };
+    if messages.iter().map(repeated).sum::<usize>() > MAX_REPEATED_BYTES {
+        let reason = "a message with many calls has too long a `name` or `tool_call_id`";
+        return Err(Error::Refused(reason.into()));
+    }
+    Ok(())
+}
+
 /// The chat in the only shape of which gpt-oss's template leaves nothing out. That has one system message,
 /// which is first, and one call in a message, which its result follows at once.
 fn harmony_messages(messages: &[Message]) -> Vec<Message> {
@@ -71,9 +91,16 @@ fn harmony_messages(messages: &[Message]) -> Vec<Message> {
             let said = std::mem::take(&mut first.content);
             first.add_reasoning(Some(said));
         }
+        let mut waiting = HashMap::<_, VecDeque<_>>::new();
+        for (index, result) in run[1..].iter().enumerate() {
+            waiting.entry(result.tool_call_id.clone()).or_default().push_back(index);
+        }
         for call in calls {
-            let answers = |it: &&Message| it.tool_call_id.as_ref().is_none_or(|id| *id == call.id);
-            let result = others.iter_mut().find_map(|it| it.take_if(|it| answers(it)));
+            // A result that names no call answers any.
+            let first_with = |id| Some((*waiting.get(&id)?.front()?, id));
+            let earliest = [None, Some(call.id.clone())].into_iter().filter_map(first_with).min();
+            let result =
+                earliest.and_then(|(_, id)| others[waiting.get_mut(&id)?.pop_front()?].take());
             let (tool_calls, reasoning) = (vec![call], first.reasoning.take());
             shaped.push(Message { tool_calls, reasoning, ..first.clone() });
             shaped.extend(result.cloned());

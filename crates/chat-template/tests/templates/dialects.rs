@@ -1,6 +1,8 @@
 //! The prompts and the replies of gpt-oss and of Gemma 4.
 
-use model::{Chat, Dialect, Reasoning, ReplyParser, ToolChoice, Tools, Vocabulary, noise};
+use model::{
+    Chat, Dialect, PromptVersion, Reasoning, ReplyParser, ToolChoice, Tools, Vocabulary, noise,
+};
 use serde_json::{Value, json};
 
 use super::*;
@@ -188,6 +190,23 @@ fn harmonys_template_is_given_every_message_and_call_in_a_shape_that_it_writes()
     ];
     let found = prompt(&model(Dialect::Harmony).template, &messages, &options);
     assert_eq!(Vec::from_iter(found.split("<|start|>").skip(1)), expected);
+}
+
+#[test]
+fn a_chat_that_harmonys_shape_would_multiply_is_refused_before_it_is_reshaped() {
+    let template = model(Dialect::Harmony).template;
+    for version in [PromptVersion::V1, PromptVersion::V2] {
+        let render = |name_bytes, id_bytes| {
+            let mut chat = after_calls(&["{}"; 100], "Shelf 4");
+            chat[1].name = Some("n".repeat(name_bytes));
+            chat[1].tool_call_id = Some("i".repeat(id_bytes));
+            template.render(&chat, &PromptOptions { version, ..Default::default() }).map(drop)
+        };
+        render(64, 64).unwrap();
+        for refusal in [render(10_000, 0), render(0, 10_000)] {
+            assert!(refusal.unwrap_err().to_string().contains("too long a `name`"));
+        }
+    }
 }
 
 #[test]
