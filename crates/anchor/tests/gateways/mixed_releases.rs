@@ -204,7 +204,7 @@ fn the_version_waits_for_a_gateway_of_the_last_release_and_then_refuses_it() {
     sim.bounce(host(2));
     sim.client("gateways", async {
         let mut earlier = Gateway::linked_by(links().of_last_release(), 1).await;
-        let is_raised = |gateway: &Gateway| gateway.ledger_version == ledger::VERSION;
+        let is_raised = |it: &Gateway| it.serving && it.ledger_version == ledger::VERSION;
         assert!(timeout(Duration::from_secs(20), earlier.until(is_raised)).await.is_err());
         assert!(earlier.serving && earlier.open(opening(0)).await.is_ok());
         drop(earlier);
