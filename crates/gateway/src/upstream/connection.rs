@@ -8,8 +8,8 @@ use protocol::cluster::Awaited;
 use protocol::history::History;
 use protocol::keys::{Grant, Grants};
 use protocol::report::{PeersGain, Supplement};
-use protocol::serving::{FromGateway, Status};
-use protocol::{AnchorId, Site};
+use protocol::serving::{FromGateway, Status, Summary};
+use protocol::{AnchorId, Site, StreamId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -50,6 +50,8 @@ pub(super) struct AnchorConnection {
     pub(super) reported_revocations: Vec<Grant>,
     /// The hashes of the revocations from which that list was last worked out.
     pub(super) compared_revocations: [u128; 3],
+    /// The summaries of the replies that its next deliveries end.
+    pub(super) summaries: Vec<(StreamId, Summary)>,
     /// The version of its anchor's ledger, which the anchor states before it serves.
     pub(super) ledger_version: Option<u32>,
 }

@@ -326,11 +326,14 @@ impl AnchorRouter {
             _ if !self.connections[connection.0].is_ours() => {}
             _ if self.connections[connection.0].loss.is_some() => {}
             ToGateway::Deliveries(deliveries) => {
+                // They are applied together, since a reader may begin between the two messages.
+                self.follows
+                    .summarize(std::mem::take(&mut self.connections[connection.0].summaries));
                 for delivery in deliveries {
                     self.follows.deliver(delivery, &mut self.connections);
                 }
             }
-            ToGateway::Summaries(summaries) => self.follows.summarize(summaries),
+            ToGateway::Summaries(summaries) => self.connections[connection.0].summaries = summaries,
             ToGateway::Prefills(prefills) => self.follows.note_prefills(prefills),
             ToGateway::Load(load) => self.load = Some(load),
             ToGateway::ChangingModel(is_changing) => self.is_changing_model = is_changing,

@@ -57,3 +57,26 @@ async fn a_response_says_when_it_was_completed_and_which_default_limit_it_had() 
         assert_eq!([&response["completed_at"], &response["max_output_tokens"]], [1240, 1024]);
     }
 }
+
+/// Bug 2023. The summary is a backup's, which was on its way when an earlier reader finished.
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_begins_between_a_summary_and_its_tokens_gets_both() {
+    let mut rig = Rig::start().await;
+    let body = json!({"model": "default", "prompt": "Hi"}).to_string().into_bytes();
+    let keyed = [("idempotency-key", "once")];
+    let first = rig.send("POST /v1/completions", &keyed, body.clone());
+    let stream = rig.admit().await;
+    rig.hear().await;
+    rig.deliver(OWNER, stream, 0, &["a", "b"], FINISHED);
+    first.await.unwrap().json().await;
+    rig.hear().await;
+
+    let summary = Summary { cached_tokens: 8, max_tokens: 1024, completed: 1240 };
+    rig.say(OWNER, ToGateway::Summaries(vec![(stream, summary)]));
+    let second = rig.send("POST /v1/completions", &keyed, body);
+    rig.admit().await;
+    rig.hear().await;
+    rig.deliver(OWNER, stream, 0, &["a", "b"], FINISHED);
+    let usage = second.await.unwrap().json().await["usage"].take();
+    assert_eq!(usage["prompt_tokens_details"]["cached_tokens"], 8);
+}
