@@ -1,7 +1,10 @@
 //! An idempotency key has one stream id for the Responses API, and one for all others. Only one may be used.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde_json::json;
+use tokio::time::sleep;
 
 use crate::client::*;
 use crate::service::*;
@@ -60,4 +63,28 @@ fn a_key_whose_request_was_refused_can_be_used_on_another_api() {
         assert_eq!(chat.with(long).send(0).await.status, 400);
         assert_eq!(response.send(1).await.status, 200);
     });
+}
+
+/// Bug 2020. The request has its claim, and is held up on its way to its cell.
+#[test]
+fn an_erasure_on_one_api_stops_a_request_that_is_on_its_way_on_another() {
+    let mut service = with_gateways(Service::apart());
+    for (round, path) in ERASURES.into_iter().cycle().take(8).enumerate() {
+        let request = move || on_both_apis(&format!("late-{round}"))[1 - round % 2].clone();
+        let hosts = || (0..nodes(1).end).map(host);
+        let repeat = service.run(async move {
+            hosts().for_each(|anchor| turmoil::hold(gateway(0), anchor));
+            let erasing = async {
+                sleep(Duration::from_millis(50)).await;
+                assert_eq!(
+                    Request::new(path).keyed(format!("late-{round}")).send(1).await.status,
+                    204
+                );
+                hosts().for_each(|anchor| turmoil::release(gateway(0), anchor));
+            };
+            tokio::join!(async { request().send(0).await.text().await }, erasing);
+            request().send(1).await.status
+        });
+        assert_eq!(repeat, 410, "round {round}");
+    }
 }

@@ -69,7 +69,26 @@ impl Service {
         self.is_found(stream, caller, |request_id| FromGateway::search(request_id, stream.id)).await
     }
 
-    /// The same, but never for a response that was not to be stored.
+    /// The same, or whether it has a claim, with which a request that is on its way could still start it.
+    pub(super) async fn may_have_begun(
+        &self,
+        stream: StreamName,
+        caller: CallerId,
+    ) -> Result<bool, Refusal> {
+        if stream.location == Location::Claimed && self.cells().is_some() {
+            let claim = Some(ClaimRequest { stream: stream.id, cell: None, fenced: None });
+            return match self
+                .route(RouteRequest { account: caller.into(), claim, turn: None })
+                .await
+            {
+                Err(Refusal::Erased) => Ok(false),
+                route => Ok(route?.destination().is_some()),
+            };
+        }
+        self.has_record_of(stream, caller).await
+    }
+
+    /// As `has_record_of`, but never for a response that was not to be stored.
     pub(crate) async fn has_record_of_stored(
         &self,
         stream: StreamName,

@@ -48,14 +48,17 @@ impl Service {
         // A stream that exists can be erased even if some cell cannot be asked about its twin. So no new
         // tombstone may be left before the twin has been looked for, or a repeat would take it for such a stream.
         if self.erase_if_known(stream, caller).await? {
-            return match self.has_record_of(twin, caller).await {
+            return match self.may_have_begun(twin, caller).await {
                 Ok(true) => self.erase_one(twin, caller).await,
                 _ => Ok(()),
             };
         }
         if !self.erase_if_known(twin, caller).await? {
             self.erase_one(stream, caller).await?;
-            self.erase_if_known(twin, caller).await?;
+            // A twin that gets its claim from now on meets that tombstone.
+            if self.may_have_begun(twin, caller).await? {
+                self.erase_one(twin, caller).await?;
+            }
         }
         Ok(())
     }
