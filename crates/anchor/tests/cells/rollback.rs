@@ -145,3 +145,15 @@ fn a_directory_that_has_lost_only_one_order_finds_that_it_was_rolled_back() {
         assert_eq!(refusal, Some(CellsError::RolledBack), "{order:?}");
     }
 }
+
+/// Bug 2021.
+#[test]
+fn an_erasure_that_an_operator_repeats_in_a_cell_bars_a_reply_that_the_cell_never_had() {
+    Service::joined().run(async {
+        let request = opening(7, Some(route(7, 0, None).await));
+        let erased = [(request.stream, request.account)].into();
+        let withdrawals = protocol::holdings::Withdrawals { erased, ..Default::default() };
+        secrets::remote::repeat(&links(), &addresses(0)[0], &withdrawals).await.unwrap();
+        assert_eq!(open(0, request).await.err(), Some(protocol::serving::Refusal::Erased));
+    });
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures::future::try_join_all;
+use protocol::cells::Routing;
 use protocol::export::Export;
 use protocol::history::History;
 use protocol::holdings::{Fate, Holdings, LOST_CHATS, PrivateChats, Withdrawals, lost_chats};
@@ -100,6 +101,8 @@ impl Ledger {
 
     /// A reply that this ledger never had gets a tombstone only where a client's own erasure would leave one.
     async fn erase_again(&self, stream: StreamId, account: AccountId) -> Result<(), Refusal> {
+        // An operator's erasure is meant for this ledger, so in a cell it needs no claim.
+        let routing = self.local.state().enrolment().map(|_| Routing::default());
         let asker = {
             let state = self.local.state();
             state.streams().check_whole()?;
@@ -108,11 +111,11 @@ impl Ledger {
                 () if state.streams().tombstones().get(stream).is_some() => return Ok(()),
                 // The owner's key may have been revoked since. The tombstone is still charged to it.
                 () if state.streams().has_record_of(stream) => AccountId::default(),
-                () if has_room.and(state.check_routing(None)).is_ok() => account,
+                () if has_room.and(state.check_routing(routing)).is_ok() => account,
                 () => return Ok(()),
             }
         };
-        match self.try_commit(Command::Act(stream, StreamAction::Erase, asker, None)).await {
+        match self.try_commit(Command::Act(stream, StreamAction::Erase, asker, routing)).await {
             Some(Outcome::Answer(_)) => Ok(()),
             _ => Err(Refusal::Unavailable),
         }
