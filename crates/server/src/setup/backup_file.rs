@@ -26,7 +26,7 @@ use super::named_files::SavedFile;
 use super::saved_terminals::SavedTerminals;
 
 const MAGIC: &str = "draftmesh backup ";
-/// Version 2 added documents and terms of use.
+/// A backup that has neither documents nor terms of use is still of version 1.
 const VERSION: u32 = 2;
 /// Room for over a hundred thousand keys. It keeps a model's file from being read into memory by mistake.
 const MAX_BYTES: u64 = 256 << 20;
@@ -77,7 +77,8 @@ pub(super) struct Certificates {
 impl Backup {
     pub(super) fn encode(&self) -> String {
         let body = serde_json::to_string(self).expect("it is plain data") + "\n";
-        format!("{MAGIC}{VERSION} {}\n{body}", blake3::hash(body.as_bytes()))
+        let version = if self.export.page.has_additions() { VERSION } else { 1 };
+        format!("{MAGIC}{version} {}\n{body}", blake3::hash(body.as_bytes()))
     }
 
     /// Replaces `path` in one step, with a file that only its owner can read.
