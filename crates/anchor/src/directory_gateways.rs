@@ -61,7 +61,7 @@ async fn answer(
     directory: Directory,
     request: FromGateway,
 ) -> Option<ToGateway> {
-    // Until it has read every cell, a recovered directory may lack a key or its revocation.
+    // Until it has read every cell, a recovered directory may lack a key, its revocation or an embedding model's name.
     let is_partial = || !ledger.is_directory_whole();
     let confirmed = async |outcome| match outcome {
         Ok(Ok(())) => Ok(directory.confirm_page().await),
@@ -70,6 +70,9 @@ async fn answer(
     Some(match request {
         FromGateway::CatchUp { request_id } if is_partial() => {
             ToGateway::CaughtUp { request_id, outcome: Err(Refusal::Unavailable) }
+        }
+        FromGateway::RecordEmbeddingModel { request_id, .. } if is_partial() => {
+            ToGateway::EmbeddingModel { request_id, outcome: Err(Refusal::Unavailable) }
         }
         FromGateway::ChangeKeys { request_id, .. } if is_partial() => {
             ToGateway::KeysChanged { request_id, outcome: Err(Refusal::Unavailable) }

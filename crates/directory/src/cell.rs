@@ -89,6 +89,10 @@ async fn answer(
             CellReply::Records(Records::Terminals(rows))
         }
         CellRequest::Outline => CellReply::Outline(ledger.export().outline()),
+        CellRequest::EmbeddingModels(digests) => {
+            ledger.record_embedding_models(digests).await?;
+            CellReply::EmbeddingModels(ledger.embedding_models())
+        }
         CellRequest::Model => CellReply::Model(ledger.model_report()),
         CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
         CellRequest::Claims(first) => {

@@ -154,14 +154,14 @@ impl CellLinks {
     ) -> Result<CellReply, Failure> {
         let ask = async |mut link: CellLink| {
             let outcome = link.ask(request.clone()).await;
-            if outcome.is_ok() {
+            if let Ok(_) | Err(Failure::Outdated) = outcome {
                 self.idle().insert(cell.cluster, link);
             }
             outcome
         };
         let idle = self.idle().remove(&cell.cluster);
         if let Some(link) = idle
-            && let outcome @ Ok(_) = ask(link).await
+            && let outcome @ (Ok(_) | Err(Failure::Outdated)) = ask(link).await
         {
             return outcome;
         }
@@ -233,7 +233,7 @@ pub(crate) struct CellLink {
     address: Address,
     cluster: Option<ClusterId>,
     generation: u64,
-    pub(crate) version: u8,
+    version: u8,
     long_messages: LongMessages,
     requests: Sender<ToCell>,
     replies: mpsc::Receiver<Result<CellReply, link::Error>>,
@@ -269,6 +269,9 @@ impl CellLink {
     }
 
     pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
+        if self.version < request.first_link_version() {
+            return Err(Failure::Outdated);
+        }
         let message = ToCell { cluster: self.cluster, generation: self.generation, request };
         let sent = timeout(ANSWER_TIMEOUT, self.requests.send(&message)).await;
         sent.or(Err(Failure::Late))?.map_err(|error| failure_at(&self.address, error))

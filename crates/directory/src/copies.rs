@@ -12,9 +12,6 @@ use protocol::keys::Grants;
 
 use crate::cell_links::{CellLinks, Failure, promptly};
 
-/// The first link version on which a cell can say what it has.
-const FIRST_WITH_OUTLINES: u8 = 17;
-
 /// What a cell must have committed.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Extent {
@@ -72,13 +69,12 @@ async fn send_in_parts(
     extent: Extent,
 ) -> Result<CellStatus, Failure> {
     let (mut link, mut status) = cells.dial(&cell.anchors, Some(cell.cluster)).await?;
-    let mut lacking = export.clone();
-    if link.version >= FIRST_WITH_OUTLINES {
-        let CellReply::Outline(outline) = link.ask(CellRequest::Outline).await? else {
-            return Err(Failure::WrongReply);
-        };
-        lacking = export.beyond(&outline);
-    }
+    let lacking = match link.ask(CellRequest::Outline).await {
+        Ok(CellReply::Outline(outline)) => export.beyond(&outline),
+        Ok(_) => return Err(Failure::WrongReply),
+        Err(Failure::Outdated) => export.clone(),
+        Err(failure) => return Err(failure),
+    };
     let is_whole = extent == Extent::All || lacking.is_one_part();
     let mut parts = if is_whole { lacking } else { lacking.revocations() }.into_parts().into_iter();
     while let Some(part) = parts.next() {

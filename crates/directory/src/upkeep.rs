@@ -1,7 +1,7 @@
 //! The leader's care of each cell, from its enrolment to its removal.
 //!
 //! Every step compares what a cell says with what the directory holds, and mends the first difference.
-//! Nothing is remembered between steps, so a new leader carries on wherever the last one stopped.
+//! Nothing that matters is remembered between steps, so a new leader carries on wherever the last one stopped.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -13,7 +13,7 @@ use ledger::{DirectoryCommand, DirectoryView, Ledger};
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, Records};
 use protocol::cells::operating::CellsError;
 use protocol::cells::{Cell, CellDescription, Layout, Stage};
-use protocol::export::Export;
+use protocol::export::{EmbeddingDigests, Export};
 use protocol::holdings::LOST_CELL;
 use protocol::{CellId, ClusterId};
 use tokio::time::{sleep, timeout};
@@ -65,10 +65,19 @@ async fn look_after_all(cells: &CellLinks) -> Infallible {
 /// Returns when the cell has been forgotten.
 async fn look_after(cells: &CellLinks, id: CellId, cluster: ClusterId) {
     let (mut changes, mut is_failing) = (cells.ledger.layout(), false);
+    let mut shared_models = EmbeddingDigests::new();
     while let view = cells.ledger.directory()
         && view.layout.cells.contains_key(&id)
     {
+        let (cell, models) =
+            (view.layout.cells[&id].description.clone(), cells.ledger.embedding_models());
         let outcome = step(cells, id, view).await;
+        if outcome.is_ok()
+            && models != shared_models
+            && share_embedding_models(cells, &cell).await.is_ok()
+        {
+            shared_models = models;
+        }
         match &outcome {
             Err(failure) if !is_failing => tracing::warn!("cannot look after {id}: {failure}"),
             Ok(()) if is_failing => tracing::info!("{id} answers again"),
@@ -136,6 +145,10 @@ async fn enrol(
 async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(), Failure> {
     peer_access::import(cells, cell).await?;
     import_ancestors(cells, cell).await?;
+    match share_embedding_models(cells, cell).await {
+        Ok(()) | Err(Failure::Outdated) => {}
+        failure => return failure,
+    }
     let mut commands =
         vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
     let (mut records, former_layout, mut export) = cells.inventory(cell).await?;
@@ -173,6 +186,15 @@ async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result
     }
     tracing::info!("read the records of {id}");
     Ok(())
+}
+
+/// Has the directory and a cell each record the other's embedding models, so that a name outlasts either.
+async fn share_embedding_models(cells: &CellLinks, cell: &CellDescription) -> Result<(), Failure> {
+    let own = CellRequest::EmbeddingModels(cells.ledger.embedding_models());
+    let CellReply::EmbeddingModels(its) = cells.ask(cell, own).await? else {
+        return Err(Failure::WrongReply);
+    };
+    cells.ledger.record_embedding_models(its).await.or(Err(Failure::Late))
 }
 
 /// Lets this generation take cells over from all those that its predecessors had replaced.

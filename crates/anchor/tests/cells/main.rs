@@ -6,6 +6,7 @@ mod declines;
 mod documents;
 #[path = "../gateways/earlier_release.rs"]
 mod earlier_release;
+mod embedding_models;
 mod events;
 mod forgetting;
 mod leases;

@@ -13,6 +13,14 @@ impl Ledger {
         self.settings.restored_embedding_models.clone().into_iter().chain(recorded).collect()
     }
 
+    /// Records each of `digests` whose name has none, and returns once this replica has all that was committed.
+    pub async fn record_embedding_models(&self, digests: EmbeddingDigests) -> Result<(), Refusal> {
+        for (name, digest) in digests {
+            self.record_embedding_model(name, digest).await?;
+        }
+        self.catch_up().await.map(drop)
+    }
+
     /// Records `digest` unless `name` has one, and returns the one that it has.
     pub async fn record_embedding_model(
         &self,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
-use crate::export::{Export, Outline};
+use crate::export::{EmbeddingDigests, Export, Outline};
 use crate::history::WriteId;
 use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
@@ -78,6 +78,16 @@ pub enum CellRequest {
     MissedTurns,
     /// From link version 17. Answered by [`CellReply::Outline`].
     Outline,
+    /// Has the cell record any of these that it lacks, from link version 17. Answered by
+    /// [`CellReply::EmbeddingModels`].
+    EmbeddingModels(EmbeddingDigests),
+}
+
+impl CellRequest {
+    /// The link version from which an anchor understands this.
+    pub fn first_link_version(&self) -> u8 {
+        if matches!(self, Self::Outline | Self::EmbeddingModels(_)) { 17 } else { 16 }
+    }
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -157,6 +167,8 @@ pub enum CellReply {
     MissedTurns(Vec<MissedTurn>),
     /// What the cell has of the keys and the page.
     Outline(Outline),
+    /// All that the cell has on record.
+    EmbeddingModels(EmbeddingDigests),
 }
 
 /// A turn that a cell has run without hearing its chat's level from the directory.
