@@ -19,3 +19,6 @@ An anchor of 0.3 heeds neither the file nor the mark, so upgrade an image of tha
 ## Test
 `a_whole_image_that_rejoins_a_recovered_cell_serves_only_once_the_cell_is_enrolled`.
 It was rewritten after it had first been seen to fail, so an independent check ran it again with the mark ignored. It failed in 3 of 3 runs, with 200 in place of 503.
+
+## Closed
+What was left of this bug needed a program of 0.3, and those are now refused: see [how a version comes into force](../versions-in-force.md).

@@ -12,3 +12,6 @@ the anchors were upgraded, without waiting for the gateways. The count of cached
 **Cost.** A reply that ends during an upgrade never has these values. A gateway of 0.3 that returns to an upgraded cluster is noticed only once it has linked to every anchor and they have committed that. [The known issues](../../docs/known-issues.md#while-release-03-still-runs) list this.
 
 **Tests.** `no_gateway_is_given_a_summary_that_a_gateway_of_the_last_release_would_lack`, and `version_2_of_prompts_waits_while_a_gateway_of_the_last_release_is_linked` for the event itself.
+
+## Closed
+What was left of this bug needed a program of 0.3, and those are now refused: see [how a version comes into force](../versions-in-force.md).
