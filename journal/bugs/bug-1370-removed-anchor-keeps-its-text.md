@@ -47,3 +47,6 @@ An independent reading found the one for a diverged disk as strict as before, an
 
 The proof takes one leader's term and index, within one timeline, to name one entry. A rollback can repeat all three only if the same anchor wins the same election at the same index, and the removed anchor stopped before that leader began a timeline, which takes
 about 250 ms. The count of writes is still compared then. Anchors that are restored with their memory can also repeat them, until the next election or start.
+
+## Since then
+The proof that this page describes has been [replaced by a simpler rule](bug-1605-removed-anchor-without-proof-keeps-text.md), under which the text is always erased.

@@ -105,3 +105,17 @@ The tests are in `dropped_entries.rs`. The one that was expected to fail require
 
 **An independent reading of that test** found it weaker than the one it replaced, and rightly so. The old one asked that the write stay in the log with no operator, and `an_upgrade_needs_no_operator_although_a_power_cut_left_entries_on_one_disk_alone` shows the same disks
 for which that is wrong. The new one keeps the seed and the workload, adds two timings, and follows the write until it is served again. It did not ask what else the file held, so `no_file_keeps_the_text_of_a_chat` was added.
+
+## Revocations and erasures are proposed again
+Both cases that were left rested on one argument: a disk cannot tell whether its last entries were confirmed. A later reading of the known faults pointed out that a revocation or an erasure need not be told apart.
+If it was confirmed, it must be made. If it was not, its caller was told that it might still take effect, and the ledger already copes with commands that come late or twice.
+
+So when a leader's entries or snapshot replace entries that a replica has not applied, the log's writer first syncs those commands to a `repeat-*` file. The replica proposes them again, and deletes the file.
+That holds for entries of any release. Entries that the sender of a snapshot is known to have applied are left out.
+
+**What it costs.** One more sync when such a command is replaced, which is rare. An erasure or a revocation that got 503 now takes effect more often, and may do so when a failed anchor returns, much later.
+A revoked key works from the rollback until that anchor returns, since no one else knows of it.
+
+**What is left.** Other writes in those entries are still dropped: a new key, a setting, or a reply's tokens. Repeating one that was never confirmed could undo a later change or give a second reply, so the argument above stands for them.
+
+The tests are in `repeats.rs`.

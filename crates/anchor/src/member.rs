@@ -77,17 +77,11 @@ pub(crate) async fn keep_folder(
     }
 }
 
-/// Resolves when the replica stops. A member that is removed while it runs exits normally. It is an
-/// error only to start one that has already been removed.
+/// Resolves when the replica stops. A member that is removed exits normally.
 pub(crate) async fn until_removed(ledger: &Ledger) -> Result<(), replication::Error> {
-    let error = ledger.failed().await;
-    match error {
-        _ if !ledger.has_been_member() => return Err(error),
-        replication::Error::Removed => {
-            tracing::info!("removed from the cluster, so this anchor has erased its ledger");
-        }
-        replication::Error::RemovedWithWrites => tracing::warn!("{error}"),
-        _ => return Err(error),
+    match ledger.failed().await {
+        removed @ replication::Error::Removed => tracing::info!("{removed}"),
+        error => return Err(error),
     }
     Ok(())
 }

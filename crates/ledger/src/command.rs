@@ -15,7 +15,7 @@ use protocol::cluster::LedgerId;
 use protocol::documents::DocumentChange;
 use protocol::export::{Export, ServerChange};
 use protocol::holdings::PrivateChats;
-use protocol::keys::{KeyChange, KeyRefusal};
+use protocol::keys::{KeyAction, KeyChange, KeyRefusal};
 use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
@@ -149,7 +149,17 @@ impl Command {
         Self::DetailedHeartbeat { heartbeat, time, cached_tokens }
     }
 
-    /// Whether this is a write of release 0.2 that has no chat's text, and does not depend on a command that has.
+    /// Whether this erases a reply or revokes a key.
+    pub(crate) fn is_a_withdrawal(&self) -> bool {
+        matches!(
+            self,
+            Self::Act(_, StreamAction::Erase | StreamAction::Supersede, ..)
+                | Self::ChangeKeys(KeyChange { action: KeyAction::Revoke(_), .. })
+                | Self::ChangeKeysAsServer(ServerChange { action: KeyAction::Revoke(_), .. })
+        )
+    }
+
+    /// Whether this is a write that has no chat's text, and does not depend on a command that has.
     pub(crate) fn is_worth_salvaging(&self) -> bool {
         matches!(
             self,
@@ -157,6 +167,8 @@ impl Command {
                 | Self::Import(_)
                 | Self::ChangeKeys(_)
                 | Self::ChangeKeysAsServer(_)
+                | Self::ImportAndErase(..)
+                | Self::KeepPrivate(_)
                 | Self::ChangePage(_)
                 | Self::ChangeModel(..)
                 | Self::ChangeAnchor(..)

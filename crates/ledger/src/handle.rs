@@ -198,11 +198,6 @@ impl Ledger {
         self.replica.is_lone()
     }
 
-    /// See [`Replica::has_been_member`].
-    pub fn has_been_member(&self) -> bool {
-        self.replica.has_been_member()
-    }
-
     /// See [`Replica::membership`].
     pub fn membership(&self) -> Option<MembershipId> {
         self.replica.membership()

@@ -281,6 +281,10 @@ impl replication::Machine for Applier {
         command.is_worth_salvaging()
     }
 
+    fn is_worth_repeating(command: &Command) -> bool {
+        command.is_a_withdrawal()
+    }
+
     fn history(&self) -> Option<protocol::history::History> {
         Some(self.0.state().history().clone())
     }

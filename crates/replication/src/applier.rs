@@ -12,6 +12,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, RaftSnapshotBuilder};
 use tokio::sync::watch;
 
+pub(crate) use self::early_replay::EarlyReplay;
 use crate::checkpoints::{Checkpoint, Checkpoints, Digested};
 use crate::error::FatalError;
 use crate::machine::{Decoder, Digest, ErasedMachine};

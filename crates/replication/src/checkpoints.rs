@@ -3,13 +3,15 @@
 //! A *checkpoint* is a blank entry in the log. The state there is first reached, then digested, and
 //! then confirmed (see `divergence`). Only the latest state at each of those stages is held.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
+use protocol::AnchorId;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -40,6 +42,14 @@ impl Checkpoint {
 
 pub(crate) type Digested = (Checkpoint, Digest);
 
+/// The leader's word on which replicas have computed its digest of the checkpoint at `index`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Confirmation {
+    pub(crate) index: u64,
+    pub(crate) digest: Digest,
+    pub(crate) by: BTreeSet<AnchorId>,
+}
+
 pub(crate) struct Checkpoints {
     log: Log,
     pub(crate) reached: watch::Sender<Option<Checkpoint>>,
@@ -47,6 +57,8 @@ pub(crate) struct Checkpoints {
     confirmed: watch::Sender<Option<Digested>>,
     /// The digests that this replica has computed itself: each one's index, and the time that it took.
     digests: watch::Sender<VecDeque<(u64, Digest, Duration)>>,
+    /// The latest that the leader has sent, since this replica may reach their checkpoints later.
+    confirmations: watch::Sender<VecDeque<Confirmation>>,
     /// The `logged_bytes` of the last snapshot that was begun.
     stored_bytes: AtomicU64,
     /// Whether commits have gone on for too long since the last confirmation.
@@ -61,6 +73,7 @@ impl Checkpoints {
             digested: watch::Sender::new(None),
             confirmed: watch::Sender::new(None),
             digests: watch::Sender::default(),
+            confirmations: watch::Sender::default(),
             stored_bytes: AtomicU64::new(0),
             is_overdue: AtomicBool::new(false),
         })
@@ -93,6 +106,24 @@ impl Checkpoints {
         let reached = digests.wait_for(|all| all.front().is_some_and(|(at, ..)| *at >= index));
         let all = timeout(limit, reached).await.ok()?.ok()?;
         all.iter().find(|(at, ..)| *at == index).map(|(_, digest, _)| *digest)
+    }
+
+    pub(crate) fn add_confirmation(&self, confirmation: Confirmation) {
+        self.confirmations.send_modify(|all| {
+            all.truncate(REMEMBERED - 1);
+            all.push_front(confirmation);
+        });
+    }
+
+    /// Resolves only if the leader sends one for this checkpoint.
+    pub(crate) async fn confirmation_at(&self, index: u64) -> Confirmation {
+        let mut all = self.confirmations.subscribe();
+        loop {
+            if let Some(found) = all.borrow_and_update().iter().find(|it| it.index == index) {
+                return found.clone();
+            }
+            _ = all.changed().await;
+        }
     }
 
     pub(crate) fn confirmed(&self) -> Option<Digested> {

@@ -50,9 +50,11 @@ impl Outline {
             || after.is_some_and(|it| it.leader_id < entry.leader_id)
     }
 
-    /// Whether this log is known to have `entry` or a later one of the same leader.
-    fn reaches(&self, entry: LogId) -> bool {
-        self.0.iter().any(|it| it.leader_id == entry.leader_id && it.index >= entry.index)
+    /// Whether this log has `entry` or a later one of the same leader, or no longer remembers that far back.
+    pub(crate) fn may_have(&self, entry: LogId) -> bool {
+        let is_forgotten = self.0.len() >= MAX_OUTLINED && entry < self.0[0];
+        is_forgotten
+            || self.0.iter().any(|it| it.leader_id == entry.leader_id && it.index >= entry.index)
     }
 
     /// Whether this log reaches as far as `other`, and agrees with it.
@@ -165,13 +167,6 @@ impl Commits {
     /// Whether the two cannot both be records of one log.
     pub(crate) fn has_parted_from(&self, other: &Self) -> bool {
         self.excludes(other) || other.excludes(self)
-    }
-
-    /// Whether this record proves that its log has every entry of `other`. What it has forgotten proves nothing.
-    pub(crate) fn includes(&self, other: &Self) -> bool {
-        other.entries.last().is_some_and(|last| self.entries.reaches(last))
-            && !self.history.has_forgotten(&other.history)
-            && !self.has_parted_from(other)
     }
 
     /// Terms and indexes are used again after a rollback, so the histories are compared too.

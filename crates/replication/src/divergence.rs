@@ -2,7 +2,8 @@
 //!
 //! Equal logs give equal states only if `apply` is deterministic, means the same in every release,
 //! and runs on memory that is not faulty. So the leader logs a checkpoint now and then. Each replica
-//! computes a digest of its state there, in the background, and compares it with the others'.
+//! computes a digest of its state there, in the background, and compares it with the others'. The leader
+//! sends the outcome to any replica that does not call it, since one that is sent text must be able to erase it.
 //!
 //! A state is stored or sent only once two replicas have computed its digest, and the log after it is
 //! kept. So one replica's mistake reaches no disk and no other replica, and every replica that has
@@ -14,10 +15,12 @@
 //! [`Error::Disputed`] and replays its own disk, which cures a fault in memory. If they still differ,
 //! neither serves until a third replica agrees with one of them.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
@@ -25,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::applier::Raft;
-use crate::checkpoints::Checkpoint;
+use crate::checkpoints::{Checkpoint, Confirmation};
 use crate::machine::Digest;
 use crate::membership::rejoin;
 use crate::node::Node;
@@ -45,6 +48,8 @@ const CHECKPOINTS_PER_COMPACTION: u32 = 8;
 /// checkpoints confirmed, since erased text would not leave its disk in time. It never does so sooner
 /// than this, so that a short retention does not turn a slow replica into an outage.
 const MIN_PATIENCE: Duration = Duration::from_secs(15);
+/// A follower that can dial the leader pings it far more often than this.
+const UNCALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// Digests each checkpoint. This does not wait for a comparison, which an absent voter holds up.
 pub(crate) async fn digest(node: &Node) -> Error {
@@ -84,13 +89,20 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
         if checkpoints.has_confirmed(index) {
             continue;
         }
-        match judge(node, raft, &checkpoint, digest).await {
+        let mut by = BTreeSet::from([node.settings.id]);
+        let judged = tokio::select! {
+            biased;
+            verdict = take_leaders_word(node, index, digest) => Ok((verdict, false)),
+            judged = judge(node, raft, &checkpoint, digest, &mut by) => judged,
+        };
+        match judged {
             Err(error) => return error,
             Ok((Verdict::Outvoted, _)) if rejoin::has_lost_writes(node).await => {}
             Ok((Verdict::Outvoted, _)) => return Error::Diverged { index },
             Ok((Verdict::Confirmed, _)) => {
                 checkpoints.confirm((checkpoint, digest));
                 (has_agreed, unconfirmed_for) = (true, Duration::ZERO);
+                tell_those_that_cannot_ask(node, raft, Confirmation { index, digest, by }).await;
                 compact_if_contradicted(node, raft, index, digest).await;
             }
             Ok((Verdict::Disputed, have_all_answered)) => {
@@ -110,6 +122,29 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             }
             Ok((Verdict::Unknown, _)) => {}
         }
+    }
+}
+
+async fn tell_those_that_cannot_ask(node: &Node, raft: &Raft, confirmation: Confirmation) {
+    let (cluster, metrics) = (&node.cluster, raft.metrics().borrow_watched().clone());
+    let has_pinged =
+        |id| cluster.callers.last_ping(id).is_some_and(|at| at.elapsed() < UNCALLED_AFTER);
+    let others =
+        metrics.membership_config.nodes().map(|(id, _)| *id).filter(|id| *id != metrics.id);
+    let told = others.filter(|id| cluster.is_following(&metrics, *id) && !has_pinged(*id));
+    let tell = |id| timeout(LEASE, ask_member(node, id, Request::Confirmed(confirmation.clone())));
+    join_all(told.map(tell)).await;
+}
+
+/// Resolves if the leader sends a confirmation that settles this replica's `digest` of the checkpoint at `index`.
+async fn take_leaders_word(node: &Node, index: u64, digest: Digest) -> Verdict {
+    let theirs = node.applier.checkpoints.confirmation_at(index).await;
+    let mut tally = Tally::new(digest, node.cluster.members().voter_ids().count());
+    let others = theirs.by.iter().filter(|id| **id != node.settings.id);
+    others.for_each(|_| tally.add(theirs.digest, false));
+    match tally.verdict() {
+        verdict @ (Verdict::Confirmed | Verdict::Outvoted) => verdict,
+        Verdict::Disputed | Verdict::Unknown => pending().await,
     }
 }
 
@@ -158,12 +193,14 @@ async fn log_checkpoint_when_due(node: &Node, raft: &Raft) {
     }
 }
 
-/// Returns the verdict on this replica's digest, and whether every voter has answered.
+/// Returns the verdict on this replica's digest, and whether every voter has answered. Those that have the same
+/// digest are added to `agreeing`.
 async fn judge(
     node: &Node,
     raft: &Raft,
     checkpoint: &Checkpoint,
     digest: Digest,
+    agreeing: &mut BTreeSet<AnchorId>,
 ) -> Result<(Verdict, bool), Error> {
     let (own_id, metrics) = (node.settings.id, raft.server_metrics().borrow_watched().clone());
     let members = metrics.membership_config;
@@ -181,14 +218,14 @@ async fn judge(
     for round in 0..3 {
         let asked = members.nodes().map(|(id, _)| *id);
         let asked = asked.filter(|id| *id != own_id && round_of(id) == round);
-        let request = || Request::Digest(checkpoint.index());
-        let mut calls =
-            FuturesUnordered::from_iter(asked.map(|id| ask_member(node, id, request())));
+        let ask = async |id| (id, ask_member(node, id, Request::Digest(checkpoint.index())).await);
+        let mut calls = FuturesUnordered::from_iter(asked.map(ask));
         while !tally.is_settled()
-            && let Some(reply) = calls.next().await
+            && let Some((id, reply)) = calls.next().await
         {
-            if let Some(Reply::Digest(digest)) = reply {
-                tally.add(digest, round < 2);
+            if let Some(Reply::Digest(its)) = reply {
+                tally.add(its, round < 2);
+                agreeing.extend((its == digest).then_some(id));
                 silent -= usize::from(round < 2);
             }
         }

@@ -17,6 +17,12 @@ pub enum Error {
         "the disk failed: {0}; free some space in --data or reboot, and start again; if that fails, move --data to another disk"
     )]
     Disk(String),
+    /// The kernel refuses to read the ledger's files, as ext4 does after a failed sync, and no other replica serves.
+    #[error(
+        "the disk failed, and its ledger cannot be read: {0}; reboot, or start again once the other \
+         anchors serve, so that this one copies theirs"
+    )]
+    ReadFailed(String),
     /// Another process has the disk.
     #[error("another anchor is using this --data folder; give each anchor its own")]
     DiskInUse,
@@ -33,15 +39,9 @@ pub enum Error {
     OtherCluster,
     /// The operator has removed this replica. Its disk has been erased.
     #[error(
-        "this anchor has been removed; to bring it back, invite it again, or start it with --join, a new --id and a new --data folder"
+        "this anchor has been removed, and has no ledger any more; to bring it back, invite it again, or start it with --join, a new --id and a new --data folder"
     )]
     Removed,
-    /// The operator has removed this replica. Its disk is kept, since it may have the last copy of a write.
-    #[error(
-        "this anchor has been removed, but keeps its ledger, since it has no proof that the other anchors \
-         have all of it; unless they were restored from old copies, erase its --data folder"
-    )]
-    RemovedWithWrites,
     /// A replica at another address has this one's id.
     #[error("the anchor at {0} has this --id already; choose another, or remove that anchor first")]
     Taken(Address),

@@ -6,16 +6,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join;
+use futures::future::{join_all, try_join};
 use link::Links;
 use openraft::async_runtime::WatchReceiver;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::applier::{Applier, Raft};
+use crate::applier::{Applier, EarlyReplay, Raft};
 use crate::cluster::Cluster;
 use crate::compaction::compact;
 use crate::condition::{Condition, Role};
@@ -25,23 +25,24 @@ use crate::founding::foundings::{Foundings, Orders};
 use crate::founding::orders;
 use crate::founding::rivals;
 use crate::health::Monitor;
-use crate::machine::{ErasedMachine, Salvage};
+use crate::machine::ErasedMachine;
 use crate::membership::appointment::Appointments;
 use crate::membership::standing::Standing;
-use crate::membership::{controller, deputy, description, handover, rejoin, silence};
+use crate::membership::{controller, departure, deputy, description, handover, rejoin, silence};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::preview::Stored;
 use crate::raft::{self, Runtime};
+use crate::rpc::channel::introduce;
 use crate::rpc::connections::Connections;
 use crate::rpc::gate::Gates;
 use crate::rpc::pulls;
-use crate::rpc::transfer::Transfers;
+use crate::rpc::transfer::{Offer, Transfers};
 use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
-use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine, removed};
+use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine};
 use crate::versions::{self, Versions};
-use crate::{Disk, Error, Settings, Status, divergence, operator, purging};
+use crate::{Disk, Error, Settings, Status, divergence, operator, purging, repeats};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 /// The time that files have spent in quarantine is counted in this many steps.
@@ -52,6 +53,7 @@ struct Startup {
     snapshot: Option<StoredSnapshot>,
     /// See [`Node::stored`].
     stored: watch::Sender<Option<Stored>>,
+    offers: mpsc::Receiver<Offer>,
     ordered: Orders,
     role: watch::Sender<Role>,
 }
@@ -66,8 +68,7 @@ pub(crate) async fn start(
     settings.check()?;
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
-    let Recovered { log, writer, snapshots, data } =
-        storage::recover(disk.clone(), settings.old_formats.clone(), settings.is_lone()).await?;
+    let Recovered { log, writer, snapshots, data } = read_disk(&settings, &links, &disk).await?;
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
@@ -93,7 +94,7 @@ pub(crate) async fn start(
         snapshots_sent: Arc::default(),
         muted_until: Arc::default(),
     };
-    let role = watch::Sender::default();
+    let (role, (offer, offers)) = (watch::Sender::default(), mpsc::channel(1));
     let condition = Condition::new(role.subscribe(), settings.is_witness());
     let node = Arc::new(Node {
         cluster: Cluster::new(connections, members, metrics.clone()),
@@ -103,9 +104,10 @@ pub(crate) async fn start(
         elections: Elections::new(log.clone()),
         appointments: Appointments::default(),
         gates: Gates::new(log.clone()),
-        transfers: Transfers::new(disk.clone(), log.clone(), fatal.clone()),
+        transfers: Transfers::new(disk.clone(), log.clone(), fatal.clone(), offer),
         settings,
         versions,
+        salvage,
         disk,
         log,
         stored: stored.subscribe(),
@@ -116,31 +118,57 @@ pub(crate) async fn start(
         failure: FatalError::default(),
         stop,
     });
-    let startup = Startup { snapshot: data, stored, ordered, role };
-    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, startup, salvage)));
+    let startup = Startup { snapshot: data, stored, offers, ordered, role };
+    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, startup)));
     Ok(node)
 }
 
+/// Files that cannot be read may be sound, so they are put in quarantine only if the ledger serves without them.
+async fn read_disk(
+    settings: &Settings,
+    links: &Links,
+    disk: &Arc<dyn Disk>,
+) -> Result<Recovered, Error> {
+    let read = || storage::recover(disk.clone(), settings.old_formats.clone(), settings.is_lone());
+    match read().await {
+        Err(Error::ReadFailed(reason)) if is_served_by_others(settings, links).await => {
+            tracing::warn!(reason, "the disk cannot be read; copying the ledger from the others");
+            on_disk(disk, quarantine::put).await?;
+            read().await
+        }
+        outcome => outcome,
+    }
+}
+
+async fn is_served_by_others(settings: &Settings, links: &Links) -> bool {
+    let others =
+        settings.anchors.values().chain(&settings.join).filter(|it| *it != settings.address());
+    let reports = join_all(others.map(|address| introduce(links, address))).await;
+    let mut served =
+        reports.iter().flatten().filter(|it| it.serving).filter_map(|it| it.summary.ledger());
+    served.any(|ledger| settings.cluster.is_none_or(|own| own == ledger.cluster))
+}
+
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(node: Arc<Node>, writer: Writer, startup: Startup, salvage: Salvage) {
+async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
-        error = writer.run(node.settings.trust_disk, salvage, node.metrics.sync_seconds.clone()) => Some(error),
+        error = writer.run(node.settings.trust_disk, node.salvage, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, startup) => Some(error),
         Err(error) = end_quarantine(&node) => Some(error),
         error = versions::holdouts::watch(&node.cluster, &node.versions) => Some(error),
+        never = pulls::run(&node) => match never {},
         never = log_waits(&node.cluster) => match never {},
         never = found_if_asked(&node) => match never {},
     };
     node.stop.cancel();
     node.cluster.change_status(|old| Status { term: old.term, ..Status::default() });
     if let Some(error) = error {
-        let has_entries = node.log.last().is_some();
         let discarded = match error {
-            Error::Removed => on_disk(&node.disk, move |it| removed::erase(it, has_entries)).await,
-            _ if error.voids_disk() => void_disk(&node, &error, salvage).await,
+            Error::Removed => departure::erase(&node).await,
+            _ if error.voids_disk() => void_disk(&node, &error).await,
             _ => Ok(()),
         };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
@@ -150,7 +178,8 @@ async fn run(node: Arc<Node>, writer: Writer, startup: Startup, salvage: Salvage
     }
 }
 
-async fn void_disk(node: &Node, cause: &Error, salvage: Salvage) -> io::Result<()> {
+async fn void_disk(node: &Node, cause: &Error) -> io::Result<()> {
+    let salvage = node.salvage;
     let dropped = node.log.old_entries().filter(|_| matches!(cause, Error::Diverged { .. }));
     on_disk(&node.disk, move |disk| {
         dropped.into_iter().try_for_each(|dropped| dropped.write(disk, salvage))?;
@@ -160,8 +189,8 @@ async fn void_disk(node: &Node, cause: &Error, salvage: Salvage) -> io::Result<(
 }
 
 async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
-    let Startup { snapshot, stored, mut ordered, role } = startup;
-    rejoin_and_restore(node, snapshot, stored, &mut ordered).await?;
+    let Startup { snapshot, stored, offers, mut ordered, role } = startup;
+    rejoin_and_restore(node, snapshot, stored, offers, &mut ordered).await?;
     let Node { cluster, condition, log, applier, versions, .. } = node;
     let connections = cluster.connections.clone();
     let raft =
@@ -185,9 +214,10 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         removed = rejoin::await_removal(node, other_models) => Err(removed),
         overtaken = rivals::watch(node, rivals) => Err(overtaken),
         restart = orders::await_restart(node, &mut ordered) => restart,
+        failed = repeats::run(node) => failed,
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
-        never = longer_logs::copy_when_stranded(cluster, log, applier, raft) => Ok(never),
+        never = longer_logs::copy_when_stranded(node, raft) => Ok(never),
         never = versions::raise::run(node, raft) => Ok(never),
         never = health.ping() => Ok(never),
         never = health.consult_when_stalled() => Ok(never),
@@ -198,7 +228,6 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         never = handover::pass_on(cluster, condition, raft) => Ok(never),
         never = deputy::volunteer(node) => Ok(never),
         never = health.resume() => Ok(never),
-        never = pulls::run(node) => Ok(never),
         never = purging::run(&cluster.connections, log, raft) => Ok(never),
         never = compact(cluster, log, &applier.checkpoints, raft, random) => Ok(never),
     }
@@ -209,15 +238,15 @@ async fn rejoin_and_restore(
     node: &Node,
     snapshot: Option<StoredSnapshot>,
     stored: watch::Sender<Option<Stored>>,
+    offers: mpsc::Receiver<Offer>,
     ordered: &mut Orders,
 ) -> Result<(), Error> {
-    let rejoined = CancellationToken::new();
-    let rebuilding = node.applier.rebuild(snapshot, rejoined.clone(), &stored).map(Ok);
-    let rejoining = rejoin::prepare(node, ordered).inspect(|_| rejoined.cancel());
-    let (rebuilt, ()) = try_join(rebuilding, rejoining).await?;
-    stored.send_replace(None);
-    node.standing.set_member();
-    // Until Raft runs, a log either keeps all its entries or is set aside as a whole.
+    let (rejoined, replay) = (CancellationToken::new(), EarlyReplay::new(stored));
+    let rebuilding = node.applier.rebuild(snapshot, rejoined.clone(), &replay).map(Ok);
+    let rejoining = rejoin::prepare(node, ordered, offers, &replay).inspect(|_| rejoined.cancel());
+    try_join(rebuilding, rejoining).await?;
+    let rebuilt = replay.take();
+    // Until Raft runs, a log is either set aside as a whole, or leads to the state that has been rebuilt.
     if node.log.last().is_some() {
         node.applier.go_on_from(rebuilt?).await;
     }
@@ -236,7 +265,7 @@ async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
             tokio::select! {
                 biased;
                 () = led.wait_for(|status| status.leader.is_some()).map(drop) => {}
-                () = served_elsewhere.wait_for(|is_served| *is_served).map(drop) => {}
+                () = served_elsewhere.wait_for(Option::is_some).map(drop) => {}
             }
             sleep(node.settings.compact_every / QUARANTINE_STEPS).await;
         }

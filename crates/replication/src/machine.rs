@@ -65,6 +65,12 @@ pub trait Machine: Send + 'static {
         false
     }
 
+    /// Whether a command that is dropped from a log, and may yet have been confirmed, is to be proposed again. It must
+    /// hold no chat's text, only take something away, and do no harm if it comes late or twice.
+    fn is_worth_repeating(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// The state's history, if it keeps one. A disk that has writes which the others have gone on without is
     /// then kept. This is called after every batch of commands, so it must be cheap.
     fn history(&self) -> Option<History> {
@@ -154,8 +160,14 @@ pub(crate) enum Encoded<'a> {
 /// Decodes a snapshot that was written under a version. It needs no machine, so it holds up none.
 pub(crate) type Decoder = fn(Encoded, u32) -> Result<FrozenState, Malformed>;
 
-/// [`Machine::is_worth_salvaging`], for an encoded command.
-pub(crate) type Salvage = fn(&[u8]) -> bool;
+/// What the machine says of an encoded command that is dropped from a log.
+#[derive(Clone, Copy)]
+pub(crate) struct Salvage {
+    /// See [`Machine::is_worth_salvaging`].
+    pub(crate) keeps: fn(&[u8]) -> bool,
+    /// See [`Machine::is_worth_repeating`].
+    pub(crate) repeats: fn(&[u8]) -> bool,
+}
 
 /// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
 /// not be generic.
@@ -236,7 +248,10 @@ impl<M: Machine> ErasedMachine for M {
     }
 
     fn salvage(&self) -> Salvage {
-        |command| decode(command).is_ok_and(|it| M::is_worth_salvaging(&it))
+        Salvage {
+            keeps: |command| decode(command).is_ok_and(|it| M::is_worth_salvaging(&it)),
+            repeats: |command| decode(command).is_ok_and(|it| M::is_worth_repeating(&it)),
+        }
     }
 
     fn twin(&self) -> Box<dyn ErasedMachine> {

@@ -9,6 +9,7 @@
 
 pub(crate) mod appointment;
 pub(crate) mod controller;
+pub(crate) mod departure;
 pub(crate) mod deputy;
 pub(crate) mod description;
 mod floor;
@@ -16,6 +17,7 @@ pub(crate) mod handover;
 pub(crate) mod hearing;
 mod last_copies;
 pub(crate) mod lost_disks;
+mod offers;
 pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod removals;

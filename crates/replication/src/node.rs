@@ -14,6 +14,7 @@ use crate::condition::Condition;
 use crate::elections::Elections;
 use crate::error::FatalError;
 use crate::founding::foundings::Foundings;
+use crate::machine::Salvage;
 use crate::membership::appointment::Appointments;
 use crate::membership::standing::Standing;
 use crate::metrics::Metrics;
@@ -28,6 +29,7 @@ use crate::{Disk, Extensions, Settings};
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
     pub(crate) versions: Versions,
+    pub(crate) salvage: Salvage,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
     /// What the disk holds, from when that has been worked out. It is closed when the replica rejoins.
@@ -59,6 +61,9 @@ impl Node {
         self.versions.add_to(&mut extensions);
         if self.raft.get().is_some() && self.standing.is_sound(self.log.last()) {
             extensions.0.insert(Report::SOUND, Vec::new());
+        }
+        if self.standing.is_erased() {
+            extensions.0.insert(Report::ERASED, Vec::new());
         }
         Report {
             id: self.settings.id,

@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::applier::Raft;
 use crate::membership::policy::any_quorum_resumes;
-use crate::membership::{handover, removals, service_mark, silence};
+use crate::membership::{departure, handover, removals, service_mark, silence};
 use crate::node::Node;
 use crate::raft::Command;
 use crate::rpc::dispatch::{ask_member, through_leader};
@@ -58,9 +58,13 @@ impl<M: Machine> Replica<M> {
     /// Serves a link that another replica dialled.
     pub fn accept(&self, link: Link) {
         let node = self.node.clone();
-        tokio::spawn(
-            async move { node.stop.run_until_cancelled(server::serve(&node, link)).await },
-        );
+        tokio::spawn(async move {
+            if node.standing.is_departing() {
+                departure::introduce(&node, link).await
+            } else {
+                node.stop.run_until_cancelled(server::serve(&node, link)).await
+            }
+        });
     }
 
     /// Returns once a quorum has synced the command and the local machine has applied it.
@@ -229,11 +233,6 @@ impl<M: Machine> Replica<M> {
     async fn ask_leader(&self, request: Request) -> Option<Reply> {
         let leader = self.node.cluster.status().leader?;
         ask_member(&self.node, leader, request).await
-    }
-
-    /// Whether this replica has been a member at any time since it started.
-    pub fn has_been_member(&self) -> bool {
-        self.node.standing.was_member()
     }
 
     /// Resolves if the replica stops. See [`Error::needs_restart`].

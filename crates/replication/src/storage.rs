@@ -6,7 +6,7 @@
 
 mod descriptors;
 pub(crate) mod disk;
-mod dropped;
+pub(crate) mod dropped;
 mod former;
 mod incoming;
 pub(crate) mod inheritance;
@@ -66,7 +66,7 @@ pub(crate) async fn recover(
 ) -> Result<Recovered, Error> {
     let (file, contents, data, inherited) = on_disk(&disk, move |disk| {
         if removed::is_marked(disk)? {
-            removed::erase(disk, true)?;
+            removed::finish(disk)?;
             return Err(Error::Removed);
         }
         take_back_if_unfinished(disk)?;
@@ -122,7 +122,7 @@ pub(crate) fn peek_at_version(disk: &dyn Disk) -> io::Result<Option<u32>> {
     if !disk.list()?.iter().any(|name| name == log_file::NAME) {
         return Ok(None);
     }
-    Ok(LogFile::peek(disk)?.and_then(|contents| contents.version()))
+    Ok(LogFile::peek(disk, log_file::NAME)?.and_then(|contents| contents.version()))
 }
 
 type Found = (LogFile, Contents, Option<Vec<u8>>);

@@ -64,6 +64,11 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         (Some(anchor::Error::Ledger(reason @ replication::Error::Recovering)), _) => {
             tracing::info!("restarting: {reason}");
         }
+        // A service manager would otherwise start it again and again.
+        (Some(anchor::Error::Ledger(reason @ replication::Error::Removed)), _) => {
+            tracing::warn!("{reason}");
+            return Ok(());
+        }
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }

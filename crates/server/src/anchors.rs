@@ -191,7 +191,24 @@ impl Caller {
         if is_refused && !is_drained(&before) && is_drained(&self.send(AdminRequest::List).await?) {
             self.send(AdminRequest::Resume(id)).await?;
         }
-        outcome
+        let list = outcome?;
+        let removed = before.iter().find(|it| it.id == id);
+        if let Some(removed) = removed.filter(|_| is_done(AdminRequest::Remove(id), &list)) {
+            self.tell_of_its_disk(removed).await;
+        }
+        Ok(list)
+    }
+
+    async fn tell_of_its_disk(&self, AnchorInfo { id, address, .. }: &AnchorInfo) {
+        if replication::confirms_erasure(&self.links, *id, address).await {
+            eprintln!("{id} has erased its ledger.");
+        } else {
+            eprintln!(
+                "{id} has NOT confirmed that it has erased its ledger, so patrons' text may still be in \
+                 its --data folder. It erases that once it runs and reaches the others. If it never \
+                 will, erase the folder yourself."
+            );
+        }
     }
 
     /// Tries each anchor in turn until one that has a quorum answers.

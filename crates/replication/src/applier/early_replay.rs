@@ -5,9 +5,11 @@
 //! applies the entries that are known to be committed. The machine itself gets that state only once the
 //! replica has rejoined, since until then the disk may turn out to hold a ledger that is given up.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
+use openraft::storage::RaftLogStorage;
 use protocol::history::History;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -15,8 +17,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::Applier;
 use crate::checkpoints::{Checkpoint, Digested};
-use crate::machine::Encoded;
+use crate::machine::{Digest, Encoded};
 use crate::preview::Stored;
+use crate::raft::{SnapshotMeta, Written};
 use crate::storage::StoredSnapshot;
 use crate::{Error, lock};
 
@@ -29,9 +32,77 @@ pub(crate) struct Rebuilt {
     ahead: Checkpoint,
 }
 
+/// Holds that until the replica has rejoined.
+pub(crate) struct EarlyReplay {
+    rebuilt: Mutex<Option<Result<Rebuilt, Error>>>,
+    /// See [`Node::stored`](crate::node::Node::stored).
+    stored: watch::Sender<Option<Stored>>,
+}
+
+impl EarlyReplay {
+    pub(crate) fn new(stored: watch::Sender<Option<Stored>>) -> Self {
+        Self { rebuilt: Mutex::default(), stored }
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        lock(&self.rebuilt).is_some()
+    }
+
+    /// The replay must have ended.
+    pub(crate) fn take(&self) -> Result<Rebuilt, Error> {
+        self.stored.send_replace(None);
+        lock(&self.rebuilt).take().expect("the replay has ended")
+    }
+}
+
 impl Applier {
-    /// Works until it has finished or the replica has `rejoined`. If it finishes, it tells `stored`.
+    /// Works until it has finished or the replica has `rejoined`.
     pub(crate) async fn rebuild(
+        &self,
+        snapshot: Option<StoredSnapshot>,
+        rejoined: CancellationToken,
+        replay: &EarlyReplay,
+    ) {
+        let rebuilt = self.replay_disk(snapshot, rejoined, &replay.stored).await;
+        *lock(&replay.rebuilt) = Some(rebuilt);
+    }
+
+    /// Stores another replica's snapshot, which must be later than the disk's, and rebuilds the state from that. The
+    /// earlier `replay` must have ended.
+    pub(crate) async fn rebuild_from(
+        &self,
+        meta: SnapshotMeta,
+        file: Written,
+        digest: Digest,
+        replay: &EarlyReplay,
+    ) -> Result<(), Error> {
+        let end = meta.last_log_id.expect("it is later than the disk's");
+        let (decode, version) = self.decoder_for(&meta)?;
+        let earlier = replay.take();
+        self.io_mode.run(move || drop(earlier)).await;
+        let state = self.snapshots.decode(file.clone(), decode, version).await?;
+        let state = state.filter(|_| file.digest == digest);
+        let state = state.ok_or(Error::Damaged { index: end.index })?;
+        let history =
+            self.history_after(Stored { state: state.clone(), entries: Vec::new() }).await?;
+        self.log.raise_ballot(Some(end.leader_id));
+        let adopting = async {
+            self.log.drop_conflict_with(end);
+            self.snapshots.adopt(meta.clone(), digest, file).await
+        };
+        self.log.clone().installing(adopting).await?;
+        self.log.clone().purge(end).await?;
+        self.log.note_applied([end].into_iter(), history.unwrap_or_default());
+        let entries = self.log.entries_from(end.index + 1);
+        replay.stored.send_replace(Some(Stored { state: state.clone(), entries }));
+        let ahead = Checkpoint { meta, state, logged_bytes: 0 };
+        *lock(&replay.rebuilt) =
+            Some(Ok(Rebuilt { snapshot: Some((ahead.clone(), digest)), ahead }));
+        Ok(())
+    }
+
+    /// If it finishes, it tells `stored`.
+    async fn replay_disk(
         &self,
         snapshot: Option<StoredSnapshot>,
         rejoined: CancellationToken,

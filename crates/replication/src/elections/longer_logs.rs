@@ -19,10 +19,12 @@ use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use protocol::AnchorId;
 use tokio::time::sleep;
 
-use crate::applier::{Applier, Raft};
+use crate::applier::Raft;
 use crate::cluster::Cluster;
+use crate::node::Node;
 use crate::raft::{Ballot, LEASE, NO_ONE, Types, Vote};
 use crate::rpc::messages::{Fetch, LogEnd, Reply, Request};
+use crate::rpc::pulls;
 use crate::storage::Log;
 
 /// A voter that could win an election has begun one by then.
@@ -30,12 +32,8 @@ const STRANDED_AFTER: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Copies the longest log of a quorum, whenever that has had neither a leader nor an election for a while.
-pub(crate) async fn copy_when_stranded(
-    cluster: &Cluster,
-    log: &Log,
-    applier: &Applier,
-    raft: &Raft,
-) -> Infallible {
+pub(crate) async fn copy_when_stranded(node: &Node, raft: &Raft) -> Infallible {
+    let Node { cluster, log, .. } = node;
     let mut status = cluster.watch_status();
     loop {
         _ = status.wait_for(|status| status.leader.is_none()).await;
@@ -48,15 +46,7 @@ pub(crate) async fn copy_when_stranded(
             && is_unchanged(&own)
         {
             tracing::info!("no voter can be elected, so this one copies the log of {source}");
-            copy(
-                cluster,
-                log,
-                applier,
-                raft,
-                source,
-                Vote::new_committed(highest.term + 1, NO_ONE),
-            )
-            .await;
+            copy(node, raft, source, Vote::new_committed(highest.term + 1, NO_ONE)).await;
         }
     }
 }
@@ -88,42 +78,50 @@ async fn find_source(cluster: &Cluster, raft: &Raft, own: LogEnd) -> Option<(Anc
 }
 
 /// Ends when the source has nothing more, or Raft has moved on to a later vote.
-async fn copy(
-    cluster: &Cluster,
-    log: &Log,
-    applier: &Applier,
-    raft: &Raft,
-    source: AnchorId,
-    vote: Vote,
-) -> Option<Infallible> {
-    let mut append: AppendEntriesRequest<Types> =
-        AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+async fn copy(node: &Node, raft: &Raft, source: AnchorId, vote: Vote) -> Option<Infallible> {
+    let Node { cluster, log, applier, .. } = node;
+    let start = || AppendEntriesRequest::<Types> {
+        vote,
+        prev_log_id: None,
+        entries: Vec::new(),
+        leader_commit: None,
+    };
+    let mut append = start();
     loop {
         let matched = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
         raft.append_entries(append).await.ok()?.ok()?;
         let (by, last) = (cluster.settings.id, log.summary().last);
         let from = matched.next_index().max(applier.count());
-        append = match cluster
-            .ask_other(raft, source, Request::Fetch(Fetch { by, vote, last, from }))
-            .await?
-        {
+        let fetch = Request::Fetch(Fetch { by, vote, last, from });
+        append = match cluster.ask_other(raft, source, fetch).await? {
             Reply::Fetched(next) => *next,
+            Reply::Compacted => {
+                pulls::fetch(node, source, &cluster.other_voters().remove(&source)?).await?;
+                start()
+            }
             _ => return None,
         };
     }
 }
 
-/// The next entries for a voter whose log is behind this one. If they have been compacted, this first sends it
-/// the snapshot.
+/// Whether this log is ahead of the asker's, and has lost the entries that it lacks.
+pub(crate) fn needs_snapshot(log: &Log, fetch: &Fetch) -> bool {
+    let next = log.continuation_of(fetch.last, fetch.from, fetch.vote.leader_id);
+    next.is_some_and(|(prev_log_id, _)| !fetch.has(prev_log_id))
+}
+
+/// The next entries for a voter whose log is behind this one. One of release 0.4 does not pull the snapshot that it
+/// needs, so this first calls it with that.
 pub(crate) async fn supply(
     cluster: &Cluster,
     log: &Log,
     raft: &Raft,
-    Fetch { by, vote, last, from }: Fetch,
+    fetch: Fetch,
 ) -> Option<AppendEntriesRequest<Types>> {
-    let applied = raft.metrics().borrow_watched().last_applied;
+    let (Fetch { by, vote, last, from }, applied) =
+        (fetch, raft.metrics().borrow_watched().last_applied);
     let (prev_log_id, entries) = log.continuation_of(last, from, vote.leader_id)?;
-    if prev_log_id == last || prev_log_id.next_index() <= from {
+    if fetch.has(prev_log_id) {
         let leader_commit = applied.min(entries.last().map(|entry| entry.log_id));
         return Some(AppendEntriesRequest { vote, prev_log_id, entries, leader_commit });
     }

@@ -43,4 +43,8 @@ impl Foundings {
     pub(crate) fn former(&self) -> Option<LogSummary> {
         lock(&self.former).clone()
     }
+
+    pub(crate) fn forget_former(&self) {
+        *lock(&self.former) = None;
+    }
 }

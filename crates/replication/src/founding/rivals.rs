@@ -81,7 +81,8 @@ async fn watch_callers(node: &Node, found: watch::Sender<Vec<AnchorId>>) {
 }
 
 /// While this replica leads, looks at the members that do not follow it. They may hold a ledger that no
-/// longer lists this replica and so never calls it, or have stopped for one that it cannot reach.
+/// longer lists this replica and so never calls it, or have stopped for one that it cannot reach. They are given its
+/// own report in return, which is all that they learn of the cluster if they cannot dial out.
 ///
 /// Every replica looks at all the others during an upgrade, and once after it. Under release 0.2
 /// only those that lost a choice recorded it, and they tell of it only once they have been upgraded.
@@ -104,7 +105,8 @@ async fn watch_absent_members(node: &Node) {
             members.nodes().filter(|(id, _)| is_absent(**id) || (asks_all && **id != metrics.id));
         let mut answers = FuturesUnordered::new();
         for (id, member) in asked {
-            answers.push(node.cluster.connections.get(*id, member).control.call(Request::Report));
+            let request = Request::SwapReports(Box::new(node.report()));
+            answers.push(node.cluster.connections.get(*id, member).control.call(request));
         }
         while let Some(answer) = answers.next().await {
             if matches!(answer, Ok(Reply::Report(report)) if must_stop(node, &report)) {

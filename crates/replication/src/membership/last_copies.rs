@@ -3,24 +3,15 @@
 //! A disk learns that an entry was committed only with its next write, so its last entries may have been confirmed
 //! although it never applied them. Each decision here therefore looks at the whole log.
 
-use std::time::Duration;
-
 use protocol::Address;
 use protocol::cluster::LedgerId;
 use protocol::history::Comparison;
-use tokio::time::sleep;
 
 use crate::Error;
 use crate::commits::Commits;
 use crate::membership::survey::Survey;
 use crate::node::Node;
 use crate::rpc::messages::Report;
-use crate::storage::disk::on_disk;
-use crate::storage::quarantine;
-
-/// A removed replica asks this often, since those that answer may have yet to apply its last entries.
-const ASKS: usize = 5;
-const BETWEEN_ASKS: Duration = Duration::from_millis(200);
 
 /// What this replica would have committed, if that were every entry in its log.
 async fn whole_log(node: &Node) -> Result<Commits, Error> {
@@ -44,33 +35,6 @@ pub(super) async fn presume_all_committed(node: &Node) -> Result<bool, Error> {
         node.log.set_commits(whole);
     }
     Ok(is_news)
-}
-
-/// The error with which a removed replica stops. It erases its disk only on proof that a replica which serves has
-/// committed every entry on it.
-pub(super) async fn after_removal(node: &Node) -> Result<Error, Error> {
-    // Files in quarantine are never read, so nothing can be proved of them.
-    if on_disk(&node.disk, quarantine::exists).await? {
-        return Ok(Error::RemovedWithWrites);
-    }
-    // Such a log has nothing but what its ledger was founded with, and any before it has given way to that.
-    if !node.log.summary().is_whole() {
-        return Ok(Error::Removed);
-    }
-    let (whole, ledger, mut survey) =
-        (whole_log(node).await?, node.log.ledger(), Survey::new(node));
-    let has_all = |other: &Report| {
-        other.summary.ledger() == ledger
-            && Commits::read(&other.extensions).is_some_and(|its| its.includes(&whole))
-    };
-    for _ in 0..ASKS {
-        survey.round().await?;
-        if survey.serving().any(has_all) {
-            return Ok(Error::Removed);
-        }
-        sleep(BETWEEN_ASKS).await;
-    }
-    Ok(Error::RemovedWithWrites)
 }
 
 /// The ledger that has grown out of this lone replica's, and where it is served, if it has every write of this one.

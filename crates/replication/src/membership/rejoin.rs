@@ -34,20 +34,22 @@ use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::{Address, AnchorId};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::ancestry::Ancestry;
+use crate::applier::EarlyReplay;
 use crate::founding::foundings::Orders;
 use crate::founding::orders;
 use crate::founding::plan;
 use crate::membership::rollbacks::Writes;
 use crate::membership::standing::HoldGuard;
 use crate::membership::survey::{Admission, Survey};
-use crate::membership::{description, last_copies};
+use crate::membership::{departure, description, last_copies, offers};
 use crate::node::Node;
 use crate::rpc::dispatch::through_leader;
 use crate::rpc::messages::{Founding, Order, Registered, Registration, Reply, Request};
+use crate::rpc::transfer::Offer;
 use crate::{Error, Settings, Unavailable};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
@@ -79,15 +81,23 @@ enum Step {
     /// Found a ledger from the log that it has inherited.
     Found(Box<Founding>),
     FoundAlone,
+    /// Go on waiting, with a later snapshot.
+    Store(Box<Offer>),
 }
 
 /// Returns once Raft may be started on this replica's log.
-pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Error> {
+pub(crate) async fn prepare(
+    node: &Node,
+    ordered: &mut Orders,
+    mut offers: mpsc::Receiver<Offer>,
+    replay: &EarlyReplay,
+) -> Result<(), Error> {
     let (mut survey, hold) = (Survey::new(node), node.standing.hold_guard());
     let Admission { ballot, floor, has_lost_log, .. } = loop {
         let step = tokio::select! {
             biased;
             Some((order, obeyed)) = ordered.recv() => Err((order, obeyed)),
+            Some(offer) = offers::next(node, &mut offers, replay) => Ok(Step::Store(Box::new(offer))),
             step = next_step(node, &mut survey, Some(&hold)) => Ok(step?),
         };
         let has_founded = match step {
@@ -99,6 +109,11 @@ pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Err
             }
             Ok(Step::Found(founding)) => orders::found(node, *founding).await?,
             Ok(Step::FoundAlone) => orders::found_alone(node).await.map(|()| true)?,
+            Ok(Step::Store(offer)) => {
+                offers::store(node, &survey, *offer, replay).await.map(|()| false)?
+            }
+            // A snapshot may have been stored since the operator saw the log, and the order is then repeated.
+            Err((Order::Found(founding), _)) if !founding.continues(node.report().held()) => false,
             Err((order, obeyed)) => {
                 if matches!(order, Order::Choose(..)) {
                     survey = Survey::new(node);
@@ -368,7 +383,9 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
                 record_joining(node, Some(as_of)).await;
                 Ok(None)
             }
-            Registered::Removed => Err(last_copies::after_removal(node).await?),
+            Registered::Removed => {
+                departure::prepare(node).await.map_or(Ok(None), |()| Err(Error::Removed))
+            }
             Registered::Closed => Err(Error::Closed),
         };
     }
@@ -379,7 +396,6 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
 /// already. Any later removal then holds for it: see `requests`.
 async fn record_joining(node: &Node, index: Option<u64>) {
     if node.log.joining_since().is_none() {
-        node.standing.set_member();
         node.log.set_joining_since(index).await;
     }
 }

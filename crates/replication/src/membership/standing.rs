@@ -7,7 +7,7 @@ use tokio::sync::watch;
 
 use crate::lock;
 use crate::membership::floor::Floor;
-use crate::raft::LogId;
+use crate::raft::{LogId, Members};
 
 /// Why a replica takes no part in its ledger until an operator has chosen that one.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,10 +38,12 @@ pub(crate) struct Standing {
     hold: Mutex<Option<Hold>>,
     pub(crate) floor: Floor,
     needs_commit: AtomicBool,
-    was_member: AtomicBool,
+    /// It has been removed, and has yet to stop answering.
+    pub(super) is_departing: AtomicBool,
+    pub(super) is_erased: AtomicBool,
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(super) is_cut_back: watch::Sender<bool>,
-    pub(super) served_elsewhere: watch::Sender<bool>,
+    pub(super) served_elsewhere: watch::Sender<Option<Members>>,
 }
 
 impl Standing {
@@ -67,13 +69,12 @@ impl Standing {
         self.needs_commit.store(needs_commit, Ordering::Relaxed);
     }
 
-    /// Whether the others have admitted this replica since it started, or it has asked to be added.
-    pub(crate) fn was_member(&self) -> bool {
-        self.was_member.load(Ordering::Relaxed)
+    pub(crate) fn is_departing(&self) -> bool {
+        self.is_departing.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn set_member(&self) {
-        self.was_member.store(true, Ordering::Relaxed);
+    pub(crate) fn is_erased(&self) -> bool {
+        self.is_erased.load(Ordering::Relaxed)
     }
 
     /// Returns once the log would not count as lost after a restart.
@@ -81,9 +82,9 @@ impl Standing {
         _ = self.is_cut_back.subscribe().wait_for(|is_cut_back| !is_cut_back).await;
     }
 
-    /// Watches whether the latest survey found a ledger that serves and lists this replica. One is made whenever
-    /// there is no leader.
-    pub(crate) fn served_elsewhere(&self) -> watch::Receiver<bool> {
+    /// Watches the members of the ledger, if the latest survey found that it serves and lists this replica. One is
+    /// made whenever there is no leader.
+    pub(crate) fn served_elsewhere(&self) -> watch::Receiver<Option<Members>> {
         self.served_elsewhere.subscribe()
     }
 }

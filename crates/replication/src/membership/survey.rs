@@ -156,7 +156,9 @@ impl<'a> Survey<'a> {
             unasked.into_iter().partition(|report| report.summary.last.is_none());
         reports.extend(empty.into_iter().map(|report| (report.id, report)));
         let answers = reports.values().chain(introductions.iter().flatten()).chain(&apart);
-        let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
+        let mut told = node.cluster.callers.reports();
+        told.retain(|it| it.serving && answers.clone().all(|answer| answer.id != it.id));
+        let answers = Vec::from_iter(answers.chain(&told).filter(|it| !self.is_foreign(it)));
         self.choose_best(&answers);
         let is_gone = !answers.is_empty()
             && answers
@@ -242,7 +244,8 @@ impl<'a> Survey<'a> {
         self.is_served = self.serving.iter().any(|it| it.summary.ledger() == self.best.ledger());
         self.writes = Writes::of(&own, answers);
         let is_listed = self.best.members.get_node(&own.id).is_some();
-        node.standing.served_elsewhere.send_replace(self.is_served && is_listed);
+        let served = (self.is_served && is_listed).then(|| self.best.members.clone());
+        node.standing.served_elsewhere.send_replace(served);
         node.log.change_rivalry(|rivalry| {
             for answer in answers {
                 rivalry.copy_choices(own.summary.ledger().or(ours), answer);
@@ -430,8 +433,13 @@ impl<'a> Survey<'a> {
         let ballot = related.filter_map(|summary| summary.ballot).max();
         let ours = summaries().filter(|summary| summary.ledger() == Some(ledger));
         let floor = ours.filter_map(|summary| summary.last).max();
-        let has_lost_log = self.lost_disks().is_empty(&self.node.report());
-        Some(Admission { ballot, floor, has_lost_log, is_partial: !self.missing().is_empty() })
+        let (has_lost_log, is_partial) = (self.has_lost_log(), !self.missing().is_empty());
+        Some(Admission { ballot, floor, has_lost_log, is_partial })
+    }
+
+    /// See [`Admission::has_lost_log`].
+    pub(super) fn has_lost_log(&self) -> bool {
+        self.lost_disks().is_empty(&self.node.report())
     }
 
     /// The floor of an [`Admission`], had only a quorum answered, and those with the longest logs been

@@ -9,6 +9,10 @@ use protocol::{Address, AnchorId};
 use tokio::time::Instant;
 
 use crate::lock;
+use crate::rpc::messages::Report;
+
+/// A report that has come unasked is used for this long. A leader sends its own more often.
+const REPORT_COUNTS_FOR: Duration = Duration::from_secs(1);
 
 /// The replicas that have called this one.
 #[derive(Default)]
@@ -17,6 +21,7 @@ pub(crate) struct Callers {
     pings: Mutex<BTreeMap<AnchorId, Instant>>,
     /// The last calls from other ledgers. They go by address, since two ledgers may use one id.
     apart: Mutex<BTreeMap<Address, Instant>>,
+    reports: Mutex<BTreeMap<Address, (Report, Instant)>>,
 }
 
 /// Where a replica listens, and its last call.
@@ -54,6 +59,17 @@ impl Callers {
         let mut apart = lock(&self.apart);
         apart.retain(|_, called| called.elapsed() < time);
         apart.keys().cloned().collect()
+    }
+
+    /// The reports that callers have just sent of themselves.
+    pub(crate) fn reports(&self) -> Vec<Report> {
+        let mut reports = lock(&self.reports);
+        reports.retain(|_, (_, sent)| sent.elapsed() < REPORT_COUNTS_FOR);
+        reports.values().map(|(report, _)| report.clone()).collect()
+    }
+
+    pub(super) fn record_report(&self, report: Report) {
+        lock(&self.reports).insert(report.address().clone(), (report, Instant::now()));
     }
 
     pub(super) fn record(

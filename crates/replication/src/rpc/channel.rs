@@ -146,19 +146,20 @@ impl Route {
         first: Queued,
         queued: &mut mpsc::Receiver<Queued>,
     ) -> Result<(), link::Error> {
-        let round_trips = link.round_trips();
+        let (round_trips, version) = (link.round_trips(), link.version());
         let (mut calls, mut answers) = link.split();
         let (unanswered, supported) = (Unanswered::default(), Supported::default());
         tokio::select! {
             biased;
             Err(error) = self.receive(&mut answers, &round_trips, &unanswered, &supported) => Err(error),
-            ended = self.send(&mut calls, first, queued, &unanswered, &supported) => ended,
+            ended = self.send(&mut calls, version, first, queued, &unanswered, &supported) => ended,
         }
     }
 
     async fn send(
         &self,
         calls: &mut Sender<Call>,
+        version: u8,
         first: Queued,
         queued: &mut mpsc::Receiver<Queued>,
         unanswered: &Unanswered,
@@ -170,7 +171,7 @@ impl Route {
             if lock(unanswered).len() >= MAX_CALLS {
                 return Err(link::Error::Silent);
             }
-            if !caller.is_closed() {
+            if let Some(request) = request.on_link(version).filter(|_| !caller.is_closed()) {
                 number += 1;
                 lock(unanswered).insert(number, caller);
                 let unsupported =

@@ -72,6 +72,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
     let Node { cluster, condition, log, standing, .. } = node;
     let reply = match request {
         Request::Report
+        | Request::SwapReports(_)
         | Request::Introduction
         | Request::Order(..)
         | Request::NewestVersion
@@ -82,6 +83,10 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
             return None;
         }
         Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
+        Request::Confirmed(confirmation) => {
+            node.applier.checkpoints.add_confirmation(confirmation);
+            Reply::Received
+        }
         Request::Ping | Request::ReadIndex | Request::SecondedRead(..)
             if condition.role().is_stalled() || node.applier.checkpoints.is_in_doubt() =>
         {

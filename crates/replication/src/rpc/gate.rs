@@ -7,12 +7,13 @@
 
 use std::sync::{Mutex, OnceLock};
 
+use protocol::cluster::LedgerId;
+
 use crate::applier::Raft;
 use crate::commits::Commits;
 use crate::lock;
 use crate::raft::Ballot;
 use crate::rpc::credentials::{Claim, Credentials};
-use crate::rpc::messages::Request;
 use crate::storage::Log;
 
 /// What the gates of all a replica's links share.
@@ -33,21 +34,28 @@ pub(super) struct Gate<'a> {
     gates: &'a Gates,
     raft: &'a OnceLock<Raft>,
     admitted: Option<Claim>,
+    /// What the caller last said that it has applied, and the ledger that both had then.
+    applied: Option<(LedgerId, Commits)>,
 }
 
 impl<'a> Gate<'a> {
     pub(super) fn new(gates: &'a Gates, raft: &'a OnceLock<Raft>) -> Self {
-        Self { gates, raft, admitted: None }
+        Self { gates, raft, admitted: None, applied: None }
     }
 
-    pub(super) fn admits(&self, request: &Request) -> bool {
-        request.claim().is_none_or(|claim| self.admitted == Some(claim))
+    pub(super) fn admits(&self, claim: Option<Claim>) -> bool {
+        claim.is_none_or(|claim| self.admitted == Some(claim))
     }
 
-    pub(super) fn examine(&mut self, caller: &Credentials) {
+    pub(super) fn callers_commits(&self) -> Option<(LedgerId, Commits)> {
+        self.applied.clone()
+    }
+
+    pub(super) fn examine(&mut self, caller: Credentials) {
         // Until Raft runs, the log may still be exchanged for another.
-        let is_admitted = self.raft.get().is_some() && self.is_harmless(caller);
+        let is_admitted = self.raft.get().is_some() && self.is_harmless(&caller);
         self.admitted = is_admitted.then_some(caller.claim);
+        self.applied = self.gates.log.ledger().map(|ledger| (ledger, caller.commits));
     }
 
     fn is_harmless(&self, caller: &Credentials) -> bool {

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use model::Fingerprint;
-use openraft::Membership;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
+use openraft::{LogIdOptionExt, Membership};
 use protocol::cluster::{LedgerId, MembershipId};
 use protocol::{Address, AnchorId, ClusterId, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{Ancestry, LogSummary};
+use crate::checkpoints::Confirmation;
 use crate::extensions::Extensions;
 use crate::machine::Digest;
 use crate::membership::policy::Member;
@@ -24,6 +25,8 @@ use crate::storage::pledges::Pledge;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(crate) const MAX_CALLS: usize = 16_384;
+/// From this version of a link, neither end needs to be able to dial the other back.
+pub(super) const FIRST_ONE_WAY_LINK: u8 = 17;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Call {
@@ -102,9 +105,22 @@ pub(crate) enum Request {
     QuorumWithout(AnchorId),
     /// Is the last call on its link, and gets a series of [`Reply::Pulled`]. Release 0.3 hangs up instead.
     Pull(Pull),
+    /// As `Report`, with the caller's own, since the receiver may be unable to ask for that.
+    SwapReports(Box<Report>),
+    /// From the leader to a replica that does not call it, and so cannot ask for digests.
+    Confirmed(Confirmation),
 }
 
 impl Request {
+    /// The form of this request for a link of `version`, if it has one.
+    pub(super) fn on_link(self, version: u8) -> Option<Self> {
+        match self {
+            Self::SwapReports(_) if version < FIRST_ONE_WAY_LINK => Some(Self::Report),
+            Self::Confirmed(_) if version < FIRST_ONE_WAY_LINK => None,
+            request => Some(request),
+        }
+    }
+
     /// What the caller's credentials must support, if this request needs any.
     pub(super) fn claim(&self) -> Option<Claim> {
         match self {
@@ -144,6 +160,8 @@ pub(crate) enum Reply {
     Fetched(Box<AppendEntriesRequest<Types>>),
     /// One of the requests with which a leader would send a snapshot.
     Pulled(Box<Request>),
+    /// The entries that a `Fetch` asks for are gone, so the asker must pull the snapshot.
+    Compacted,
 }
 
 /// What a replica that has no leader tells a voter that might copy its log.
@@ -156,13 +174,20 @@ pub(crate) struct LogEnd {
 }
 
 /// Asks for the entries that the voter `by` lacks, as a leader with this `vote` would send them.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Fetch {
     pub(crate) by: AnchorId,
     pub(crate) vote: Vote,
     pub(crate) last: Option<LogId>,
     /// Its entries before this index are committed, or have just been fetched.
     pub(crate) from: u64,
+}
+
+impl Fetch {
+    /// Whether the asker's log is known to have `entry` of the source's.
+    pub(crate) fn has(&self, entry: Option<LogId>) -> bool {
+        entry == self.last || entry.next_index() <= self.from
+    }
 }
 
 /// Asks for a snapshot of more entries than the member `by` has `applied`.
@@ -205,6 +230,8 @@ pub(crate) struct Report {
 impl Report {
     /// The number of an empty extension, which only the report of a sound replica has.
     pub(crate) const SOUND: u32 = 40;
+    /// The same for a replica that has been removed, and has erased its disk.
+    pub(crate) const ERASED: u32 = 41;
 
     /// Whether it has rejoined and made up for all that its disk may have lacked when it started.
     pub(crate) fn is_sound(&self) -> bool {
@@ -258,6 +285,15 @@ pub(crate) struct Founding {
     pub(crate) members: Membership<AnchorId, Member>,
     /// The first command of the new ledger.
     pub(crate) command: Option<Command>,
+}
+
+impl Founding {
+    /// Whether its first entries can follow this log.
+    pub(crate) fn continues(&self, log: &LogSummary) -> bool {
+        let start = self.ancestry.start;
+        Some(start) > log.last
+            && start.index == log.last.next_index() + u64::from(self.command.is_some())
+    }
 }
 
 /// One voter's word that another has not answered it lately, and does not now.

@@ -1,8 +1,8 @@
-//! Lets a replica that the leader cannot call fetch snapshots, over a link that it dials itself.
+//! Lets a replica that no entries reach fetch snapshots, over a link that it dials itself.
 //!
-//! No entry reaches such a replica, so its disk would keep text that the others have erased. Any replica that serves
-//! answers with the requests that a leader would send for a snapshot, and they pass the same [`Gate`]. So the disk
-//! never has less than it had, and the replica follows again as soon as it can be called.
+//! Its disk would otherwise keep text that the others have erased. So it asks whether or not it has rejoined, and any
+//! replica that serves answers with the requests that a leader would send for a snapshot. They pass the same
+//! [`Gate`]. So the disk never has less than it had, and the replica follows again as soon as it can.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -10,6 +10,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::StreamExt;
 use link::{Purpose, Sender};
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use protocol::{Address, AnchorId};
 use tokio::time::sleep;
@@ -20,62 +21,78 @@ use super::credentials::Claim;
 use super::gate::Gate;
 use super::messages::{Answer, Call, Pull, Reply, Request};
 use super::transfer::Transfer;
-use crate::Unavailable;
 use crate::node::Node;
 use crate::raft::{NO_ONE, Snapshot, SnapshotData, Vote};
+use crate::{Member, Unavailable};
 
 /// Fetches a snapshot whenever the ledger has served for half an interval of compaction without this replica.
 pub(crate) async fn run(node: &Node) -> Infallible {
+    let progress = || (node.applier.count(), node.transfers.pieces());
     loop {
-        let applied = node.applier.count();
+        let before = progress();
         sleep(node.settings.compact_every / 2).await;
-        let is_left_behind = node.applier.count() == applied
-            && node.cluster.status().leader.is_none()
-            && *node.standing.served_elsewhere().borrow();
-        // An empty log has no text to lose.
-        if !is_left_behind || node.log.last().is_none() {
+        let status = node.cluster.status();
+        let may_have_text = node.log.last().is_some() || node.foundings.former().is_some();
+        if progress() != before || status.serving || !may_have_text {
             continue;
         }
-        let members = node.cluster.members().clone();
+        // A firewall may let the leader's old link through, and refuse the one for its snapshot.
+        let members = match status.leader {
+            Some(_) => Some(node.log.summary().members),
+            None => node.standing.served_elsewhere().borrow().clone(),
+        };
+        let Some(members) = members.filter(|_| node.standing.hold().is_none()) else { continue };
+        let stored = node.log.snapshot_end();
         for (&id, member) in members.nodes().filter(|(id, _)| **id != node.settings.id) {
-            let mut transfer = Transfer::new(&node.transfers, &node.raft);
-            let pulled =
-                pull(node, id, node.cluster.connections.address(id, member), &mut transfer).await;
-            transfer.abandon().await;
-            if pulled.is_some() {
-                tracing::warn!("no leader reaches this anchor, so it copied the ledger from {id}");
+            // If this replica cannot dial out, the leader uses the invitation.
+            node.transfers.invite();
+            fetch(node, id, member).await;
+            if node.log.snapshot_end() != stored {
+                tracing::warn!("this anchor cannot follow the leader, so it has copied the ledger");
                 break;
             }
         }
     }
 }
 
+/// Asks one member for its snapshot. `None` unless Raft has been given that.
+pub(crate) async fn fetch(node: &Node, from: AnchorId, member: &Member) -> Option<()> {
+    let mut transfer = Transfer::new(&node.transfers, &node.raft);
+    let address = node.cluster.connections.address(from, member);
+    let pulled = pull(node, from, address, &mut transfer).await;
+    transfer.abandon().await;
+    pulled
+}
+
 async fn pull(node: &Node, to: AnchorId, at: &Address, transfer: &mut Transfer<'_>) -> Option<()> {
     let link = node.cluster.connections.links.dial(at, Purpose::Replication).await.ok()?;
     let (mut calls, mut answers) = link.split::<Call, Answer>();
-    let (by, ballot, applied) = (node.settings.id, node.log.ballot(), node.applier.count());
+    let applied = node.applier.count().max(node.log.snapshot_end().next_index());
+    let request = Request::Pull(Pull { by: node.settings.id, ballot: node.log.ballot(), applied });
     let (model, ledger) = (node.settings.model, node.log.ledger());
-    let request = Request::Pull(Pull { by, ballot, applied });
     calls.send(&Call { number: 0, to, model, ledger, from: None, request }).await.ok()?;
     let mut gate = Gate::new(&node.gates, &node.raft);
     loop {
         let Reply::Pulled(request) = answers.recv().await.ok()?.reply? else { return None };
         match *request {
-            _ if !gate.admits(&request) => return None,
+            // Until Raft runs, the log may be exchanged for that of another ledger.
+            _ if node.log.ledger() != ledger => return None,
             Request::Chunk(piece) => drop(transfer.add(piece).await?),
-            Request::Credentials(credentials) => gate.examine(&credentials),
+            Request::Credentials(credentials) => gate.examine(*credentials),
             Request::Install(vote, meta, digest) => {
-                return transfer.install(vote, meta, digest).await.map(drop);
+                return transfer.finish(&gate, vote, meta, digest).await.map(drop);
             }
             _ => return None,
         }
     }
 }
 
-/// Sends this replica's snapshot, if it serves and the snapshot is of use.
+/// Sends this replica's snapshot if that is of use, and this replica serves or the asker is copying its log.
 pub(super) async fn supply(node: &Node, pull: Pull, answers: &mut Sender<Answer>) -> Option<()> {
     let is_member = node.cluster.members().get_node(&pull.by).is_some_and(|it| !it.leaving);
-    let raft = node.raft.get().filter(|_| is_member && node.report().serving)?;
+    let is_copying =
+        pull.ballot.is_some_and(|it| it.node_id == NO_ONE && Some(it) > node.log.ballot());
+    let raft = node.raft.get().filter(|_| is_copying || (is_member && node.report().serving))?;
     let Snapshot { meta, snapshot: SnapshotData::Own(state, digest) } =
         raft.get_snapshot().await.ok()??
     else {

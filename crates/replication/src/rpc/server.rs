@@ -6,17 +6,18 @@ use link::{Link, Receiver};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
+use crate::elections::longer_logs;
 use crate::founding::orders;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::gate::Gate;
-use crate::rpc::messages::{Answer, Call, MAX_CALLS, Pull, Reply, Request};
+use crate::rpc::messages::{Answer, Call, FIRST_ONE_WAY_LINK, MAX_CALLS, Pull, Reply, Request};
 use crate::rpc::pulls;
 use crate::rpc::transfer::Transfer;
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {
-    let gate = Gate::new(&node.gates, &node.raft);
+    let (gate, version) = (Gate::new(&node.gates, &node.raft), link.version());
     let (mut answers, mut calls) = link.split();
     let (begun, mut in_hand) = mpsc::channel(MAX_CALLS);
     let mut ready = stream::poll_fn(move |context| in_hand.poll_recv(context))
@@ -30,7 +31,7 @@ pub(crate) async fn serve(node: &Node, link: Link) {
     let mut transfer = Transfer::new(&node.transfers, &node.raft);
     let pull = tokio::select! {
         biased;
-        pull = take_calls(node, &mut calls, begun, gate, &mut transfer) => pull.ok(),
+        pull = take_calls(node, version, &mut calls, begun, gate, &mut transfer) => pull.ok(),
         () = answering => None,
     };
     drop(ready);
@@ -53,6 +54,7 @@ pub(crate) async fn serve(node: &Node, link: Link) {
 /// Ends when the link fails, or is to carry a snapshot the other way.
 async fn take_calls<'a>(
     node: &'a Node,
+    version: u8,
     calls: &mut Receiver<Call>,
     begun: mpsc::Sender<BoxFuture<'a, Answer>>,
     mut gate: Gate<'a>,
@@ -69,21 +71,23 @@ async fn take_calls<'a>(
         if let (Some((id, _)), Request::Ping) = (&caller, &call.request) {
             node.cluster.callers.record_ping(*id);
         }
-        if let Request::Credentials(credentials) = &call.request {
-            if is_ours(node, &call) {
-                gate.examine(credentials);
+        let is_ours = is_ours(node, &call);
+        if let Request::Credentials(credentials) = call.request {
+            if is_ours {
+                gate.examine(*credentials);
             }
             continue;
         }
         if let Request::Pull(pull) = call.request
             && call.to == node.settings.id
-            && is_ours(node, &call)
+            && is_ours
         {
             return Ok(pull);
         }
         let number = call.number;
-        let mut answer =
-            reply(node, call, &gate, transfer).map(move |reply| Answer { number, reply }).boxed();
+        let mut answer = reply(node, version, call, &gate, transfer)
+            .map(move |reply| Answer { number, reply })
+            .boxed();
         // Poll the request once before reading the next. That hands it to Raft, which must get
         // requests in the order in which they came.
         if let Some(at_once) = unconstrained(&mut answer).now_or_never() {
@@ -101,6 +105,7 @@ fn is_ours(node: &Node, call: &Call) -> bool {
 
 fn reply<'a>(
     node: &'a Node,
+    version: u8,
     call: Call,
     gate: &Gate,
     transfer: &mut Transfer<'a>,
@@ -110,10 +115,18 @@ fn reply<'a>(
         Request::Order(boot_id, order) => return orders::receive(node, boot_id, *order).boxed(),
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
-        _ if !is_ours(node, &call) || !gate.admits(&call.request) => None,
+        Request::SwapReports(its) => {
+            node.cluster.callers.record_report(*its);
+            Some(Reply::Report(Box::new(node.report())))
+        }
+        _ if !is_ours(node, &call) => None,
         Request::Chunk(piece) => return transfer.add(piece).boxed(),
-        Request::Install(vote, meta, digest) => {
-            return transfer.install(vote, meta, digest).boxed();
+        Request::Install(vote, meta, digest) => return transfer.finish(gate, vote, meta, digest),
+        _ if !gate.admits(call.request.claim()) => None,
+        Request::Fetch(fetch)
+            if version >= FIRST_ONE_WAY_LINK && longer_logs::needs_snapshot(&node.log, &fetch) =>
+        {
+            Some(Reply::Compacted)
         }
         request => return ask_raft(node, request).boxed(),
     };

@@ -1,12 +1,12 @@
-//! Entries that release 0.2 logged, and that a leader has replaced before they were known to be committed.
+//! Entries that leave a disk although they may be the only copy of commits which the voters have lost to a rollback.
 //!
-//! That release recorded only one commit in 256. So a log whose last entries the leader lacks may have stored them
-//! just before a power cut, or may be the only copy of commits which the voters have lost to a rollback. Nothing on
-//! any disk tells which. The replica must rejoin by itself in the first case, so it does, but it first writes the
-//! entries to a file that only an operator deletes. No erasure reaches that file, so every command that could hold a
-//! chat's text is left out of it.
+//! Their commands are first written to a file. No erasure reaches such a file, so every command that could hold a
+//! chat's text is left out of it. There are two kinds:
 //!
-//! An operator who wants them back copies that file into the voters' images, whose logs it continues.
+//! - A `repeat-*` file has revocations and erasures, which its replica [proposes again](crate::repeats).
+//! - A `dropped-*` file has settings too, and only an operator deletes it. A removed replica leaves one. So does a log
+//!   of release 0.2 whose last entries a leader replaces, since that release recorded only one commit in 256. An
+//!   operator who wants those back copies the file into the voters' images, whose logs it continues.
 
 use std::io;
 
@@ -18,13 +18,14 @@ use super::log_file::{Changes, Contents, LogFile, Tail};
 use crate::Error;
 use crate::ancestry::Ancestry;
 use crate::machine::Salvage;
-use crate::raft::{Ballot, Entry, LogId};
+use crate::raft::{Ballot, Command, Entry, LogId};
 
 const PREFIX: &str = "dropped-";
+const REPEAT_PREFIX: &str = "repeat-";
 /// A file has this name until it is whole.
 const UNFINISHED: &str = "dropped.next";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Dropped {
     pub(super) ancestry: Option<Ancestry>,
     /// The entry that they followed.
@@ -33,36 +34,49 @@ pub(crate) struct Dropped {
 }
 
 impl Dropped {
-    /// Returns once the file is durable. It is named after its digest, so a repeat after a crash adds no other.
-    /// Commands that are not worth salvaging become blank entries, and there is no file if all do.
-    pub(crate) fn write(mut self, disk: &dyn Disk, salvage: Salvage) -> io::Result<()> {
-        let mut has_command = false;
+    pub(super) fn of(entries: Vec<Entry>) -> Self {
+        Self { entries, ..Self::default() }
+    }
+
+    /// Returns once the `dropped-*` file is durable. Commands that are not worth salvaging become blank entries, and
+    /// there is no file if all do.
+    pub(crate) fn write(self, disk: &dyn Disk, salvage: Salvage) -> io::Result<()> {
+        self.with_only(salvage.keeps)
+            .map_or(Ok(()), |it| it.write_as(PREFIX, disk).map(|name| warn_of(&name)))
+    }
+
+    /// The same for a `repeat-*` file, which has all the commands.
+    pub(super) fn write_to_repeat(self, disk: &dyn Disk) -> io::Result<()> {
+        self.write_as(REPEAT_PREFIX, disk).map(drop)
+    }
+
+    /// Makes blank the commands that are not `wanted`. `None` if none is left.
+    pub(super) fn with_only(mut self, wanted: fn(&[u8]) -> bool) -> Option<Self> {
         for entry in &mut self.entries {
-            match &entry.payload {
-                EntryPayload::Normal(command) if salvage(&command.bytes) => has_command = true,
-                EntryPayload::Normal(_) => entry.payload = EntryPayload::Blank,
-                _ => {}
+            if matches!(&entry.payload, EntryPayload::Normal(command) if !wanted(&command.bytes)) {
+                entry.payload = EntryPayload::Blank;
             }
         }
-        if !has_command {
-            return Ok(());
-        }
-        let bytes = protocol::encode(&self);
-        let (file, name) = (disk.open(UNFINISHED)?, name_for(&bytes));
+        let has_command = commands(&self.entries).next().is_some();
+        has_command.then_some(self)
+    }
+
+    /// The file is named after its digest, so a repeat after a crash adds no other.
+    fn write_as(&self, prefix: &str, disk: &dyn Disk) -> io::Result<String> {
+        let bytes = protocol::encode(self);
+        let (file, name) = (disk.open(UNFINISHED)?, name_for(prefix, &bytes));
         file.set_len(bytes.len() as u64)?;
         file.write(0, &bytes)?;
         file.sync_data()?;
-        disk.rename(UNFINISHED, &name)?;
-        warn_of(&name);
-        Ok(())
+        disk.rename(UNFINISHED, &name).map(|()| name)
     }
 
     /// `None` if the file is damaged.
-    fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Self>> {
+    fn read(disk: &dyn Disk, prefix: &str, name: &str) -> io::Result<Option<Self>> {
         let file = disk.open(name)?;
         let mut bytes = vec![0; file.len()? as usize];
         file.read(0, &mut bytes)?;
-        Ok(protocol::decode(&bytes).ok().filter(|_| name == name_for(&bytes)))
+        Ok(protocol::decode(&bytes).ok().filter(|_| name == name_for(prefix, &bytes)))
     }
 
     /// Those of the entries that follow the end of `log`. There are none if it went on in another way.
@@ -84,14 +98,33 @@ impl Dropped {
     }
 }
 
-fn name_for(bytes: &[u8]) -> String {
-    format!("{PREFIX}{}", &blake3::hash(bytes).to_hex()[..16])
+pub(crate) fn commands(entries: &[Entry]) -> impl Iterator<Item = &Command> {
+    entries.iter().filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(command) => Some(command),
+        _ => None,
+    })
+}
+
+/// The name and the entries of each `repeat-*` file. One that is damaged has none.
+pub(crate) fn to_repeat(disk: &dyn Disk) -> io::Result<Vec<(String, Vec<Entry>)>> {
+    let names = disk.list()?.into_iter().filter(|name| name.starts_with(REPEAT_PREFIX));
+    let read = |name: String| {
+        let found = Dropped::read(disk, REPEAT_PREFIX, &name)?;
+        found.is_none().then(|| tracing::warn!("{name} in the data folder is damaged"));
+        Ok((name, found.unwrap_or_default().entries))
+    };
+    names.map(read).collect()
+}
+
+fn name_for(prefix: &str, bytes: &[u8]) -> String {
+    format!("{prefix}{}", &blake3::hash(bytes).to_hex()[..16])
 }
 
 fn warn_of(name: &str) {
     tracing::warn!(
-        "the file {name} in the data folder has writes from release 0.2 that the other anchors \
-         may lack; delete it unless they were restored from images (see docs/upgrading.md)"
+        "the file {name} in the data folder has revocations, erasures and settings that the other \
+         anchors may lack, and no chat's text; delete it unless they were restored from images (see \
+         docs/anchors.md)"
     );
 }
 
@@ -105,7 +138,7 @@ pub(super) fn put_back(
         let mut entries = Vec::new();
         if log.recorded_commits().is_none() && log.is_whole() {
             let damaged = || Error::Disk(format!("{name} is damaged or renamed; copy it again"));
-            entries = Dropped::read(disk, name)?.ok_or_else(damaged)?.continuation_of(log);
+            entries = Dropped::read(disk, PREFIX, name)?.ok_or_else(damaged)?.continuation_of(log);
         }
         let Some(from) = entries.first().map(|first| first.log_id.index) else {
             warn_of(name);

@@ -41,6 +41,8 @@ struct Shared {
     changed: Notify,
     /// Signals each of Raft's appends.
     appended: watch::Sender<()>,
+    /// Signals each file of commands to repeat.
+    saved_repeats: Notify,
     /// Closed once the writer has stopped.
     durable_ballot: watch::Receiver<Option<Ballot>>,
 }
@@ -71,6 +73,8 @@ struct Unwritten {
     entries_from: Option<u64>,
     /// It is written ahead of the other changes.
     dropped: Option<Dropped>,
+    /// So are the commands to be repeated among these entries, which are leaving the log.
+    unapplied: Vec<Entry>,
     /// The callback that tells Raft that the latest append is durable. Reporting that one covers
     /// all earlier appends.
     flushed: Option<IOFlushed<Types>>,
@@ -153,8 +157,11 @@ impl Log {
             installs: 0,
             truncate_from: None,
         });
-        let (changed, appended) = Default::default();
-        (Self(Arc::new(Shared { memory, changed, appended, durable_ballot })), written)
+        let (changed, appended, saved_repeats) = Default::default();
+        (
+            Self(Arc::new(Shared { memory, changed, appended, saved_repeats, durable_ballot })),
+            written,
+        )
     }
 
     fn change(&self, change: impl FnOnce(&mut Memory)) {
@@ -304,6 +311,16 @@ impl Log {
         outcome
     }
 
+    /// Has the entries dropped that are not known to be committed, unless this log leads to the snapshot that is being
+    /// installed, which ends with `end`. Raft does the same while it runs.
+    pub(crate) fn drop_conflict_with(&self, end: LogId) {
+        self.change(|memory| {
+            if !memory.entries.iter().any(|entry| entry.log_id == end) {
+                memory.truncate_from = Some(memory.commits.entries.last().next_index());
+            }
+        });
+    }
+
     /// Switches to the file `fresh`, keeping only the entries after `snapshot`. Returns the old
     /// file.
     pub(super) async fn move_to(
@@ -413,6 +430,8 @@ impl RaftLogStorage<Types> for Log {
             let from = memory.truncate_from.get_or_insert(u64::MAX);
             *from = last.next_index().min(*from);
             if memory.installs == 0 {
+                let replaced = Vec::from_iter(memory.between(last.next_index(), u64::MAX).cloned());
+                memory.unwritten.unapplied.extend(replaced);
                 memory.finish_truncation();
             }
         });

@@ -134,9 +134,9 @@ impl LogFile {
     }
 
     /// Reads a copy in memory, since redb writes to any file that it opens. `None` if it is unreadable.
-    pub(super) fn peek(disk: &dyn Disk) -> io::Result<Option<Contents>> {
+    pub(super) fn peek(disk: &dyn Disk, name: &str) -> io::Result<Option<Contents>> {
         let in_memory = InMemoryBackend::new();
-        copy(&*disk.open(NAME)?, &in_memory)?;
+        copy(&*disk.open(name)?, &in_memory)?;
         let file = database(Box::new(in_memory)).map(|database| Self { database, named: true });
         Ok(file.ok().and_then(|file| file.read().ok()))
     }

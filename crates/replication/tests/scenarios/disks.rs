@@ -135,9 +135,7 @@ fn replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot() {
     }
 }
 
-/// Bug 568.
 #[test]
-#[should_panic(expected = "its pages cannot be read")]
 fn a_replica_starts_after_a_failed_sync_although_those_pages_have_left_the_cache() {
     let mut cluster = Cluster::serving(3, 11);
     cluster.disk(0).fail_next_sync();
@@ -146,6 +144,21 @@ fn a_replica_starts_after_a_failed_sync_although_those_pages_have_left_the_cache
     cluster.start(0);
     cluster.run(ms(2_000));
     assert_eq!(cluster.failure(0), None);
+    cluster.recovers();
+}
+
+#[test]
+fn files_that_cannot_be_read_are_left_alone_while_no_other_replica_serves() {
+    let mut cluster = Cluster::serving(3, 11);
+    cluster.disk(0).fail_next_sync();
+    cluster.until(|cluster| cluster.failure(0).is_some());
+    cluster.others(0).for_each(|other| cluster.kill(other));
+    cluster.disk(0).evict_cache();
+    let names = cluster.disk(0).list().unwrap();
+    cluster.start(0);
+    cluster.until(|cluster| cluster.failure(0).is_some());
+    assert!(matches!(cluster.failure(0), Some(Error::ReadFailed(_))));
+    assert_eq!(cluster.disk(0).list().unwrap(), names);
 }
 
 #[test]

@@ -248,8 +248,7 @@ fn scenario(seed: u64) {
         cluster.heal();
         cluster.recovers_on(&present);
         cluster.tell(newcomer, Action::Remove(leaver));
-        let is_removal = |why| matches!(why, Error::Removed | Error::RemovedWithWrites);
-        cluster.until(|cluster| cluster.failure(leaver).is_some_and(is_removal));
+        cluster.until(|cluster| cluster.failure(leaver) == Some(Error::Removed));
         cluster.until(|cluster| {
             let [voters, learners] = cluster.members(newcomer);
             voters.len() % 2 == 1 && voters.len() + learners.len() == founders

@@ -22,6 +22,8 @@ pub(crate) enum Command {
         id: u64,
         accepts_loss: bool,
     },
+    /// As `Keep`, but it changes nothing when it is repeated.
+    Revoke(String),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -115,7 +117,8 @@ impl Machine for Notes {
                 self.agreed.check(place, note);
                 state.notes.push(note);
             }
-            Command::Keep(text) => {
+            Command::Revoke(text) if state.kept.contains(&text) => {}
+            Command::Keep(text) | Command::Revoke(text) => {
                 state.kept.push(text);
                 state.history.iter_mut().for_each(|history| history.writes += 1);
             }
@@ -132,7 +135,15 @@ impl Machine for Notes {
     }
 
     fn is_worth_salvaging(command: &Command) -> bool {
-        matches!(command, Command::Keep(text) if text != CHAT)
+        match command {
+            Command::Keep(text) | Command::Revoke(text) => text != CHAT,
+            Command::Ignore(_) => true,
+            _ => false,
+        }
+    }
+
+    fn is_worth_repeating(command: &Command) -> bool {
+        matches!(command, Command::Revoke(_))
     }
 
     fn history(&self) -> Option<History> {

@@ -324,7 +324,7 @@ fn an_anchor_that_is_removed_just_after_it_has_emptied_a_diverged_disk_does_not_
     cluster.until(|cluster| cluster.members(0)[1].is_empty());
     cluster.start(3);
     cluster.always(ms(3_000), |cluster| cluster.members(0)[1].is_empty());
-    assert_eq!(cluster.failure(3), Some(Error::RemovedWithWrites));
+    assert_eq!(cluster.failure(3), Some(Error::Removed));
 }
 
 #[test]

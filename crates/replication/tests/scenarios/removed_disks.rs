@@ -1,15 +1,15 @@
-//! A removed replica erases its disk only on proof that the others have all that it holds.
+//! A removed replica erases its chats' text, and keeps the other writes that the rest may lack.
 
-use draftmesh_replication::{Disk, Error, MemoryDisk};
+use draftmesh_replication::{Disk, Error, MemoryDisk, confirms_erasure};
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
-use crate::notes::Command;
+use crate::notes::{CHAT as TEXT, Command};
 use crate::quarantine::spoil_snapshot;
+use crate::recovery::id;
 use crate::rollbacks::begin_timeline;
 
-const TEXT: &str = "what a patron asked";
 const LATER: &str = "only on the later disks";
 const LEARNER: usize = 3;
 
@@ -40,11 +40,11 @@ fn erases_its_disk(cluster: &mut Cluster, anchor: usize) {
 }
 
 #[track_caller]
-fn keeps_its_disk(cluster: &mut Cluster, anchor: usize, text: &str) {
+fn keeps_only(cluster: &mut Cluster, anchor: usize, text: &str) {
     for _ in 0..2 {
         cluster.until(|cluster| cluster.failure(anchor).is_some());
-        assert_eq!(cluster.failure(anchor), Some(Error::RemovedWithWrites));
-        assert!(has(cluster, anchor, text));
+        assert_eq!(cluster.failure(anchor), Some(Error::Removed));
+        assert!(has(cluster, anchor, text) && !has(cluster, anchor, TEXT));
         cluster.restart_after(anchor, |_| {});
     }
 }
@@ -88,12 +88,12 @@ fn one_that_was_removed_while_it_was_off_erases_its_disk_at_its_next_start() {
 }
 
 #[test]
-fn if_its_disk_is_corrupt_it_keeps_it_and_says_so_although_there_was_no_rollback() {
+fn one_whose_disk_is_corrupt_erases_that_too() {
     let mut cluster = keeping_a_text(4);
     cluster.cut_power(2);
     remove(&mut cluster, 2, 1);
     cluster.restart_after(2, spoil_snapshot);
-    keeps_its_disk(&mut cluster, 2, TEXT);
+    erases_its_disk(&mut cluster, 2);
 }
 
 #[test]
@@ -137,30 +137,30 @@ fn a_removed_replica_keeps_what_the_voters_lost_in_a_rollback_even_if_a_loss_is_
     assert_eq!(cluster.stored(LEARNER).kept, [TEXT, LATER]);
 
     begin_timeline(&mut cluster, 3, true);
-    keeps_its_disk(&mut cluster, LEARNER, LATER);
+    keeps_only(&mut cluster, LEARNER, LATER);
     assert_eq!(cluster.take_restarts(), [(LEARNER, Error::GivenUp)]);
 }
 
 #[test]
-fn a_removed_replica_keeps_a_corrupt_disk() {
+fn a_removed_replica_keeps_a_lost_write_of_a_corrupt_disk() {
     let mut cluster = removed_after_a_rollback(10, Command::Keep(LATER.into()));
     cluster.restart_after(LEARNER, spoil_snapshot);
-    keeps_its_disk(&mut cluster, LEARNER, LATER);
+    keeps_only(&mut cluster, LEARNER, LATER);
 }
 
 #[test]
-fn a_removed_replica_keeps_a_corrupt_disk_while_it_hears_only_followers() {
+fn a_removed_replica_keeps_a_lost_write_of_a_corrupt_disk_while_it_hears_only_followers() {
     let mut cluster = removed_after_a_rollback(11, Command::Keep(LATER.into()));
     let leader = cluster.status(1).leader.unwrap().0 as usize;
     cluster.cut(LEARNER, leader);
     cluster.restart_after(LEARNER, spoil_snapshot);
     cluster.run(4 * COMPACT_EVERY);
     cluster.heal();
-    keeps_its_disk(&mut cluster, LEARNER, LATER);
+    keeps_only(&mut cluster, LEARNER, LATER);
 }
 
 #[test]
-fn a_removed_replica_keeps_its_disk_if_the_others_have_forgotten_its_timelines() {
+fn a_removed_replica_keeps_a_lost_write_if_the_others_have_forgotten_its_timelines() {
     let mut cluster = removed_after_a_rollback(12, Command::Keep(LATER.into()));
     keep(&mut cluster, 1, "another write with the same number");
     for id in 3..1_100 {
@@ -170,7 +170,7 @@ fn a_removed_replica_keeps_its_disk_if_the_others_have_forgotten_its_timelines()
     let forgotten = cluster.stored(LEARNER).history.unwrap();
     cluster.until(|cluster| cluster.state(1).history.unwrap().has_forgotten(&forgotten));
     cluster.start(LEARNER);
-    keeps_its_disk(&mut cluster, LEARNER, LATER);
+    keeps_only(&mut cluster, LEARNER, LATER);
     cluster.take_restarts();
 }
 
@@ -178,7 +178,7 @@ fn a_removed_replica_keeps_its_disk_if_the_others_have_forgotten_its_timelines()
 fn a_removed_replica_keeps_a_lost_command_that_does_not_count_as_a_write() {
     let mut cluster = removed_after_a_rollback(13, Command::Ignore(LATER.into()));
     cluster.start(LEARNER);
-    keeps_its_disk(&mut cluster, LEARNER, LATER);
+    keeps_only(&mut cluster, LEARNER, LATER);
     cluster.take_restarts();
 }
 
@@ -199,13 +199,74 @@ fn a_removed_replica_keeps_a_last_write_that_it_had_yet_to_record_as_committed()
     cluster.commits_through(&[0, 1, 2]);
     remove(&mut cluster, LEARNER, 1);
     cluster.start(LEARNER);
-    cluster.until(|cluster| cluster.failure(LEARNER).is_some());
-    assert_eq!(cluster.failure(LEARNER), Some(Error::RemovedWithWrites));
-    assert_eq!(cluster.stored(LEARNER).kept, [TEXT, LATER]);
+    keeps_only(&mut cluster, LEARNER, LATER);
 }
 
 #[test]
-fn a_replica_that_a_rival_ledger_has_removed_keeps_its_disk() {
+fn a_leader_that_was_cut_off_erases_its_text_and_has_its_last_revocation_repeated() {
+    let mut cluster = keeping_a_text(14);
+    let [leader, other] = cluster.roles();
+    cluster.isolate(leader);
+    cluster.tell(leader, Action::Propose(Command::Revoke(LATER.into())));
+    cluster.until(|cluster| has(cluster, leader, LATER));
+    cluster.kill(leader);
+    remove(&mut cluster, leader, other);
+    assert_eq!(cluster.state(other).kept, [TEXT]);
+    cluster.heal();
+    cluster.start(leader);
+    keeps_only(&mut cluster, leader, LATER);
+    assert_eq!(cluster.state(other).kept, [TEXT, LATER]);
+}
+
+/// The voters lose a write in a rollback. `None` unless the same one then wins the same election again.
+fn rolled_back_to_the_same_ballot(seed: u64) -> Option<Cluster> {
+    let mut cluster = keeping_a_text(seed);
+    let elect = |cluster: &mut Cluster| {
+        (0..3).for_each(|voter| cluster.start(voter));
+        cluster.until(|it| (0..3).all(|voter| it.status(voter).serving));
+        (cluster.status(0).term, cluster.status(0).leader)
+    };
+    cluster.allow_splits();
+    cluster.set_idle(true);
+    (0..3).for_each(|voter| cluster.kill(voter));
+    let images = [0, 1, 2].map(|voter| cluster.disk(voter).copy());
+    let ballot = elect(&mut cluster);
+    keep(&mut cluster, LEARNER, LATER);
+    cluster.run(ms(300));
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    (0..3).for_each(|voter| cluster.disk(voter).roll_back(&images[voter]));
+    (elect(&mut cluster) == ballot).then_some(cluster)
+}
+
+/// No timeline begins, so the voters' new entries have the ids of the lost ones, and their writes the same numbers.
+#[test]
+fn a_removed_replica_keeps_a_lost_write_although_nothing_shows_the_rollback() {
+    let mut cluster = (0..).find_map(rolled_back_to_the_same_ballot).unwrap();
+    keep(&mut cluster, 1, "another write with the same number");
+    cluster.set_idle(false);
+    cluster.run(ms(500));
+    remove(&mut cluster, LEARNER, 1);
+    cluster.start(LEARNER);
+    keeps_only(&mut cluster, LEARNER, LATER);
+}
+
+#[test]
+fn the_operator_is_told_whether_a_removed_replica_has_erased_its_disk() {
+    for is_running in [true, false] {
+        let mut cluster = keeping_a_text(15);
+        if !is_running {
+            cluster.kill(LEARNER);
+        }
+        remove(&mut cluster, LEARNER, 1);
+        let ask =
+            async |links: &_, all: &[_]| confirms_erasure(links, id(LEARNER), &all[LEARNER]).await;
+        assert_eq!(cluster.operate(ask), is_running);
+        assert_eq!(has(&cluster, LEARNER, TEXT), !is_running);
+    }
+}
+
+#[test]
+fn a_replica_that_a_rival_ledger_has_removed_keeps_only() {
     let mut cluster = keeping_a_text(9);
     cluster.allow_splits();
     cluster.kill(LEARNER);

@@ -182,8 +182,8 @@ pub(crate) fn read(folder: &Folder<'_>) -> Result<Found, Unread> {
         folder.names.iter().any(|it| it == name).then(|| LogFile::read((folder.read)(name)?))
     };
     let own = match open(LOG) {
-        // It may be of the present format, and a replica keeps any damaged log until it has another.
-        Some(Err(Unread::Damaged(_))) => return Ok(Found::NothingOld),
+        // It may be of the present format, and a replica keeps any damaged or unreadable log until it has another.
+        Some(Err(Unread::Damaged(_) | Unread::Failed(_))) => return Ok(Found::NothingOld),
         log => log.transpose()?,
     };
     let aside = open(&format!("{ASIDE}{LOG}"));

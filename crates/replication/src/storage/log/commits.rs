@@ -8,7 +8,7 @@ use protocol::history::History;
 
 use super::{Log, Memory};
 use crate::commits::{Commits, Outline};
-use crate::raft::LogId;
+use crate::raft::{Entry, LogId};
 use crate::storage::dropped::Dropped;
 use crate::storage::log_file::Contents;
 use crate::{lock, versions};
@@ -79,6 +79,24 @@ impl Log {
                 memory.keep_unrecorded(memory.commits.entries.last().next_index());
             }
         });
+    }
+
+    /// The entries that this replica has not applied, and that another, which has `applied` these, may lack.
+    pub(crate) fn unapplied_and_not_in(&self, applied: &Outline) -> Vec<Entry> {
+        let memory = lock(&self.0.memory);
+        let unapplied = memory.between(memory.commits.entries.last().next_index(), u64::MAX);
+        unapplied.filter(|entry| !applied.may_have(entry.log_id)).cloned().collect()
+    }
+
+    /// Must be called before the snapshot of a replica which has `applied` these entries takes the place of this log.
+    pub(crate) fn repeat_unless_in(&self, applied: &Outline) {
+        let entries = self.unapplied_and_not_in(applied);
+        lock(&self.0.memory).unwritten.unapplied.extend(entries);
+    }
+
+    /// Returns once a file of commands to repeat has been written, since this last returned.
+    pub(crate) async fn until_repeats_are_saved(&self) {
+        self.0.saved_repeats.notified().await;
     }
 
     /// What to keep if this replica's state is found to differ from the others'. After a rollback, release 0.2

@@ -48,6 +48,11 @@ impl Log {
         lock(&self.0.memory).header.ancestry.as_ref().map(|ancestry| ancestry.id)
     }
 
+    /// Where that ledger comes from.
+    pub(crate) fn ancestry(&self) -> Option<Ancestry> {
+        lock(&self.0.memory).header.ancestry.clone()
+    }
+
     /// The generations of the ledgers that an operator has replaced by this one, or has had this replica
     /// give up for it.
     pub(crate) fn replaced(&self) -> Vec<u64> {

@@ -13,6 +13,7 @@ use super::{Log, Memory, Unwritten};
 use crate::machine::Salvage;
 use crate::raft::Ballot;
 use crate::storage::disk::{Disk, on_disk};
+use crate::storage::dropped::Dropped;
 use crate::storage::inheritance::Inherited;
 use crate::storage::log_file::{Changes, Contents, LogFile, Tail};
 use crate::uptime::within_uptime;
@@ -71,6 +72,10 @@ impl Writer {
         let old =
             unwritten.fresh.map(|(fresh, moved)| (std::mem::replace(&mut file, fresh), moved));
         let ballot = changes.header.as_ref().map(|header| header.ballot);
+        if let Some(repeats) = Dropped::of(unwritten.unapplied).with_only(salvage.repeats) {
+            on_disk(&disk, move |disk| repeats.write_to_repeat(disk)).await?;
+            log.0.saved_repeats.notify_one();
+        }
         if changes.header.is_some() || changes.tail.is_some() {
             let (started, dropped) = (Instant::now(), unwritten.dropped);
             file = on_disk(&disk, move |disk| {
