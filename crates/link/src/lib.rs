@@ -10,6 +10,7 @@ mod delays;
 mod frames;
 mod handshake;
 mod links;
+mod long_messages;
 mod names;
 mod network;
 mod pending_connections;
@@ -27,6 +28,7 @@ pub use delays::Delays;
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use handshake::VERSIONS;
 pub use links::{Incoming, Links};
+pub use long_messages::LongMessages;
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
@@ -58,8 +60,8 @@ pub enum Error {
     /// The other end is of a release that this one cannot talk to. This is its newest version.
     #[error(
         "the other end speaks link version {0}, and this release speaks only versions {oldest} to \
-         {newest}. A server of release 0.2 has version 14: upgrade every server to 0.3 first, or stop \
-         them all and start them with this release, as docs/upgrading.md says",
+         {newest}. Release 0.3 has version 15, and cannot run beside this one: stop every server, \
+         and start them all with this release, as docs/upgrading.md says",
         oldest = VERSIONS.start(),
         newest = VERSIONS.end()
     )]
@@ -67,7 +69,7 @@ pub enum Error {
     /// One end has refused the other's certificate.
     #[error("the two ends are not of one cluster; copy the same --secrets folder to every node")]
     Untrusted,
-    /// A message is longer than [`MAX_MESSAGE_BYTES`].
+    /// A message is longer than its link allows.
     #[error("a message of {0} bytes is too long")]
     TooLong(usize),
     /// The other end sent something that is not the expected kind of message.
