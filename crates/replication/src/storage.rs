@@ -186,7 +186,10 @@ mod tests {
 
     use super::*;
     use crate::MemoryDisk;
+    use crate::machine::Salvage;
     use crate::raft::{Ballot, LogId};
+
+    const NOTHING: Salvage = Salvage { keeps: |_| false, repeats: |_| false };
 
     /// Starts a writer, and returns when it is one second into a commit in which each use of the
     /// disk takes `delay`.
@@ -195,7 +198,7 @@ mod tests {
         let Recovered { log, writer, .. } =
             recover(Arc::new(disk.clone()), None, false).await.unwrap();
         disk.set_delay(delay);
-        let writing = tokio::spawn(writer.run(false, |_| false, Histogram::new([1.0])));
+        let writing = tokio::spawn(writer.run(false, NOTHING, Histogram::new([1.0])));
         log.set_caught_up();
         sleep(Duration::from_secs(1)).await;
         writing
@@ -206,7 +209,7 @@ mod tests {
         for (received, is_stored) in [(b"sound", true), (b"round", false)] {
             let Recovered { writer, snapshots, .. } =
                 recover(Arc::new(MemoryDisk::new()), None, false).await.unwrap();
-            tokio::spawn(writer.run(false, |_| false, Histogram::new([1.0])));
+            tokio::spawn(writer.run(false, NOTHING, Histogram::new([1.0])));
             let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
             let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
             let digest = blake3::hash(b"sound").into();
@@ -223,7 +226,7 @@ mod tests {
     async fn with_a_copy_of(name: &str, has_failed_a_sync: bool) -> MemoryDisk {
         let disk = MemoryDisk::new();
         let Recovered { writer, snapshots, .. } = start(&disk).await;
-        tokio::spawn(writer.run(false, |_| false, Histogram::new([1.0])));
+        tokio::spawn(writer.run(false, NOTHING, Histogram::new([1.0])));
         let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
         let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
         let digest = blake3::hash(b"state").into();
