@@ -6,7 +6,7 @@
 
 mod descriptors;
 pub(crate) mod disk;
-mod dropped;
+pub(crate) mod dropped;
 mod former;
 mod incoming;
 pub(crate) mod inheritance;
@@ -66,7 +66,7 @@ pub(crate) async fn recover(
 ) -> Result<Recovered, Error> {
     let (file, contents, data, inherited) = on_disk(&disk, move |disk| {
         if removed::is_marked(disk)? {
-            removed::erase(disk, true)?;
+            removed::finish(disk)?;
             return Err(Error::Removed);
         }
         take_back_if_unfinished(disk)?;
@@ -122,7 +122,7 @@ pub(crate) fn peek_at_version(disk: &dyn Disk) -> io::Result<Option<u32>> {
     if !disk.list()?.iter().any(|name| name == log_file::NAME) {
         return Ok(None);
     }
-    Ok(LogFile::peek(disk)?.and_then(|contents| contents.version()))
+    Ok(LogFile::peek(disk, log_file::NAME)?.and_then(|contents| contents.version()))
 }
 
 type Found = (LogFile, Contents, Option<Vec<u8>>);
@@ -186,7 +186,10 @@ mod tests {
 
     use super::*;
     use crate::MemoryDisk;
+    use crate::machine::Salvage;
     use crate::raft::{Ballot, LogId};
+
+    const NOTHING: Salvage = Salvage { keeps: |_| false, repeats: |_| false };
 
     /// Starts a writer, and returns when it is one second into a commit in which each use of the
     /// disk takes `delay`.
@@ -195,7 +198,7 @@ mod tests {
         let Recovered { log, writer, .. } =
             recover(Arc::new(disk.clone()), None, false).await.unwrap();
         disk.set_delay(delay);
-        let writing = tokio::spawn(writer.run(false, |_| false, Histogram::new([1.0])));
+        let writing = tokio::spawn(writer.run(false, NOTHING, Histogram::new([1.0])));
         log.set_caught_up();
         sleep(Duration::from_secs(1)).await;
         writing
@@ -206,7 +209,7 @@ mod tests {
         for (received, is_stored) in [(b"sound", true), (b"round", false)] {
             let Recovered { writer, snapshots, .. } =
                 recover(Arc::new(MemoryDisk::new()), None, false).await.unwrap();
-            tokio::spawn(writer.run(false, |_| false, Histogram::new([1.0])));
+            tokio::spawn(writer.run(false, NOTHING, Histogram::new([1.0])));
             let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
             let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
             let digest = blake3::hash(b"sound").into();
@@ -223,7 +226,7 @@ mod tests {
     async fn with_a_copy_of(name: &str, has_failed_a_sync: bool) -> MemoryDisk {
         let disk = MemoryDisk::new();
         let Recovered { writer, snapshots, .. } = start(&disk).await;
-        tokio::spawn(writer.run(false, |_| false, Histogram::new([1.0])));
+        tokio::spawn(writer.run(false, NOTHING, Histogram::new([1.0])));
         let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
         let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
         let digest = blake3::hash(b"state").into();
