@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::long_messages::convert;
 use crate::round_trips::RoundTrips;
 use crate::{Delays, Error, Io, LongMessages, Purpose};
 
@@ -45,6 +46,7 @@ const READ_BYTES: usize = 16 << 10;
 pub struct Link {
     version: u8,
     max_bytes: usize,
+    carries_all_keys: bool,
     long_messages: LongMessages,
     reader: ReadHalf<Box<dyn Io>>,
     silence_timeout: Duration,
@@ -84,6 +86,7 @@ impl Link {
         Self {
             version,
             max_bytes: if is_trusted { MAX_TRUSTED_BYTES } else { MAX_MESSAGE_BYTES },
+            carries_all_keys: matches!(purpose, Purpose::Keys | Purpose::Cell),
             long_messages: LongMessages::default(),
             reader,
             silence_timeout,
@@ -117,6 +120,7 @@ impl Link {
             self;
         let sender = Sender {
             max_bytes: self.max_bytes,
+            carries_all_keys: self.carries_all_keys,
             long_messages: self.long_messages.clone(),
             queue,
             pads_seldom: self.pads_seldom,
@@ -126,6 +130,7 @@ impl Link {
         };
         let receiver = Receiver {
             max_bytes: self.max_bytes,
+            carries_all_keys: self.carries_all_keys,
             long_messages: self.long_messages,
             reader,
             buffer: BytesMut::new(),
@@ -145,6 +150,7 @@ impl Link {
 /// The outward direction of a link.
 pub struct Sender<Out> {
     max_bytes: usize,
+    carries_all_keys: bool,
     long_messages: LongMessages,
     queue: mpsc::Sender<Vec<u8>>,
     pads_seldom: Arc<AtomicBool>,
@@ -163,7 +169,7 @@ impl<Out: Serialize> Sender<Out> {
     /// Queues a message, and waits while the other end is not reading.
     /// If cancelled, it has sent the whole message or none of it.
     pub async fn send(&mut self, message: &Out) -> Result<(), Error> {
-        let bytes = protocol::encode(message);
+        let bytes = convert(self.carries_all_keys, || protocol::encode(message));
         if bytes.len() > self.max_bytes {
             return Err(Error::TooLong(bytes.len()));
         }
@@ -178,6 +184,7 @@ impl<Out: Serialize> Sender<Out> {
 /// The inward direction of a link.
 pub struct Receiver<In> {
     max_bytes: usize,
+    carries_all_keys: bool,
     long_messages: LongMessages,
     reader: ReadHalf<Box<dyn Io>>,
     buffer: BytesMut,
@@ -205,7 +212,7 @@ impl<In: DeserializeOwned> Receiver<In> {
                 Some(frame) if frame.is_empty() => {}
                 Some(frame) => {
                     self.long_messages.clear();
-                    return Ok(protocol::decode(&frame)?);
+                    return Ok(convert(self.carries_all_keys, || protocol::decode(&frame))?);
                 }
                 None => self.read_more().await?,
             }

@@ -1,8 +1,10 @@
-//! Gives a long message the time that it needs on a slow network, without making anyone wait longer for a short one.
+//! Gives a long message the time that it needs, without making anyone wait longer for a short one.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
 /// The slowest network that is allowed for, which is 1 Mbit/s. One that has failed is noticed by its silence.
@@ -39,4 +41,11 @@ impl LongMessages {
             deadline = crossed.map(|it| it + time).filter(|later| *later > deadline)?;
         }
     }
+}
+
+/// Encodes or decodes a message. If that `may_be_slow`, other tasks move to another thread meanwhile, or the
+/// keep-alives of every link could stop. A simulation has one thread, and its clock stands still during the work.
+pub(crate) fn convert<T>(may_be_slow: bool, work: impl FnOnce() -> T) -> T {
+    let has_threads = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
+    if may_be_slow && has_threads() { block_in_place(work) } else { work() }
 }
