@@ -38,7 +38,8 @@ fn a_costly_mask_is_not_computed_any_further_once_its_reply_has_ended() {
     let messages = vec![Message::new(Role::User, "Describe a loan.")];
     let chat = Chat { json_schema: Some(schema.to_string()), ..Chat::new(messages) };
     let tokenizer = Weights::built_in().tokenizer();
-    let (request, _) = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
+    let (mut request, _) = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
+    request.processors.grammar = chat.json_schema.map(|schema| format!("start: %json {schema}"));
     let tokens = || (0..tokenizer.vocabulary_size()).map(Token);
     let spell = |byte| tokens().find(|&token| tokenizer.bytes(token) == [byte]).unwrap();
     let mut sampler = request.sampler(&*tokenizer, &b"\"abcdefgh".map(spell));

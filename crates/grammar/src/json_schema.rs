@@ -11,7 +11,6 @@ mod subschemas;
 
 use std::collections::HashSet;
 
-use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 pub(super) use self::relaxing::{COSTLY_KINDS, CostlyKind, Keywords};
@@ -30,9 +29,8 @@ pub(super) fn literal(text: &str) -> String {
 }
 
 /// The schema of one JSON value in a reply.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct JsonSchema {
-    /// It is kept as text, since that is how a worker can be sent it.
+pub(super) struct JsonSchema {
+    /// It is kept as text, which takes a small part of the memory that the parsed schema does.
     text: String,
     /// Every keyword must be enforced. Otherwise those that cannot be are left out.
     pub(super) is_strict: bool,

@@ -1,12 +1,13 @@
 //! Constrained decoding, through llguidance: which tokens may continue a reply.
 //!
 //! A small schema can make llguidance take minutes and gigabytes, at once or in the middle of a
-//! reply, so it runs only in the sandbox's worker processes.
+//! reply, and so can rewriting the schema for it. So both run only in the sandbox's worker processes.
 //!
 //! - [`source`] writes a request's schemas and tools as one grammar, with [`json_schema`] for each
 //!   schema, and [`tagged_arguments`] for a model that does not write a call's arguments as JSON.
-//! - [`trial`] compiles a new grammar and follows it for a while, so that most costly ones are
-//!   refused before a stream begins. It also finds what must be left out for a tool that is not strict.
+//! - [`trial`] has a worker write a new grammar from its [`specification`], compile it and follow it for a while, so
+//!   that most costly ones are refused before a stream begins. It also finds what must be left out for a tool
+//!   that is not strict. The results are kept in [`verdicts`].
 //! - A reply then holds a [`Grammar`], and asks it what may follow its text, or its text and a draft.
 //! - Each [`reply`] has a process of its own among the [`workers`], which runs the [`service`]. So a
 //!   costly grammar can be stopped without disturbing any other reply.
@@ -27,8 +28,10 @@ mod service;
 mod session;
 mod slices;
 mod source;
+mod specification;
 mod tagged_arguments;
 mod trial;
+mod verdicts;
 mod workers;
 
 use std::sync::Arc;
@@ -40,41 +43,44 @@ pub use self::service::GrammarService;
 pub use self::workers::GrammarWorkers;
 use self::workers::Workers;
 use model::{
-    Chat, Grammar, Grammars, NextTokens, ReplyFormat, Request, Token, Tools, TrialError,
-    Unservable, Vocabulary,
+    Chat, Grammar, Grammars, NextTokens, ReplyFormat, Token, Tools, TrialError, Unservable,
+    Vocabulary,
 };
 
 impl Grammars for GrammarWorkers {
     fn check_readable(&self, json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable> {
-        source::check_readable(json_schema, tools)
+        Ok(source::check_readable(json_schema, tools)?)
     }
 
     fn for_reply(
         &self,
-        json_schema: Option<&str>,
-        tools: &Tools,
-        format: &ReplyFormat,
-    ) -> Result<Option<String>, Unservable> {
-        source::for_reply(json_schema, tools, format)
-    }
-
-    fn for_answer(&self, rule: &str, format: &ReplyFormat) -> String {
-        source::for_answer(rule, format)
-    }
-
-    fn has_passed(&self, source: &str, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
-        self.started(vocabulary).trials.has_passed(source, scope)
-    }
-
-    fn try_grammar(
-        &self,
-        request: &mut Request,
         chat: &Chat,
+        format: &ReplyFormat,
         account: u64,
         scope: u128,
         vocabulary: &dyn Vocabulary,
-    ) -> Result<(), TrialError> {
-        self.started(vocabulary).trials.try_grammar(request, chat, account, scope)
+    ) -> Result<String, TrialError> {
+        self.started(vocabulary).trials.write_and_try(chat, format, account, scope)
+    }
+
+    fn known(
+        &self,
+        chat: &Chat,
+        format: &ReplyFormat,
+        scope: u128,
+        vocabulary: &dyn Vocabulary,
+    ) -> Option<String> {
+        self.started(vocabulary).trials.known(chat, format, scope)
+    }
+
+    fn for_answer(
+        &self,
+        rule: &str,
+        format: &ReplyFormat,
+        vocabulary: &dyn Vocabulary,
+    ) -> Option<String> {
+        Some(source::for_answer(rule, format))
+            .filter(|it| self.started(vocabulary).trials.passes(it))
     }
 
     fn follow(&self, source: &str, vocabulary: &dyn Vocabulary) -> Box<dyn Grammar> {

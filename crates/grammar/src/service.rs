@@ -9,8 +9,11 @@ use llguidance::toktrie::{SimpleVob, TokEnv, TokRxInfo, TokTrie, TokenId, Tokeni
 use llguidance::{Matcher, ParserFactory};
 use serde::{Deserialize, Serialize};
 
-use super::json_schema::{JsonSchema, Keywords};
+use super::json_schema::JsonSchema;
 use super::limits::TRIAL_MASKS;
+use super::source::{Refusal, Relaxation, Source, refuse_all};
+use super::specification::Specification;
+use super::verdicts::Verdict;
 use crate::limits::CACHE_BYTES;
 use model::{NextTokens, Token, Vocabulary, noise};
 
@@ -41,8 +44,10 @@ pub struct Spellings {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Tries a grammar. If it is unsupported, tries each of its `parts` to find those at fault.
-    Try { source: String, parts: Vec<JsonSchema> },
+    /// Writes a grammar, with what earlier trials found must be left out, and tries it.
+    Write { specification: Box<Specification>, relaxations: Vec<Relaxation> },
+    /// Tries a grammar that is already written.
+    Try { source: String },
     /// Compiles a grammar, for a reply that is empty so far. Only a reply in the same cache `scope`
     /// may reuse the result, so that no caller can tell from the time what another has sent.
     Open { source: Arc<str>, scope: Option<u128> },
@@ -55,23 +60,13 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Done,
-    /// The answer to `Try`, if the grammar is unsupported.
-    Unsupported(Unsupported),
-    /// The answer to `Try`, if only parts that are not strict are unsupported.
-    Relax(Relaxations),
+    /// The answer to `Write`, or to a `Try` that has failed.
+    Verdict(Verdict),
+    /// The answer to `Write`, if only schemas that are not strict are unsupported.
+    Relax(Relaxation),
     /// The answer to `Advance`: what may follow each path. `None` for a path that breaks the
     /// grammar, or exceeds one of llguidance's own limits.
     Answers(Vec<Option<NextTokens>>),
-}
-
-/// The index of each part that is at fault, and the keywords to leave out of it.
-pub(super) type Relaxations = Vec<(usize, Keywords)>;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Unsupported {
-    /// The index of the part at fault, if one is.
-    pub(super) part: Option<usize>,
-    pub(super) reason: String,
 }
 
 /// A grammar that has not been advanced.
@@ -164,9 +159,13 @@ impl sandbox::Service for GrammarService {
 
     fn handle(&mut self, request: Request) -> Response {
         match request {
-            Request::Try { source, parts } => {
+            Request::Write { specification, relaxations } => {
+                let response = self.write_and_try(&specification, &relaxations);
+                return response.unwrap_or_else(|refusal| Response::Verdict(Err(refusal)));
+            }
+            Request::Try { source } => {
                 if let Some(reason) = self.try_out(&source) {
-                    return self.blame(&parts, reason);
+                    return Response::Verdict(Err(refuse_all(&[], reason)));
                 }
             }
             Request::Open { source, scope } => {
@@ -260,27 +259,42 @@ impl GrammarService {
         mask
     }
 
-    /// Finds what makes a grammar of these `parts` unsupported for this `reason`.
-    fn blame(&self, parts: &[JsonSchema], reason: String) -> Response {
-        let mut relaxations = Relaxations::new();
+    fn write_and_try(
+        &self,
+        specification: &Specification,
+        relaxations: &[Relaxation],
+    ) -> Result<Response, Refusal> {
+        let (json_schema, tools) = (specification.json_schema.as_deref(), specification.tools());
+        let mut source = Source::new(json_schema, &tools, &specification.format)?;
+        relaxations.iter().try_for_each(|relaxation| source.relax(relaxation))?;
+        let text = source.text()?;
+        match self.try_out(&text) {
+            Some(reason) => self.blame(&source, reason).map(Response::Relax),
+            None => Ok(Response::Verdict(Ok(text))),
+        }
+    }
+
+    /// Finds what makes a grammar unsupported for this `reason`. Fails if that cannot be left out.
+    fn blame(&self, source: &Source, reason: String) -> Result<Relaxation, Refusal> {
+        let mut relaxations = Vec::new();
         // Compiling finds nearly every fault, and takes far less time than following a grammar.
         for only_compiles in [true, false] {
             let check = |part: &JsonSchema| match format!("start: {}", part.rule()) {
                 source if only_compiles => explain_error(&self.compile(&source)),
                 source => self.try_out(&source),
             };
-            for (index, part) in parts.iter().enumerate() {
+            for (index, part) in source.values.iter().enumerate() {
                 let Some(reason) = check(part) else { continue };
                 if part.is_strict {
-                    return Response::Unsupported(Unsupported { part: Some(index), reason });
+                    return Err(source.origins[index].refuse(reason));
                 }
                 relaxations.push((index, part.unenforceable(|it| check(it).is_none())));
             }
             if !relaxations.is_empty() {
-                return Response::Relax(relaxations);
+                return Ok(Relaxation::Keywords(relaxations));
             }
         }
-        Response::Unsupported(Unsupported { part: None, reason })
+        Err(refuse_all(&source.schemas, reason))
     }
 
     /// Compiles a grammar and follows it at random, twice. Returns llguidance's error, if it has one.

@@ -1,13 +1,18 @@
 //! Writing the grammar of a reply that must be JSON or may call tools, in llguidance's Lark syntax.
 //!
 //! Wherever [`ReplyParser`](model::ReplyParser) finds a call, this grammar must have constrained it.
+//! Writing one can cost as much as compiling it, so only a worker makes a [`Source`].
 
 use std::fmt::Display;
 
+use sandbox::Stopped;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::gemma_arguments;
-use super::json_schema::{JsonSchema, WHITE_SPACE, forbid_other_properties, literal};
+use super::json_schema::{
+    COSTLY_KINDS, JsonSchema, Keywords, WHITE_SPACE, forbid_other_properties, literal,
+};
 use super::tagged_arguments::tagged_arguments_rule;
 use model::{
     Arguments, CallFormat, CallId, Reasoning, ReplyFormat, Tool, ToolChoice, Tools, Unservable,
@@ -25,6 +30,33 @@ pub(super) struct Source<'a> {
     pub(super) values: Vec<JsonSchema>,
     /// Where each of the values' schemas came from.
     pub(super) origins: Vec<Schema<'a>>,
+    /// All of the request's schemas.
+    pub(super) schemas: Vec<Schema<'a>>,
+}
+
+/// What is left out of the schemas that are not strict, after a trial has failed.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Relaxation {
+    /// The index of each value that is at fault, and the keywords to leave out of it.
+    Keywords(Vec<(usize, Keywords)>),
+    /// The worker ran out of memory, so the first of the [`COSTLY_KINDS`] that any value has is left out.
+    CostlyKind,
+}
+
+/// The message that refuses a request, by the field that is at fault.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    Answer(String),
+    Tools(String),
+}
+
+impl From<Refusal> for Unservable {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Answer(message) => Self::new("response_format", message),
+            Refusal::Tools(message) => Self::new("tools", message),
+        }
+    }
 }
 
 /// One of a request's schemas.
@@ -47,62 +79,44 @@ impl<'a> Schema<'a> {
         }
     }
 
-    fn parse(&self) -> Result<Map<String, Value>, Unservable> {
+    fn parse(&self) -> Result<Map<String, Value>, Refusal> {
         serde_json::from_str(self.text()).map_err(|error| self.refuse(error))
     }
 
-    pub(super) fn refuse(&self, reason: impl Display) -> Unservable {
+    pub(super) fn refuse(&self, reason: impl Display) -> Refusal {
         match self {
-            Self::Answer(_) => refusal("response_format", "The schema", reason),
+            Self::Answer(_) => Refusal::Answer(explain("The schema", reason)),
             Self::Arguments(tool) => {
-                refusal("tools", &format!("The schema of `{}`", tool.name), reason)
+                Refusal::Tools(explain(&format!("The schema of `{}`", tool.name), reason))
             }
         }
     }
 }
 
 /// The error for a fault that cannot be put down to one of these schemas.
-pub(super) fn refuse_all(schemas: &[Schema], reason: impl Display) -> Unservable {
+pub(super) fn refuse_all(schemas: &[Schema], reason: impl Display) -> Refusal {
     match schemas {
         [only] => only.refuse(reason),
-        _ => refusal("tools", "The request's grammar", reason),
+        _ => Refusal::Tools(explain("The request's grammar", reason)),
     }
 }
 
-fn refusal(field: &'static str, subject: &str, reason: impl Display) -> Unservable {
-    Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
+fn explain(subject: &str, reason: impl Display) -> String {
+    format!("{subject} is unsupported or too costly: {reason}")
 }
 
-pub(crate) fn check_readable(json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable> {
+pub(crate) fn check_readable(json_schema: Option<&str>, tools: &Tools) -> Result<(), Refusal> {
     let schemas = Schema::all(json_schema, tools);
     check_bytes(&schemas, schemas.iter().map(|schema| schema.text().len()).sum())?;
     schemas.iter().try_for_each(|schema| schema.parse().map(drop))
 }
 
-fn check_bytes(schemas: &[Schema], bytes: usize) -> Result<(), Unservable> {
+fn check_bytes(schemas: &[Schema], bytes: usize) -> Result<(), Refusal> {
     if bytes <= MAX_SOURCE_BYTES {
         return Ok(());
     }
     let reason = format!("a request's schemas may take {MAX_SOURCE_BYTES} bytes in all");
     Err(refuse_all(schemas, reason))
-}
-
-pub(crate) fn for_reply(
-    json_schema: Option<&str>,
-    tools: &Tools,
-    format: &ReplyFormat,
-) -> Result<Option<String>, Unservable> {
-    if json_schema.is_none() && format.calls.is_none() {
-        return Ok(None);
-    }
-    tools.offered.iter().try_for_each(|tool| check_is_object(tool, tools.is_strict(tool)))?;
-    let source = Source::new(json_schema, tools, format)?;
-    for (value, origin) in source.values.iter().zip(&source.origins) {
-        value.fault().map_or(Ok(()), |reason| Err(origin.refuse(reason)))?;
-    }
-    let text = source.text();
-    check_bytes(&Schema::all(json_schema, tools), text.len())?;
-    Ok(Some(text))
 }
 
 pub(crate) fn for_answer(rule: &str, format: &ReplyFormat) -> String {
@@ -111,7 +125,7 @@ pub(crate) fn for_answer(rule: &str, format: &ReplyFormat) -> String {
 }
 
 /// A call's arguments are always an object, so none could fit a schema of another type.
-fn check_is_object(tool: &Tool, is_strict: bool) -> Result<(), Unservable> {
+fn check_is_object(tool: &Tool, is_strict: bool) -> Result<(), Refusal> {
     let other_types = ["array", "string", "number", "integer", "boolean", "null"];
     let is_other = |name: &Value| match is_strict {
         true => *name != "object",
@@ -132,7 +146,8 @@ impl<'a> Source<'a> {
         json_schema: Option<&'a str>,
         tools: &'a Tools,
         format: &ReplyFormat,
-    ) -> Result<Self, Unservable> {
+    ) -> Result<Self, Refusal> {
+        tools.offered.iter().try_for_each(|tool| check_is_object(tool, tools.is_strict(tool)))?;
         let (mut values, mut origins) = (Vec::new(), Vec::new());
         let mut add = |origin: Schema<'a>, schema| {
             let is_strict = !matches!(origin, Schema::Arguments(tool) if !tools.is_strict(tool));
@@ -147,13 +162,39 @@ impl<'a> Source<'a> {
         };
         let mut add_arguments = |tool, schema| add(Schema::Arguments(tool), schema);
         let rules = write(answer.as_deref(), tools, format, &mut add_arguments)?;
-        Ok(Self { rules, values: values.into_iter().collect::<Result<_, _>>()?, origins })
+        let values: Vec<_> = values.into_iter().collect::<Result<_, _>>()?;
+        for (value, origin) in values.iter().zip(&origins) {
+            value.fault().map_or(Ok(()), |reason| Err(origin.refuse(reason)))?;
+        }
+        Ok(Self { rules, values, origins, schemas: Schema::all(json_schema, tools) })
     }
 
-    pub(super) fn text(&self) -> String {
+    /// Fails if memory was short and nothing costly can be left out.
+    pub(super) fn relax(&mut self, relaxation: &Relaxation) -> Result<(), Refusal> {
+        match relaxation {
+            Relaxation::Keywords(at_fault) => {
+                for (index, keywords) in at_fault {
+                    self.values[*index] = self.values[*index].without(keywords);
+                }
+            }
+            Relaxation::CostlyKind => {
+                let drop_all = |kind| {
+                    let dropped = self.values.iter_mut().map(|value| value.drop_all(kind));
+                    dropped.filter(|&has_dropped| has_dropped).count() > 0
+                };
+                if !COSTLY_KINDS.into_iter().any(drop_all) {
+                    return Err(refuse_all(&self.schemas, Stopped::OutOfMemory));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn text(&self) -> Result<String, Refusal> {
         let values = self.values.iter().enumerate();
         let values = values.map(|(index, value)| format!("json{index}: {}\n", value.rule()));
-        std::iter::once(self.rules.clone()).chain(values).collect()
+        let text: String = std::iter::once(self.rules.clone()).chain(values).collect();
+        check_bytes(&self.schemas, text.len()).map(|()| text)
     }
 }
 
@@ -170,7 +211,7 @@ fn write<'a>(
     tools: &'a Tools,
     format: &ReplyFormat,
     add_value: AddValue<'a, '_>,
-) -> Result<String, Unservable> {
+) -> Result<String, Refusal> {
     let [open, close] = format.reasoning.tags().map(literal);
     let mut rules = vec![r"ANY: /(?s:.*)/".to_owned(), r"BREAK: /\n{1,2}/".to_owned()];
     // Free text must not begin with the tag that opens reasoning. Otherwise the lexer could mistake
@@ -223,7 +264,7 @@ fn arguments_rules<'a>(
     format: &CallFormat,
     all_rules: &mut Vec<String>,
     add_value: AddValue<'a, '_>,
-) -> Result<Vec<(&'a str, String)>, Unservable> {
+) -> Result<Vec<(&'a str, String)>, Refusal> {
     let only = if let ToolChoice::Named(name) = &tools.choice { Some(name) } else { None };
     let allowed = tools.offered.iter().filter(|tool| only.is_none_or(|name| *name == tool.name));
     let (mut rules, mut names) = (Vec::new(), Vec::new());
@@ -306,7 +347,7 @@ fn call_rule(name: &str, arguments: &str, format: &CallFormat) -> String {
 }
 
 /// A tool's arguments must be an object, even if their schema does not say so.
-fn arguments_schema(tool: &Tool) -> Result<Map<String, Value>, Unservable> {
+fn arguments_schema(tool: &Tool) -> Result<Map<String, Value>, Refusal> {
     let mut schema = Schema::Arguments(tool).parse()?;
     schema.insert("type".into(), "object".into());
     if schema.get("properties").is_some_and(|it| *it == json!({})) || schema.len() == 1 {

@@ -68,7 +68,6 @@ fn constrained(chat: &Chat, tokenizer: &dyn Tokenizer, context_tokens: usize) ->
         Chat { json_schema: Some("{}".into()), processors, max_tokens: Some(16), ..chat.clone() };
     let (mut request, _) = chat.prepare_untried(tokenizer, context_tokens, 1).ok()?;
     request.processors.grammar =
-        Some(tokenizer.grammars().for_answer(FIXED_ANSWER, &request.format));
-    request.try_grammar(&chat, 0, 0, tokenizer).ok()?;
+        Some(tokenizer.grammars().for_answer(FIXED_ANSWER, &request.format, tokenizer)?);
     Some(request)
 }

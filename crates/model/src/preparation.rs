@@ -20,8 +20,8 @@ impl Chat {
         Ok(request)
     }
 
-    /// [`Self::prepare`], for a server that queues each [`Request::try_grammar`] itself. It also says how
-    /// many messages were [dropped](Self::truncates).
+    /// [`Self::prepare`], for a server that queues each [`Request::try_grammar`] itself. The request has no
+    /// grammar until then. This also says how many messages were [dropped](Self::truncates).
     pub fn prepare_untried(
         &self,
         tokenizer: &dyn Tokenizer,
@@ -42,9 +42,7 @@ impl Chat {
             top_p: self.top_p,
             banned: self.ignore_eos.then(|| tokenizer.end_of_reply()),
         };
-        let grammar =
-            tokenizer.grammars().for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
-        let processors = LogitProcessors { grammar, ..self.processors.clone() };
+        let processors = LogitProcessors { grammar: None, ..self.processors.clone() };
         let (stop, logprobs) = (self.stop.clone(), self.logprobs);
         let mut request = Request {
             prompt,
@@ -163,13 +161,21 @@ impl Chat {
 }
 
 impl Request {
-    /// False if the request has no grammar, or one that has passed a trial in this cache `scope`.
-    pub fn needs_trial(&self, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
-        let source = self.processors.grammar.as_ref();
-        source.is_some_and(|source| !vocabulary.grammars().has_passed(source, scope, vocabulary))
+    /// Whether a request that was made from `chat` needs a grammar, and has none yet.
+    pub fn needs_trial(&self, chat: &Chat) -> bool {
+        let is_constrained = chat.json_schema.is_some() || self.format.calls.is_some();
+        is_constrained && self.processors.grammar.is_none()
     }
 
-    /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
+    /// Gives the request its grammar, if that has already passed a trial in this cache `scope`.
+    pub fn take_known_grammar(&mut self, chat: &Chat, scope: u128, vocabulary: &dyn Vocabulary) {
+        if self.needs_trial(chat) {
+            self.processors.grammar =
+                vocabulary.grammars().known(chat, &self.format, scope, vocabulary);
+        }
+    }
+
+    /// Writes and tries the grammar, if it needs one, of a request that was made from `chat`. This blocks, and
     /// each trial that runs at the same time takes a process, whose memory is charged to `account`.
     ///
     /// A tool that is not strict loses any keyword that proves to be unsupported, or to take too much
@@ -181,9 +187,11 @@ impl Request {
         scope: u128,
         vocabulary: &dyn Vocabulary,
     ) -> Result<(), TrialError> {
-        if self.processors.grammar.is_none() {
-            return Ok(());
+        if self.needs_trial(chat) {
+            let grammars = vocabulary.grammars();
+            self.processors.grammar =
+                Some(grammars.for_reply(chat, &self.format, account, scope, vocabulary)?);
         }
-        vocabulary.grammars().try_grammar(self, chat, account, scope, vocabulary)
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! What a model's tokens mean, and what writes grammars in them. The two traits are together, since each
 //! names the other.
 
-use crate::{Chat, Grammar, ReplyFormat, Request, Token, Tools, TrialError, Unservable};
+use crate::{Chat, Grammar, ReplyFormat, Token, Tools, TrialError, Unservable};
 
 /// What a model's tokens mean. This is all that a sampler, and so a peer, needs of a tokenizer.
 pub trait Vocabulary: Send + Sync {
@@ -25,29 +25,32 @@ pub trait Grammars: Send + Sync {
     /// parses them, since parsed JSON can take over a hundred times the memory of its text.
     fn check_readable(&self, json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable>;
 
-    /// The reply's grammar, if it needs one. Writing it takes time in proportion to the schemas' size.
+    /// Writes and tries the grammar of a reply to `chat`. See [`Request::try_grammar`](crate::Request::try_grammar).
     fn for_reply(
         &self,
-        json_schema: Option<&str>,
-        tools: &Tools,
-        format: &ReplyFormat,
-    ) -> Result<Option<String>, Unservable>;
-
-    /// The grammar of a reply that has no tools, and whose answer follows this rule.
-    fn for_answer(&self, rule: &str, format: &ReplyFormat) -> String;
-
-    /// Whether this grammar has passed a trial in this cache `scope`.
-    fn has_passed(&self, source: &str, scope: u128, vocabulary: &dyn Vocabulary) -> bool;
-
-    /// See [`Request::try_grammar`].
-    fn try_grammar(
-        &self,
-        request: &mut Request,
         chat: &Chat,
+        format: &ReplyFormat,
         account: u64,
         scope: u128,
         vocabulary: &dyn Vocabulary,
-    ) -> Result<(), TrialError>;
+    ) -> Result<String, TrialError>;
+
+    /// The same grammar, if it has already passed a trial in this cache `scope`. This does not block.
+    fn known(
+        &self,
+        chat: &Chat,
+        format: &ReplyFormat,
+        scope: u128,
+        vocabulary: &dyn Vocabulary,
+    ) -> Option<String>;
+
+    /// The grammar of a reply that has no tools, and whose answer follows this rule, if it passes a trial.
+    fn for_answer(
+        &self,
+        rule: &str,
+        format: &ReplyFormat,
+        vocabulary: &dyn Vocabulary,
+    ) -> Option<String>;
 
     /// A grammar at the start of a reply. It is not compiled until a mask is first needed.
     fn follow(&self, source: &str, vocabulary: &dyn Vocabulary) -> Box<dyn Grammar>;

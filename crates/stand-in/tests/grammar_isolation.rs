@@ -48,7 +48,8 @@ fn new_replies_get_their_masks_while_forty_other_accounts_have_calls_that_never_
         json_schema: Some(r#"{"type": "object"}"#.into()),
         ..Chat::new(vec![Message::new(Role::User, "Describe a loan.")])
     };
-    let (request, _) = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
+    let (mut request, _) = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
+    request.processors.grammar = chat.json_schema.map(|schema| format!("start: %json {schema}"));
     let reply = |account| {
         let mut sampler = request.sampler(&*tokenizer, &[]);
         sampler.never_wait(account, 0);

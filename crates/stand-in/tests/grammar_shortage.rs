@@ -29,7 +29,8 @@ fn a_reply_outlasts_a_shortage_of_descriptors_and_a_peer_goes_on_without_its_gra
         json_schema: Some(r#"{"type": "boolean"}"#.into()),
         ..Chat::new(vec![Message::new(Role::User, "Is it overdue?")])
     };
-    let (request, _) = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
+    let (mut request, _) = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
+    request.processors.grammar = chat.json_schema.map(|schema| format!("start: %json {schema}"));
     setrlimit(Resource::Nofile, Rlimit { current: Some(64), ..getrlimit(Resource::Nofile) })
         .unwrap();
     let descriptors: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();

@@ -100,13 +100,15 @@ impl RequestTokenizer {
         let opening = Arc::new(opening);
         let (mut request, common_tokens, dropped_messages) = self.tokenize(opening.clone()).await?;
         let scope = StreamRequest::scope_of(&opening);
-        let is_untried = match self.tokenizing {
-            Tokenizing::OnThreads => request.needs_trial(scope, &*self.tokenizer),
-            // Simulations in one process share the cache of verdicts, so their order of events must
-            // not depend on what it holds.
-            Tokenizing::Inline => request.processors.grammar.is_some(),
+        // Simulations in one process share the cache of verdicts, so their order of events must
+        // not depend on what it holds.
+        let is_settled = |request: &mut Request| {
+            if self.tokenizing == Tokenizing::OnThreads {
+                request.take_known_grammar(&opening.chat, scope, &*self.tokenizer);
+            }
+            !request.needs_trial(&opening.chat)
         };
-        if is_untried {
+        if !is_settled(&mut request) {
             // The trial has a task of its own, so one that outlasts the wait keeps its place in the
             // queue until it ends, and its verdict is cached for the caller's retry.
             let (this, opening, tried) = (self.clone(), opening.clone(), request.clone());
@@ -115,9 +117,7 @@ impl RequestTokenizer {
             match timeout_at(deadline, trial).await {
                 Ok(verdict) => request = verdict.map_err(|_| Refusal::Unavailable)??,
                 // Another request's trial may have passed the same grammar meanwhile.
-                Err(_)
-                    if self.tokenizing == Tokenizing::OnThreads
-                        && !request.needs_trial(scope, &*self.tokenizer) => {}
+                Err(_) if is_settled(&mut request) => {}
                 Err(_) => return Err(UNTRIED),
             }
         }

@@ -67,6 +67,46 @@ fn a_costly_schema_is_refused_whatever_its_shape() {
     }
 }
 
+/// An object whose one key must fit every one of these patterns.
+fn one_key_matching(patterns: impl Iterator<Item = String>) -> Value {
+    let patterns: Map<_, _> = patterns.map(|it| (it, json!({"type": "null"}))).collect();
+    json!({
+        "type": "object", "required": ["k"], "additionalProperties": false, "patternProperties": patterns,
+    })
+}
+
+#[test]
+fn a_key_that_patterns_match_in_many_ways_is_served() {
+    let in_many_ways = one_key_matching(std::iter::once("^k$(|){11}".into()));
+    let many_patterns = one_key_matching((0..300).map(|at| format!("^(?<n{at}>k)$")));
+    for schema in [in_many_ways, many_patterns] {
+        assert_eq!(generate(&prepare(&schema).unwrap()).finish, Finish::Stop);
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn schemas_that_are_costly_to_rewrite_take_no_time_outside_the_sandbox() {
+    // Folding the case of such a class takes milliseconds, and each tool has many.
+    let schema = one_key_matching(('a'..='h').map(|from| format!("(?i)[{from}-\u{10ffff}]")));
+    let tool = |at| model::Tool {
+        name: format!("tool{at}"),
+        description: String::new(),
+        parameters: schema.to_string(),
+    };
+    let mut chat = Chat::new(vec![Message::new(Role::User, "Describe a loan.")]);
+    chat.tools.offered.extend((0..128).map(tool));
+    let tokenizer = Weights::built_in().tokenizer();
+    let own_cpu_nanos = || {
+        let times = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+        times.split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let before = own_cpu_nanos();
+    let Unservable { field, message, .. } = chat.prepare(&*tokenizer, 1 << 16, 1).unwrap_err();
+    assert!(field == "tools" && message.contains("takes too much"), "{message}");
+    assert!(own_cpu_nanos() - before < 1_000_000_000);
+}
+
 #[test]
 fn a_large_schema_that_is_cheap_is_served() {
     let optional: Map<_, _> = (0..300).map(|at| (at.to_string(), json!({"const": at}))).collect();

@@ -30,8 +30,8 @@ pub(super) fn replace_exhausted(root: &mut Value) {
     subschemas::change_all(root, |schema| _ = lister.replace_in(schema));
 }
 
-/// Lists the texts that patterns match. This runs outside the sandbox, so it gives up once it has built
-/// `room_bytes` in all.
+/// Lists the texts that patterns match. It gives up once it has built `room_bytes` in all, since more could
+/// not fit in a grammar.
 #[derive(Default)]
 struct Lister {
     room_bytes: usize,
@@ -93,11 +93,7 @@ impl Lister {
             schema.entry("properties").or_insert(json!({})).as_object()?;
             let values = schema["patternProperties"].as_object_mut()?.shift_remove(&pattern)?;
             for key in keys {
-                let property = &mut schema["properties"][key];
-                *property = match property.take() {
-                    Value::Null => values.clone(),
-                    own => json!({"allOf": [own, values]}),
-                };
+                add_constraint(&mut schema["properties"][key], values.clone());
             }
         }
         Some(())
@@ -111,7 +107,9 @@ impl Lister {
             let key = text.strip_prefix(START)?.strip_suffix(END)?;
             (!key.contains([START, END])).then(|| key.to_owned())
         };
-        self.matches(&syntax)?.into_iter().map(anchored).collect()
+        let (mut keys, mut seen) = (self.matches(&syntax)?, HashSet::new());
+        keys.retain(|key| seen.insert(key.clone()));
+        keys.into_iter().map(anchored).collect()
     }
 
     fn matches(&mut self, syntax: &Ast) -> Option<Vec<String>> {
@@ -195,6 +193,20 @@ impl Lister {
         let joined =
             heads.iter().flat_map(|head| tails.iter().map(move |tail| format!("{head}{tail}")));
         joined.map(|text| self.spend(text.len()).map(|()| text)).collect()
+    }
+}
+
+/// Makes a property fit `values` too. However many are added, the schema grows only one level deeper.
+fn add_constraint(property: &mut Value, values: Value) {
+    let only_combines = property.as_object().is_some_and(|it| it.len() == 1);
+    match property.get_mut("allOf") {
+        Some(Value::Array(parts)) if only_combines => parts.push(values),
+        _ => {
+            *property = match property.take() {
+                Value::Null => values,
+                own => json!({"allOf": [own, values]}),
+            }
+        }
     }
 }
 

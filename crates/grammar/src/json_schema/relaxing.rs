@@ -32,8 +32,7 @@ const ORDER: &str = "properties prefixItems items anyOf oneOf allOf $ref pattern
     minItems maxItems minProperties maxProperties minimum maximum exclusiveMinimum exclusiveMaximum \
     multipleOf";
 
-/// Some of a schema's keywords, each by its place in a walk of the schema. Unlike their names, these
-/// numbers may be cached, since they hold none of a caller's text.
+/// Some of a schema's keywords, each by its place in a walk of the schema.
 pub(crate) type Keywords = BTreeSet<usize>;
 
 /// Leaves out what is known to be unsupported, or to be enforced wrongly.
