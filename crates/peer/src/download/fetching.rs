@@ -28,7 +28,7 @@ const OFFER_AGAIN: Duration = Duration::from_secs(60);
 
 /// What comes of asking the anchors for one of some files.
 enum Direction {
-    Chosen(Socket, ModelFile, Vec<Digest>),
+    Chosen(Box<Socket>, ModelFile, Vec<Digest>),
     Unneeded,
 }
 
@@ -50,7 +50,7 @@ impl Downloader {
             let (socket, file, digests) =
                 match self.ask_direction(&mut dialer, files, purpose).await? {
                     Direction::Unneeded => return Ok(None),
-                    Direction::Chosen(socket, file, digests) => (socket, file, digests),
+                    Direction::Chosen(socket, file, digests) => (*socket, file, digests),
                 };
             let path = self.cache.path(file);
             let mut part = match unfinished.take().filter(|it| it.file == file) {
@@ -116,7 +116,7 @@ impl Downloader {
         loop {
             let outcome = match self.ask_direction(&mut dialer, &[file], Purpose::Serve).await? {
                 Direction::Chosen(socket, ..) => {
-                    session::serve(socket, &self.sharing, &path, file.pieces()).await
+                    session::serve(*socket, &self.sharing, &path, file.pieces()).await
                 }
                 _ => Outcome::Unneeded,
             };
@@ -154,7 +154,7 @@ impl Downloader {
             match response {
                 Some(Reply::Unneeded) => return Ok(Direction::Unneeded),
                 Some(Reply::Chosen { file, digests }) if files.contains(&file) => {
-                    return Ok(Direction::Chosen(socket, file, digests));
+                    return Ok(Direction::Chosen(socket.into(), file, digests));
                 }
                 Some(Reply::Referred(home)) if request.may_be_referred => {
                     self.home.send_replace(Some(home.clone()));
