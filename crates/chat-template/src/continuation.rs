@@ -2,7 +2,7 @@
 //!
 //! As in `transformers`, the chat is rendered with a sentinel after that message's text, and cut there.
 
-use model::{Message, Reasoning, THINK_CLOSE, THINK_OPEN};
+use model::Message;
 
 use crate::{Error, Piece};
 
@@ -27,10 +27,7 @@ pub(crate) fn cut(prompt: &mut Vec<Piece>) -> Result<(), Error> {
     Err(Error::Refused("it leaves out the last message, which was to be continued".into()))
 }
 
-/// Whether the reply to `messages` goes on with reasoning that the last of them has begun.
-pub(crate) fn reasoning(messages: &[Message]) -> Reasoning {
-    match messages.last().map(|last| &last.content) {
-        Some(text) if text.rfind(THINK_OPEN) > text.rfind(THINK_CLOSE) => Reasoning::Begun,
-        _ => Reasoning::None,
-    }
+/// The text of a message before it was marked.
+pub(crate) fn unmarked(content: &str) -> &str {
+    content.rsplit_once(SENTINEL).map_or(content, |(said, _)| said)
 }

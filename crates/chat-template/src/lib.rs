@@ -5,27 +5,33 @@ mod continuation;
 mod control_tokens;
 mod described_calls;
 mod dialects;
+mod earlier_versions;
+mod habits;
 mod jinja;
 mod long_numbers;
 mod markers;
+mod outline;
+mod prompt;
 mod python;
+mod shapes;
+mod thinking;
 mod variables;
 
 use std::sync::Once;
 
 use model::{
-    CallFormat, Dialect, Message, PromptOptions, PromptVersion, Reasoning, ReplyFormat, Role,
-    THINK_CLOSE, THINK_OPEN, Unservable, tools_as_text,
+    CallFormat, Dialect, Message, PromptOptions, PromptVersion, ReplyFormat, Role, Unservable,
 };
 use sandbox::Stopped;
 
 pub use crate::call_format::NoCallFormat;
 use crate::control_tokens::Marks;
 pub use crate::control_tokens::{ControlTokens, Piece};
-use crate::dialects::Rendered;
+use crate::habits::Habits;
 pub use crate::jinja::Renderer;
 use crate::jinja::{Jinja, Program};
 use crate::markers::Markers;
+use crate::thinking::ThinkTags;
 
 /// The longest real templates have about 20 kB.
 const MAX_SOURCE_BYTES: usize = 1 << 20;
@@ -33,7 +39,8 @@ const MAX_SOURCE_BYTES: usize = 1 << 20;
 /// Why a template cannot be loaded, or cannot render a chat.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// It raised an exception, as templates do for a chat of a shape that their model does not know.
+    /// It raised an exception, as templates do for a chat of a shape that their model does not know, or it
+    /// would leave a message out.
     /// This is the only failure after which the chat is tried in another shape.
     #[error("{0}")]
     Refused(String),
@@ -70,9 +77,8 @@ pub struct ChatTemplate {
     described_format: Option<CallFormat>,
     needs_short_ids: bool,
     dialect: Dialect,
-    /// The model may reason before it answers.
-    thinks: bool,
-    /// Logs a warning for the first chat with tools that cannot be given the model's own format.
+    think_tags: ThinkTags,
+    habits: Habits,
     warning: Once,
 }
 
@@ -99,7 +105,10 @@ impl ChatTemplate {
             Err(Error::Broken(reason)) => Err(NoCallFormat::Broken(reason)),
             learnt => learnt?,
         };
-        Ok(Self { call_format, ..template })
+        let habits = template.learn_habits(source)?;
+        let [all, between_messages] = template.sample_texts()?;
+        template.markers.learn(&all, &between_messages, controls);
+        Ok(Self { call_format, habits, ..template })
     }
 
     fn marked(source: &str, controls: &ControlTokens, marks_roles: bool) -> Result<Self, Error> {
@@ -115,9 +124,8 @@ impl ChatTemplate {
             described_format: None,
             needs_short_ids: false,
             dialect: controls.dialect,
-            thinks: [THINK_OPEN, THINK_CLOSE]
-                .into_iter()
-                .any(|tag| controls.spellings_of(tag).any(|it| source.contains(it))),
+            think_tags: ThinkTags::new(source, controls),
+            habits: Habits::default(),
             warning: Once::new(),
         })
     }
@@ -151,20 +159,10 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<(Vec<Piece>, ReplyFormat), Error> {
-        if options.version < PromptVersion::V2 {
-            return self.render_as_given(messages, options);
+        match options.version {
+            PromptVersion::V3 => self.render_checked(messages, options),
+            _ => self.render_unchecked(messages, options),
         }
-        let (mut guarded, guard) = self.markers.guard(messages, options)?;
-        if options.continues {
-            continuation::mark(&mut guarded);
-        }
-        let (mut prompt, mut format) = self.render_as_given(&guarded, options)?;
-        if options.continues {
-            continuation::cut(&mut prompt)?;
-            format.reasoning =
-                if self.thinks { continuation::reasoning(messages) } else { Reasoning::None };
-        }
-        Ok((guard.cut(prompt), format))
     }
 
     /// Whether an added token is one that users and tools may not spell. See [`Piece::Text`].
@@ -172,60 +170,21 @@ impl ChatTemplate {
         self.markers.is_token(spelling)
     }
 
-    fn render_as_given(
-        &self,
-        messages: &[Message],
-        options: &PromptOptions,
-    ) -> Result<(Vec<Piece>, ReplyFormat), Error> {
-        let (prompt, reasoning, calls) = match self.dialect {
-            Dialect::Harmony => self.render_harmony(messages, options)?,
-            Dialect::Usual | Dialect::Gemma => self.render_turns(messages, options)?,
-        };
-        let calls = (!options.tools.is_empty()).then(|| Box::new(calls));
-        Ok((prompt, ReplyFormat { reasoning, calls, json: options.json }))
-    }
-
-    fn render_turns(
-        &self,
-        messages: &[Message],
-        options: &PromptOptions,
-    ) -> Result<Rendered, Error> {
-        let (mut prompt, calls) = match self.render_in_own_format(messages, options)? {
-            Some(rendered) => rendered,
-            None => (self.render_as_text(messages, options)?, CallFormat::fallback()),
-        };
-        let reasoning = match spell(&prompt).trim_end() {
-            _ if self.dialect == Dialect::Gemma => self.finish_gemma(&mut prompt),
-            end if !self.thinks || end.ends_with(THINK_CLOSE) => Reasoning::None,
-            end if end.ends_with(THINK_OPEN) => Reasoning::Begun,
-            _ => Reasoning::Possible,
-        };
-        Ok((prompt, reasoning, calls))
-    }
-
-    /// `None` if the model has no format for calls, if that cannot express this chat's, or if the
-    /// template refuses the chat.
-    fn render_in_own_format(
-        &self,
-        messages: &[Message],
-        options: &PromptOptions,
-    ) -> Result<Option<(Vec<Piece>, CallFormat)>, Error> {
+    /// The model's own format for calls, if it has one. Fails if there are tools, and the template breaks on those.
+    fn learnt_format(&self, options: &PromptOptions) -> Result<Option<&CallFormat>, Error> {
         let described =
             self.described_format.as_ref().filter(|_| options.version >= PromptVersion::V2);
-        let written = described.map(|format| described_calls::write(messages, format));
-        let messages = written.as_deref().unwrap_or(messages);
-        let own = match described.map_or(self.call_format.as_ref(), Ok) {
-            Ok(own) => own,
+        match described.map_or(self.call_format.as_ref(), Ok) {
             Err(NoCallFormat::Broken(reason)) if !options.tools.is_empty() => {
-                return Err(Error::Broken(reason.clone()));
+                Err(Error::Broken(reason.clone()))
             }
-            Err(_) => return Ok(None),
-        };
-        let rendered = match own.for_request(options) {
-            Some(format) => self.try_render(messages, options, true)?.zip(Some(format)),
-            None => None,
-        };
-        if rendered.is_none() && !options.tools.is_empty() {
+            format => Ok(format.ok()),
+        }
+    }
+
+    /// Logs the first chat with tools that cannot be given the format which the model has.
+    fn warn_of_fallback(&self, options: &PromptOptions) {
+        if !options.tools.is_empty() && self.no_call_format().is_none() {
             self.warning.call_once(|| {
                 tracing::warn!(
                     "a chat got the fallback format for tools, because the model's own cannot express \
@@ -233,39 +192,6 @@ impl ChatTemplate {
                 );
             });
         }
-        Ok(rendered)
-    }
-
-    /// Writes tools, calls and results into ordinary turns. A template that refuses even those, for
-    /// having a system message or two turns by one speaker, is given turns that alternate.
-    fn render_as_text(
-        &self,
-        messages: &[Message],
-        options: &PromptOptions,
-    ) -> Result<Vec<Piece>, Error> {
-        let messages = tools_as_text(messages, options);
-        let options = PromptOptions { tools: &[], ..*options };
-        if let Some(prompt) = self.try_render(&messages, &options, true)? {
-            return Ok(prompt);
-        }
-        let mut turns = join_turns(&messages, options.is_sample());
-        if let Some(prompt) = self.try_render(&turns, &options, true)? {
-            return Ok(prompt);
-        }
-        // Many templates want the user to speak first, and some refuse an empty reply.
-        turns.retain(|turn| turn.role == Role::User || !turn.content.trim().is_empty());
-        let mut turns = join_turns(&turns, options.is_sample());
-        if turns.first().is_none_or(|first| first.role != Role::User) {
-            turns.insert(0, Message::new(Role::User, ""));
-        }
-        if let Some(prompt) = self.try_render(&turns, &options, true)? {
-            return Ok(prompt);
-        }
-        // An empty turn of the user's cannot be left out, since the speakers must alternate.
-        for turn in turns.iter_mut().filter(|turn| turn.content.trim().is_empty()) {
-            turn.content = "...".into();
-        }
-        self.render_pieces(&turns, &options, true)
     }
 
     /// `None` if the template refuses the chat. Any other failure is an error.
@@ -305,20 +231,6 @@ impl ChatTemplate {
             rendered => rendered,
         }
     }
-}
-
-/// Makes system messages the user's, and joins neighbouring turns of one speaker.
-fn join_turns(messages: &[Message], is_sample: bool) -> Vec<Message> {
-    // The assistant's words must stay its own. Only a sample becomes a single question.
-    let speaker = |message: &Message| match message.role {
-        Role::Assistant if !is_sample => Role::Assistant,
-        _ => Role::User,
-    };
-    let turns = messages.chunk_by(|a, b| speaker(a) == speaker(b)).map(|run| {
-        let texts = Vec::from_iter(run.iter().map(|message| &*message.content));
-        Message::new(speaker(&run[0]), texts.join("\n\n"))
-    });
-    turns.collect()
 }
 
 /// Combines two templates into one, for a model that has a separate template for chats with tools.

@@ -26,7 +26,8 @@ impl ChatTemplate {
     ) -> Result<Rendering, Error> {
         check_arguments(messages)?;
         let mut numbers = LongNumbers::new(messages, options.tools);
-        let tools: Vec<_> = options.tools.iter().map(|tool| self.tool(tool)).collect();
+        let tools: Vec<_> =
+            options.tools.iter().map(|tool| self.tool(tool, options.version)).collect();
         let mut variables = json!({
             "messages": messages.iter().map(|message| self.turn(message, options.version, &mut numbers)).collect::<Vec<_>>(),
             "tools": (!tools.is_empty()).then_some(tools),
@@ -42,6 +43,12 @@ impl ChatTemplate {
             for (name, value) in parsed.map_err(|error| Error::Broken(error.to_string()))? {
                 variables[name] = value;
             }
+        }
+        // By now the effort is the one that the caller's own variables ask for.
+        if let Some(effort) =
+            options.reasoning_effort.filter(|_| options.version >= PromptVersion::V3)
+        {
+            variables["reasoning_effort"] = self.habits.nearest_effort(effort).into();
         }
         let spare_marks = SpareMarks::for_chat(&variables.to_string())?;
         let marked = |text: &str| spare_marks.map_or_else(|| text.into(), |it| it.swap(text));
@@ -70,11 +77,14 @@ impl ChatTemplate {
         })
     }
 
-    fn tool(&self, tool: &Tool) -> Value {
+    fn tool(&self, tool: &Tool, version: PromptVersion) -> Value {
         let mut json = tool.to_json();
         // Harmony's template fails on a function that has no description.
         if self.dialect == Dialect::Harmony {
             json["function"]["description"] = tool.description.as_str().into();
+            if version >= PromptVersion::V3 {
+                spell_defaults(&mut json["function"]["parameters"]);
+            }
         }
         json
     }
@@ -82,7 +92,12 @@ impl ChatTemplate {
     /// A message as templates expect it, with a call's arguments as an object.
     fn turn(&self, message: &Message, version: PromptVersion, numbers: &mut LongNumbers) -> Value {
         let call = |ToolCall { id, name, arguments }: &ToolCall| {
-            let arguments = numbers.parse(arguments).unwrap_or_else(|_| json!(arguments));
+            let arguments = match numbers.parse(arguments) {
+                Ok(object @ Value::Object(_)) => object,
+                // Many templates can write only an object.
+                _ if version >= PromptVersion::V3 => json!({"invalid_json": arguments}),
+                other => other.unwrap_or_else(|_| json!(arguments)),
+            };
             let function = json!({"name": name, "arguments": arguments});
             json!({"id": self.call_id(id), "type": "function", "function": function})
         };
@@ -115,6 +130,19 @@ impl ChatTemplate {
             return id.into();
         }
         blake3::hash(id.as_bytes()).to_hex()[..SHORT_ID_LENGTH].into()
+    }
+}
+
+/// Harmony's template expects the default of a parameter that has `enum` or `oneOf` to be a string.
+fn spell_defaults(schema: &mut Value) {
+    let properties = schema.get_mut("properties").and_then(Value::as_object_mut);
+    for property in properties.into_iter().flat_map(Map::values_mut) {
+        let has_choices = ["enum", "oneOf"].iter().any(|keyword| property.get(keyword).is_some());
+        if let Some(default) =
+            property.get_mut("default").filter(|it| has_choices && !it.is_string())
+        {
+            *default = default.to_string().into();
+        }
     }
 }
 

@@ -65,7 +65,7 @@ impl Chat {
     }
 
     /// Whether the reply continues the last message. Fails if it must, and cannot.
-    pub(crate) fn continues(&self, version: PromptVersion) -> Result<bool, Unservable> {
+    pub fn continues(&self, version: PromptVersion) -> Result<bool, Unservable> {
         let last = self.messages.last().filter(|last| last.role == Role::Assistant);
         let obstacle = if last.is_none_or(|last| !last.tool_calls.is_empty()) {
             "unless it is the assistant's, and has no tool calls"

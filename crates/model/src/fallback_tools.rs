@@ -25,6 +25,11 @@ pub fn fallback_tags(messages: &[Message], options: &PromptOptions) -> &'static 
     if has_tags { &TAGS } else { &[] }
 }
 
+/// A tool's result, as a user's message holds it.
+pub fn tagged_result(text: &str) -> String {
+    format!("<tool_response>\n{text}\n</tool_response>")
+}
+
 /// The conversation with its tools, calls and results written into ordinary turns, in the
 /// [fallback](CallFormat::fallback) format. One that has none of them is unchanged.
 pub fn tools_as_text(messages: &[Message], options: &PromptOptions) -> Vec<Message> {
@@ -40,8 +45,7 @@ pub fn tools_as_text(messages: &[Message], options: &PromptOptions) -> Vec<Messa
     for run in messages.chunk_by(|a, b| a.role == Role::Tool && b.role == Role::Tool) {
         let Message { role, tool_calls, name, reasoning, .. } = &run[0];
         turns.push(if *role == Role::Tool {
-            let result = |it: &Message| format!("<tool_response>\n{}\n</tool_response>", text(it));
-            Message::new(Role::User, lines(run.iter().map(result)))
+            Message::new(Role::User, lines(run.iter().map(|it| tagged_result(&text(it)))))
         } else {
             let call = |it: &ToolCall| spell(&it.name, &respell(&it.arguments));
             let text = Some(text(&run[0])).filter(|text| !text.is_empty());
@@ -57,7 +61,10 @@ pub fn tools_as_text(messages: &[Message], options: &PromptOptions) -> Vec<Messa
         last.content += MUST_ANSWER;
     }
     if !tools.is_empty() {
-        let list = |briefly| lines(tools.iter().map(|tool| tool.describe(briefly)));
+        let is_marker = |tag: &str| options.version >= PromptVersion::V3 && tags.contains(&tag);
+        let list = |briefly| {
+            with_spaced_tags(&lines(tools.iter().map(|tool| tool.describe(briefly))), is_marker)
+        };
         let listing = Some(list(false)).filter(|it| it.len() <= FULL_LISTING_BYTES);
         let offer = format!(
             "These functions are available:\n{}\nTo call one, write:\n{}{}",

@@ -31,6 +31,20 @@ pub fn respell(json: &str) -> Cow<'_, str> {
     respelt.into()
 }
 
+/// `json` with `change` applied to each of its strings, keys included. A text that is not JSON is one string.
+pub fn map_strings(json: &str, change: impl Fn(&str) -> String) -> String {
+    if serde_json::from_str::<IgnoredAny>(json).is_err() {
+        return change(json);
+    }
+    let changed = |token: &str| match token.starts_with('"').then(|| serde_json::from_str(token)) {
+        None => token.to_owned(),
+        Some(Ok::<String, _>(text)) => Value::from(change(&text)).to_string(),
+        // It has half of a surrogate pair, so nothing will parse its escapes.
+        Some(Err(_)) => change(token),
+    };
+    tokens(json).map(changed).collect()
+}
+
 /// Whether `json` has a number that would lose digits if it were parsed and written again.
 pub fn has_long_number(json: &str) -> bool {
     tokens(json).any(is_long_number)

@@ -23,6 +23,8 @@ pub struct Logits<'a> {
     /// Every `stride`th entry has the scores of the next 32 tokens.
     row: &'a [[f32; GROUP]],
     stride: usize,
+    /// How many tokens the row has.
+    tokens: usize,
     /// A word for each of those entries, with a bit for each token whose score counts.
     mask: Vec<u32>,
     listed: Cow<'a, [(Token, f32)]>,
@@ -36,7 +38,16 @@ impl<'a> Logits<'a> {
         if let Some(last) = mask.last_mut() {
             *last >>= tokens.next_multiple_of(GROUP) - tokens;
         }
-        Self { row, stride, mask, listed: Cow::default() }
+        Self { row, stride, tokens, mask, listed: Cow::default() }
+    }
+
+    /// The scores as the model computed them, before any was removed or replaced in its dense row.
+    pub(crate) fn as_computed(&self) -> Self {
+        if self.row.is_empty() {
+            self.clone()
+        } else {
+            Self::dense(self.row, self.stride, self.tokens)
+        }
     }
 
     /// Each token with its score, in no particular order.
@@ -64,6 +75,15 @@ impl<'a> Logits<'a> {
         let mut list = self.to_vec();
         list.sort_unstable_by_key(|&(token, _)| token);
         list
+    }
+
+    /// The score of a token, if it is possible.
+    pub(crate) fn get(&self, token: Token) -> Option<f32> {
+        let (group, offset) = (token.0 as usize / GROUP, token.0 as usize % GROUP);
+        if self.mask.get(group).is_some_and(|word| word >> offset & 1 == 1) {
+            return Some(self.group(group)[offset]);
+        }
+        self.listed.iter().find(|it| it.0 == token).map(|&(_, score)| score)
     }
 
     /// Makes a token impossible, and returns the score that it had.

@@ -38,26 +38,26 @@ pub fn generate(model: &mut dyn Model, request: &Request) -> Reply {
         model.forward(&[segment]);
         let logits = &model.logits(0, None);
         let token = decoding.sample(logits);
-        logprobs.extend(request.logprobs.map(|top| Logprobs::new(logits, token, top)));
+        logprobs.extend(request.scorer().map(|scorer| scorer.of_drawn(logits, token)));
     }
     let (tokens, finish) = decoding.end(model);
 
     let spelt = request.spelt_tokens();
-    let bytes = tokens.iter().flat_map(|&it| spelt.bytes(it).unwrap_or(tokenizer.bytes(it)));
-    let bytes: Vec<u8> = bytes.copied().collect();
-    let mut reader = ReplyReader::of(request);
-    let mut parts = reader.push(&bytes);
+    let (mut reader, mut parts) = (ReplyReader::of(request), ReplyParts::default());
+    for &token in &tokens {
+        parts.extend(&reader.push(spelt.bytes(token).unwrap_or(tokenizer.bytes(token))));
+    }
     parts.extend(&reader.finish());
     let ReplyParts { reasoning, content: text, calls: tool_calls } = parts;
     Reply { tokens, text, reasoning, tool_calls, logprobs, prompt_logprobs, finish }
 }
 
 fn score_prompt(model: &mut dyn Model, request: &Request, table: &[BlockId]) -> Vec<Logprobs> {
-    let Some(top) = request.logprobs.filter(|_| request.extras.echo) else { return Vec::new() };
+    let Some(scorer) = request.scorer().filter(|_| request.extras.echo) else { return Vec::new() };
     let score = |(cached, pair): (usize, &[Token])| {
         let (blocks, tokens) = (table.to_vec(), vec![pair[0]]);
         model.forward(&[Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }]);
-        Logprobs::new(&model.logits(0, None), pair[1], top)
+        scorer.of_prompt(&scorer.copy(&model.logits(0, None)).into(), pair[1])
     };
     let scores = request.prompt.windows(2).enumerate().map(score).collect();
     table.iter().for_each(|&block| model.free(block));

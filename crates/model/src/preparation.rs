@@ -3,8 +3,9 @@
 use crate::request::noise_key;
 use crate::truncation::FittedPrompt;
 use crate::{
-    Chat, Extras, LogitProcessors, Overflow, PromptForm, PromptOptions, PromptVersion, ReplyFormat,
-    Request, Sampling, Token, Tokenizer, ToolChoice, TrialError, Unservable, Vocabulary,
+    Chat, Extras, Json, LogitProcessors, Overflow, PromptForm, PromptOptions, PromptVersion,
+    ReplyFormat, Request, Sampling, Token, Tokenizer, ToolChoice, TrialError, Unservable,
+    Vocabulary,
 };
 
 impl Chat {
@@ -46,19 +47,21 @@ impl Chat {
             tokenizer.grammars().for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
         let processors = LogitProcessors { grammar, ..self.processors.clone() };
         let (stop, logprobs) = (self.stop.clone(), self.logprobs);
+        let version = self.settings.prompt_version;
+        let scores_unmerged = version >= PromptVersion::V3 && logprobs.is_some();
         let mut request = Request {
             prompt,
             seed,
             sampling,
             processors,
             logprobs,
-            extras: Extras { origins: self.origins, echo: self.echo },
+            extras: Extras { origins: self.origins, echo: self.echo, scores_unmerged },
             format,
             max_tokens,
             stop,
         };
-        if self.settings.prompt_version >= PromptVersion::V2 {
-            request.apply_to_special_tokens(tokenizer);
+        if version >= PromptVersion::V2 {
+            request.apply_to_special_tokens(self, tokenizer);
         }
         Ok((request, dropped_messages))
     }
@@ -106,7 +109,7 @@ impl Chat {
             tools: &self.tools.offered,
             must_call: self.tools.choice != ToolChoice::Auto,
             json: self.json_schema.is_some(),
-            reasoning_effort: self.reasoning_effort.as_deref(),
+            reasoning_effort: self.effort(),
             arguments: self.arguments(version)?,
             date: self.date,
             must_be_quick: self.must_be_quick,
@@ -119,7 +122,9 @@ impl Chat {
             unnamed.iter_mut().filter(|it| it.role == role).for_each(|it| it.name = None);
             Ok(tokenizer.encode_prompt(&unnamed, &options)?.0 != prompt)
         })?;
-        format.json |= options.must_call && format.calls.is_some();
+        let is_json = format.json != Json::No || options.must_call && format.calls.is_some();
+        format.json =
+            if is_json && version >= PromptVersion::V3 { Json::Whole } else { is_json.into() };
         Ok((prompt, format))
     }
 

@@ -15,8 +15,12 @@ pub enum PromptVersion {
     /// A template is given names and reasoning, a last turn of the assistant's can be continued, users'
     /// text cannot spell a marker, and the fallback format for tools says when to answer.
     /// Stop strings and biases also apply to control tokens, and to each end token.
-    #[default]
     V2,
+    /// Every message is in the prompt, or the chat is refused. Only a system message can spell a speaker's
+    /// marker. Truncation, and whether a reply may think, go by the rendered prompt. A stop string neither
+    /// shows a control token nor cuts JSON, and log probabilities are taken before end tokens are merged.
+    #[default]
+    V3,
 }
 
 impl fmt::Display for PromptVersion {
@@ -29,7 +33,8 @@ impl FromStr for PromptVersion {
     type Err = String;
 
     fn from_str(number: &str) -> Result<Self, String> {
-        let version = [Self::V1, Self::V2].into_iter().find(|it| it.to_string() == number);
+        let version =
+            [Self::V1, Self::V2, Self::V3].into_iter().find(|it| it.to_string() == number);
         version.ok_or_else(|| format!("this release has the versions 1 to {}", Self::default()))
     }
 }

@@ -28,7 +28,25 @@ pub struct ReplyFormat {
     pub calls: Option<Box<CallFormat>>,
     /// Whether the answer must be either tool calls or JSON. If so, text inside the JSON that looks
     /// like a call is not one.
-    pub json: bool,
+    pub json: Json,
+}
+
+/// Whether an answer must be JSON. The first two have the encoding of the `bool` that earlier releases have here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Json {
+    /// It is free text.
+    #[default]
+    No,
+    /// It is JSON, which a stop string may cut short.
+    UpToAStop,
+    /// It is JSON, in which stop strings mean nothing. Only version 3 of prompts makes this.
+    Whole,
+}
+
+impl From<bool> for Json {
+    fn from(is_json: bool) -> Self {
+        if is_json { Self::UpToAStop } else { Self::No }
+    }
 }
 
 /// Whether a reply begins with reasoning.
@@ -153,6 +171,17 @@ impl ReplyParser {
         ahead.is_reasoning()
     }
 
+    /// The text that it holds back, if ordinary text that came next would make that a part of the answer.
+    pub(crate) fn held_of_answer(&self) -> Option<&str> {
+        use Section::*;
+        let is_answer = match self.section {
+            Content | ContentOrCalls | Preamble | AfterReasoning => true,
+            MaybeReasoning | MaybeCalls | Header => self.held.is_empty(),
+            Reasoning | Analysis | FirstCall | LaterCall => false,
+        };
+        is_answer.then_some(&self.held)
+    }
+
     pub(crate) fn has_reached_calls(&self) -> bool {
         matches!(self.section, Section::FirstCall | Section::LaterCall)
     }
@@ -179,7 +208,7 @@ impl ReplyParser {
             Section::FirstCall | Section::LaterCall | Section::Header => none,
             Section::MaybeReasoning if held.starts_with(gemma::CHANNEL) => none,
             // There is no free text, so what is held is the start of a tag.
-            Section::MaybeReasoning | Section::MaybeCalls if self.format.json => none,
+            Section::MaybeReasoning | Section::MaybeCalls if self.format.json != Json::No => none,
             _ => ReplyParts { content: held, ..none },
         }
     }
@@ -233,8 +262,8 @@ impl ReplyParser {
 fn answer_section(format: &ReplyFormat) -> Section {
     match (&format.calls, format.json) {
         (None, _) => Section::Content,
-        (Some(_), true) => Section::MaybeCalls,
-        (Some(_), false) => Section::ContentOrCalls,
+        (Some(_), Json::UpToAStop | Json::Whole) => Section::MaybeCalls,
+        (Some(_), Json::No) => Section::ContentOrCalls,
     }
 }
 

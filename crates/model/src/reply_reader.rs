@@ -7,7 +7,8 @@ use std::mem;
 
 use serde::Serialize;
 
-use crate::{ReplyFormat, ReplyParser, ReplyParts, Request};
+use crate::stop_strings::StopStrings;
+use crate::{Json, ReplyFormat, ReplyParser, ReplyParts, Request, TokenText};
 
 /// Reads one reply, holding back anything that might later have to be withdrawn, such as half a
 /// character or the start of a stop string.
@@ -20,13 +21,9 @@ pub struct ReplyReader {
     /// Text that [`Self::push_event`] has kept from the parser, since it may begin a stop string.
     unparsed: String,
     parser: ReplyParser,
-    stop: Vec<String>,
-    /// The end of the answer so far, if it may yet turn out to begin a stop string.
-    held: String,
-    /// Which of `stop` ended the answer.
-    stopped_by: Option<usize>,
-    /// Whether [`Self::push_event`] has met a whole stop string, in the answer or not. From then on it
-    /// keeps nothing from the parser.
+    stop: StopStrings,
+    /// Whether [`Self::push_event`] has met a whole stop string, in the answer or not, or a spelt token.
+    /// From then on it keeps nothing from the parser.
     has_met_stop: bool,
 }
 
@@ -36,10 +33,8 @@ impl ReplyReader {
         Self {
             partial: Vec::new(),
             unparsed: String::new(),
+            stop: StopStrings::new(if format.json == Json::Whole { &[] } else { stop }),
             parser: ReplyParser::new(format, seed, prompt_tokens),
-            stop: stop.iter().filter(|string| !string.is_empty()).cloned().collect(),
-            held: String::new(),
-            stopped_by: None,
             has_met_stop: false,
         }
     }
@@ -53,8 +48,13 @@ impl ReplyReader {
         )
     }
 
-    /// Takes more bytes, and returns the parts that are now certain.
+    /// Takes more bytes, and returns the parts that are now certain. The bytes of one of the
+    /// [`SpeltTokens`](crate::SpeltTokens) must come by themselves.
     pub fn push(&mut self, bytes: &[u8]) -> ReplyParts {
+        let token = TokenText::read(bytes);
+        if token.is_spelt() {
+            return self.push_spelt(token);
+        }
         self.decode(bytes);
         let parts = self.parse(self.unparsed.len());
         self.cut(parts, self.has_reached_calls())
@@ -64,13 +64,17 @@ impl ReplyReader {
     /// outside the answer too. Clients resume by an event's id, so the text up to each event must be the same
     /// in every release.
     pub fn push_event(&mut self, bytes: &[u8]) -> ReplyParts {
+        if TokenText::read(bytes).is_spelt() {
+            self.has_met_stop = true;
+            return self.push(bytes);
+        }
         self.decode(bytes);
-        let text = &self.unparsed;
-        self.has_met_stop |= self.stop.iter().any(|stop| text.contains(stop));
+        let (text, stop) = (&self.unparsed, self.stop.strings());
+        self.has_met_stop |= stop.iter().any(|stop| text.contains(stop));
         if self.has_met_stop {
             return self.push(&[]);
         }
-        let may_begin_stop = |&at: &usize| self.stop.iter().any(|it| it.starts_with(&text[at..]));
+        let may_begin_stop = |&at: &usize| stop.iter().any(|it| it.starts_with(&text[at..]));
         let certain = text.char_indices().map(|(at, _)| at).find(may_begin_stop);
         // No stop string begins in this much of the text, so it has nothing to cut.
         self.parse(certain.unwrap_or(text.len()))
@@ -91,25 +95,54 @@ impl ReplyReader {
 
     /// How many characters of a plain reply are held back before the one in which `next` begins.
     pub fn held_before(&self, next: &[u8]) -> usize {
+        let next = TokenText::read(next).shown;
         let joined = [&self.partial, &next[..next.len().min(1)]].concat();
         let characters = String::from_utf8_lossy(&joined).chars().count();
         // An unfinished character that `next` does not continue becomes one of its own.
-        let held = self.held.chars().chain(self.unparsed.chars()).count();
+        let held = self.stop.held().chars().chain(self.unparsed.chars()).count();
         held + characters.saturating_sub(next.len().min(1))
     }
 
     /// The stop string that ended the answer, if one has.
     pub fn stop_string(&self) -> Option<&str> {
-        self.stopped_by.map(|index| &*self.stop[index])
+        self.stop.found()
     }
 
     pub(crate) fn has_stopped(&self) -> bool {
-        self.stopped_by.is_some()
+        self.stop.found().is_some()
     }
 
     /// Whether a call has begun. No more of the answer follows one.
     pub(crate) fn has_reached_calls(&self) -> bool {
         self.parser.has_reached_calls()
+    }
+
+    /// The parser gets the token's text. Its spellings count only if it falls in the answer.
+    fn push_spelt(&mut self, token: TokenText) -> ReplyParts {
+        let mut parts = self.push(&[]);
+        let mut next = ReplyParts::default();
+        match self.parser.held_of_answer() {
+            Some("") if token.shown.is_empty() => next.content = self.stop.push_token(token),
+            // The stop strings have yet to see that text, which proves to be no tag if the answer ends here.
+            Some(held) if token.shown.is_empty() => {
+                let mut ahead = self.stop.clone();
+                let content = ahead.push(held) + &ahead.push_token(token);
+                if ahead.found().is_some() {
+                    (self.stop, next.content) = (ahead, content);
+                }
+            }
+            _ => {
+                self.decode(token.shown);
+                next = self.parse(self.unparsed.len());
+                if !token.shown.is_empty() && next.content.as_bytes() == token.shown {
+                    next.content = self.stop.push_token(token);
+                } else {
+                    next = self.cut(next, self.has_reached_calls());
+                }
+            }
+        }
+        parts.extend(&next);
+        parts
     }
 
     fn decode(&mut self, bytes: &[u8]) {
@@ -125,34 +158,16 @@ impl ReplyReader {
 
     /// Removes from `parts` a stop string and all that follows it, and holds back what may begin one.
     fn cut(&mut self, mut parts: ReplyParts, is_answer_over: bool) -> ReplyParts {
-        if self.stop.is_empty() {
+        if self.stop.strings().is_empty() {
             return parts;
         }
-        for character in mem::take(&mut parts.content).chars() {
-            if !self.has_stopped() {
-                self.held.push(character);
-                self.release(&mut parts.content);
-            }
-        }
+        parts.content = self.stop.push(&parts.content);
         if self.has_stopped() {
             parts.calls.clear();
         } else if is_answer_over {
-            parts.content += &mem::take(&mut self.held);
+            parts.content += &self.stop.finish();
         }
         parts
-    }
-
-    /// Moves to `certain` all the held text that is no part of a stop string.
-    fn release(&mut self, certain: &mut String) {
-        let completed = self.stop.iter().enumerate().filter(|(_, it)| self.held.ends_with(*it));
-        if let Some((index, longest)) = completed.max_by_key(|(_, stop)| stop.len()) {
-            certain.push_str(&self.held[..self.held.len() - longest.len()]);
-            self.held.clear();
-            self.stopped_by = Some(index);
-        }
-        while !self.held.is_empty() && !self.stop.iter().any(|stop| stop.starts_with(&self.held)) {
-            certain.push(self.held.remove(0));
-        }
     }
 }
 

@@ -38,9 +38,9 @@ pub(crate) fn noise_key(seed: i64) -> u64 {
     noise::hash(0, seed.cast_unsigned())
 }
 
-/// What a reply's record holds besides its own tokens. Neither changes a token.
+/// What a reply's record holds besides its own tokens. None of this changes a token.
 ///
-/// It is encoded as one byte, which without `echo` is the `bool` that earlier releases wrote for `origins`.
+/// It is encoded as one byte, which with only `origins` is the `bool` that earlier releases wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]
 pub struct Extras {
@@ -48,17 +48,19 @@ pub struct Extras {
     pub origins: bool,
     /// The prompt's tokens come first.
     pub echo: bool,
+    /// See [`Scorer`](crate::Scorer).
+    pub scores_unmerged: bool,
 }
 
 impl From<u8> for Extras {
     fn from(bits: u8) -> Self {
-        Self { origins: bits & 1 != 0, echo: bits & 2 != 0 }
+        Self { origins: bits & 1 != 0, echo: bits & 2 != 0, scores_unmerged: bits & 4 != 0 }
     }
 }
 
 impl From<Extras> for u8 {
-    fn from(Extras { origins, echo }: Extras) -> Self {
-        Self::from(origins) | Self::from(echo) << 1
+    fn from(Extras { origins, echo, scores_unmerged }: Extras) -> Self {
+        Self::from(origins) | Self::from(echo) << 1 | Self::from(scores_unmerged) << 2
     }
 }
 

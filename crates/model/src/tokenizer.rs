@@ -67,7 +67,7 @@ pub trait Tokenizer: Vocabulary {
         Ok(())
     }
 
-    /// The tokens that have no text and that `text` spells, each with its spelling.
+    /// The control tokens that `text` spells and whose own text is not that, each with its spelling.
     fn control_tokens_in(&self, _text: &str) -> Vec<(Token, String)> {
         Vec::new()
     }

@@ -3,6 +3,8 @@
 //! Dropping a message changes the start of the prompt, so all the rest must be prefilled again. A chat
 //! therefore loses up to half of its history at once, and then nothing until it is full again. No server
 //! remembers where it was cut. The places are counted from the chat's start, so later turns find the same ones.
+//!
+//! Those places are spaced by an estimate of each message's size, but only rendered prompts decide between them.
 
 use std::collections::BTreeMap;
 
@@ -31,6 +33,15 @@ impl Chat {
             && self.settings.prompt_version >= PromptVersion::V2
     }
 
+    /// The tokens that the model would be given for this chat, even if they are too many.
+    pub fn tokens_to_read(
+        &self,
+        tokenizer: &dyn Tokenizer,
+        context_tokens: usize,
+    ) -> Result<Vec<Token>, Unservable> {
+        Ok(self.fitted_prompt(tokenizer, context_tokens)?.tokens)
+    }
+
     /// The prompt that leaves the reply its limit, or else a quarter of the room that the system prompt
     /// and the tools leave. If none does, this is the shortest prompt that the chat can have.
     pub(crate) fn fitted_prompt(
@@ -52,11 +63,17 @@ impl Chat {
             return Ok(prompt);
         }
         let history = History::new(&self.messages, tokenizer);
-        // The history's sizes are estimates, so a cut may prove too short once it is rendered.
-        for cut in history.cuts_to_try(budget) {
+        let render = |cut| {
             let (messages, dropped_messages) = history.after(cut);
             let (tokens, format) = Self { messages, ..self.clone() }.prompt(tokenizer)?;
-            prompt = FittedPrompt { tokens, format, dropped_messages };
+            Ok(FittedPrompt { tokens, format, dropped_messages })
+        };
+        if self.settings.prompt_version >= PromptVersion::V3 {
+            return history.search(prompt, budget, longest, render);
+        }
+        // The history's sizes are estimates, so a cut may prove too short once it is rendered.
+        for cut in history.cuts_to_try(budget) {
+            prompt = render(cut)?;
             if prompt.tokens.len() <= longest {
                 break;
             }
@@ -105,20 +122,80 @@ impl<'a> History<'a> {
         Self { system_prompt, messages, tokens_before, cuts: cuts(messages) }
     }
 
-    /// The cuts that may leave no more than `budget` tokens, in order, or else the last of all. There are
-    /// only a few, since each is as far from the one before as it can be within half of the budget.
-    fn cuts_to_try(&self, budget: usize) -> Vec<usize> {
-        let between = |start, end| self.tokens_before[end] - self.tokens_before[start];
-        let (mut chosen, mut previous) = (Vec::new(), 0);
+    /// About how many tokens the messages from `start` to `end` have.
+    fn estimate(&self, start: usize, end: usize) -> usize {
+        self.tokens_before[end] - self.tokens_before[start]
+    }
+
+    /// Cuts that are each as far from the one before as they can be within half of the `budget`, by the estimate.
+    fn steps(&self, budget: usize) -> Vec<usize> {
+        let (mut steps, mut previous) = (Vec::new(), 0);
         for pair in self.cuts.windows(2) {
-            if between(previous, pair[1]) > budget / 2 {
+            if self.estimate(previous, pair[1]) > budget / 2 {
                 previous = pair[0];
-                chosen.push(previous);
+                steps.push(previous);
             }
         }
-        chosen.retain(|&cut| between(cut, self.messages.len()) <= budget);
-        chosen.extend(self.cuts.last());
-        chosen
+        steps
+    }
+
+    /// Under version 2 of prompts, the few steps that seem to leave no more than `budget` tokens, and the last cut.
+    fn cuts_to_try(&self, budget: usize) -> Vec<usize> {
+        let mut cuts = self.steps(budget);
+        cuts.retain(|&cut| self.estimate(cut, self.messages.len()) <= budget);
+        cuts.extend(self.cuts.last());
+        cuts
+    }
+
+    /// The prompt of the first step that has at most `longest` tokens, or else that of the last cut. A step that
+    /// proves to drop more than half of the `budget` is divided. `whole` is the prompt with no cut.
+    ///
+    /// This is a binary search between a cut that leaves too much, and one that is taken to fit.
+    fn search(
+        &self,
+        whole: FittedPrompt,
+        budget: usize,
+        longest: usize,
+        render: impl Fn(usize) -> Result<FittedPrompt, Unservable>,
+    ) -> Result<FittedPrompt, Unservable> {
+        let Some(&last) = self.cuts.last() else { return Ok(whole) };
+        let (mut early, mut early_tokens) = (0, whole.tokens.len());
+        let (mut late, mut late_prompt) = (last, None);
+        let steps = self.steps(budget);
+        for tries in 0.. {
+            let cut = match between(&steps, early, late) {
+                [] => {
+                    let prompt = late_prompt.take().map_or_else(|| render(late), Ok)?;
+                    let tokens = late_prompt.insert(prompt).tokens.len();
+                    let is_too_far = tokens <= longest && early_tokens - tokens > budget / 2;
+                    let Some(cut) = self.dividing(early, late).filter(|_| is_too_far) else {
+                        break;
+                    };
+                    cut
+                }
+                // The estimate is usually right, and the first two tries then settle it.
+                steps if tries < 2 => {
+                    let seems_to_fit =
+                        |&&cut: &&usize| self.estimate(cut, self.messages.len()) <= budget;
+                    *steps.iter().find(seems_to_fit).unwrap_or(&steps[steps.len() - 1])
+                }
+                steps => steps[steps.len() / 2],
+            };
+            match render(cut)? {
+                prompt if prompt.tokens.len() <= longest => {
+                    (late, late_prompt) = (cut, Some(prompt))
+                }
+                prompt => (early, early_tokens) = (cut, prompt.tokens.len()),
+            }
+        }
+        Ok(late_prompt.expect("the search ends only once that cut has been rendered"))
+    }
+
+    /// The cut between two others whose number is divisible by the highest power of two. Unlike the middle one, it is
+    /// still the same when the chat has grown.
+    fn dividing(&self, early: usize, late: usize) -> Option<usize> {
+        let numbered = (1_usize..).zip(&self.cuts).filter(|&(_, &cut)| early < cut && cut < late);
+        numbered.max_by_key(|(number, _)| number.trailing_zeros()).map(|(_, &cut)| cut)
     }
 
     /// The chat that is left by `cut`, and how many messages it has lost. The latest question is always
@@ -138,6 +215,11 @@ impl<'a> History<'a> {
         };
         ([self.system_prompt, question.as_slice(), kept].concat(), lost as u32)
     }
+}
+
+/// The `cuts` that come after `early` and before `late`.
+fn between(cuts: &[usize], early: usize, late: usize) -> &[usize] {
+    &cuts[cuts.partition_point(|&cut| cut <= early)..cuts.partition_point(|&cut| cut < late)]
 }
 
 /// The cuts that part no call from its result, and no system message from what it introduces.

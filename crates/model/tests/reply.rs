@@ -105,7 +105,7 @@ const CALL: &str =
 /// lets it have, why it ends, and the parts that a gateway finds in those bytes.
 fn read_with_stop(text: &str, stop: &str) -> (usize, Finish, ReplyParts) {
     let calls = Some(CallFormat::fallback().into());
-    let format = ReplyFormat { reasoning: Reasoning::Possible, calls, json: false };
+    let format = ReplyFormat { reasoning: Reasoning::Possible, calls, json: false.into() };
     let (stop, max_tokens) = (vec![stop.to_owned()], text.len() as u32);
     let request = Request { format, stop, max_tokens, ..prepare(chat(), 100).unwrap() };
     let mut ending = Ending::new(&request, Weights::built_in().tokenizer());

@@ -63,6 +63,17 @@ pub struct Grounding {
     pub label: Bytes,
 }
 
+/// `text` with a space in each tag that could open or close a passage of a [`Grounding`].
+pub fn without_passage_tags(text: &str) -> String {
+    const NAME: &str = "passage";
+    let is_tag = |after: &str| {
+        let name = after.strip_prefix('/').unwrap_or(after).get(..NAME.len());
+        name.is_some_and(|name| name.eq_ignore_ascii_case(NAME))
+    };
+    let with_space = |(at, it)| [Some(it), (it == '<' && is_tag(&text[at + 1..])).then_some(' ')];
+    text.char_indices().flat_map(with_space).flatten().collect()
+}
+
 impl Document {
     /// The document that has this text.
     pub fn new(text: &str) -> Self {

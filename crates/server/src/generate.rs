@@ -20,7 +20,7 @@ pub(crate) struct Flags {
     /// The day to give a chat template that mentions it, to repeat an earlier reply [default: today]
     #[arg(long, value_name = "YYYY-MM-DD")]
     date: Option<jiff::civil::Date>,
-    /// The rules by which a chat becomes a prompt. Give 1 to repeat a reply of release 0.3.0
+    /// The rules by which a chat becomes a prompt. Give 1 to repeat a reply of release 0.3.0, or 2 for 0.4.0
     #[arg(long, value_name = "N", default_value_t)]
     prompt_version: PromptVersion,
     /// End a reply at any added token of a GGUF file that is spelt like an end token, as release 0.3.0 did

@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
-use model::{DraftNode, Logits, Logprobs, Model, Segment, Token};
+use model::{DraftNode, Logits, Logprobs, Model, Scorer, Segment, Token};
 
 use crate::constants::passes::SCORED_TOKENS;
 use crate::stream::Stream;
@@ -20,7 +20,7 @@ const COPIED_TOGETHER: usize = 16;
 pub(crate) struct Scoring {
     /// The tokens to score. The last of them follows the chunk, and the others end it.
     pub(crate) targets: Vec<Token>,
-    pub(crate) top: u8,
+    pub(crate) scorer: Scorer,
 }
 
 impl Scoring {
@@ -40,12 +40,14 @@ impl Scoring {
     pub(crate) fn read(&self, model: &mut dyn Model, segment: usize) -> Option<Vec<Logprobs>> {
         let scores = Vec::from_iter(self.targets.iter().map(|_| OnceLock::new()));
         for first in (0..scores.len()).step_by(COPIED_TOGETHER) {
-            let copy = |at: usize| Logits::from(model.logits(segment, at.checked_sub(1)).to_vec());
+            let copy = |at: usize| {
+                Logits::from(self.scorer.copy(&model.logits(segment, at.checked_sub(1))))
+            };
             let rows = Vec::from_iter((first..scores.len()).take(COPIED_TOGETHER).map(copy));
             model.share(rows.len(), &|row| {
                 let (logits, at) = (&rows[row], first + row);
                 if logits.are_finite() {
-                    scores[at].get_or_init(|| Logprobs::new(logits, self.targets[at], self.top));
+                    scores[at].get_or_init(|| self.scorer.of_prompt(logits, self.targets[at]));
                 }
             });
         }

@@ -9,7 +9,9 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
-use model::{DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
+use model::{
+    DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Scorer, Token, Tokenizer,
+};
 use protocol::integrity::{Checked, checksum, verify};
 use protocol::{AccountId, CacheScope};
 
@@ -27,7 +29,7 @@ struct State {
     sampler: Sampler,
     /// The checksum of the sampler, as its last token left it.
     checksum: u64,
-    top_logprobs: Checked<Option<u8>>,
+    scorer: Checked<Option<Scorer>>,
     /// The log probabilities of the tokens that were sampled in the latest pass.
     logprobs: Vec<Logprobs>,
     /// Which of those tokens were forced, if there is a grammar.
@@ -53,7 +55,7 @@ impl StreamSampler {
         let state = State {
             checksum,
             sampler,
-            top_logprobs: Checked::new(request.logprobs),
+            scorer: Checked::new(request.scorer()),
             logprobs: Vec::new(),
             were_forced: Vec::new(),
             has_missed: false,
@@ -91,8 +93,8 @@ impl StreamSampler {
         verify(state.checksum == checksum(&state.sampler.summary()));
         let token = state.sampler.sample(logits, position);
         state.checksum = checksum(&state.sampler.summary());
-        let top = state.top_logprobs.verified();
-        state.logprobs.extend(top.map(|top| Logprobs::new(logits, token, top)));
+        let scorer = state.scorer.verified();
+        state.logprobs.extend(scorer.map(|scorer| scorer.of_drawn(logits, token)));
         state.sampler.grammar().inspect(|grammar| grammar.prefetch(vec![Vec::new()]));
         Some(token)
     }

@@ -159,7 +159,7 @@ impl Tokenizer for Subwords {
         tokens.extend(thinks.then_some(THINK_OPEN));
         let reasoning = if thinks { Reasoning::Begun } else { Reasoning::None };
         let calls = (!tools.is_empty()).then(|| Box::new(CallFormat::fallback()));
-        Ok((tokens, ReplyFormat { reasoning, calls, json }))
+        Ok((tokens, ReplyFormat { reasoning, calls, json: json.into() }))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {

@@ -285,10 +285,10 @@ fn whatever_a_model_writes_every_call_is_found_and_fits_however_the_text_is_cut(
         let format = ReplyFormat {
             reasoning: [Reasoning::None, Reasoning::Possible, Reasoning::Begun][pick(0, 3)],
             calls: Some(Box::new([CallFormat::fallback(), listed.clone()][pick(1, 2)].clone())),
-            json: pick(2, 3) == 0,
+            json: (pick(2, 3) == 0).into(),
         };
         let choice = [ToolChoice::Auto, ToolChoice::Required][pick(3, 2)].clone();
-        let json_schema = format.json.then(|| loan().to_string());
+        let json_schema = (format.json != model::Json::No).then(|| loan().to_string());
         let chat = Chat { json_schema, ..with_tools("", choice.clone(), true) };
         let template = Template(Weights::built_in().tokenizer(), format.clone());
         let tokens = babble(&chat.prepare(&template, 8192, seed as i64).unwrap(), &template);
@@ -311,7 +311,7 @@ fn whatever_a_model_writes_every_call_is_found_and_fits_however_the_text_is_cut(
             + text.matches("renew_all").count();
         assert_eq!(parts.calls.len(), names, "{text}");
         assert!(choice == ToolChoice::Auto || !parts.calls.is_empty(), "{text}");
-        if format.json && parts.calls.is_empty() {
+        if format.json != model::Json::No && parts.calls.is_empty() {
             assert_fits(&loan(), &parts.content);
         }
         calls_seen += names;

@@ -202,7 +202,7 @@ impl Tokenizer for ChatTokenizer {
         let found = self.special.finder.find_iter(text);
         let spelt =
             found.map(|it| (self.special.tokens[it.pattern()], text[it.range()].to_owned()));
-        spelt.filter(|(token, _)| self.vocabulary.bytes(*token).is_empty()).collect()
+        spelt.filter(|(token, it)| self.vocabulary.bytes(*token) != it.as_bytes()).collect()
     }
 
     fn ends_reply(&self, token: Token) -> bool {

@@ -148,7 +148,7 @@ pub(crate) fn generation(old: records::Generation) -> Request {
             min_p: old.min_p,
         },
         logprobs: old.logprobs,
-        extras: model::Extras { origins: old.origins, echo: false },
+        extras: model::Extras { origins: old.origins, ..Default::default() },
         format: format(old.format),
         max_tokens: old.max_tokens,
         stop: old.stop,
@@ -165,7 +165,11 @@ fn format(old: records::ReplyFormat) -> ReplyFormat {
         records::Reasoning::Possible => Reasoning::Possible,
         records::Reasoning::Begun => Reasoning::Begun,
     };
-    ReplyFormat { reasoning, calls: old.calls.map(|it| Box::new(call_format(*it))), json: old.json }
+    ReplyFormat {
+        reasoning,
+        calls: old.calls.map(|it| Box::new(call_format(*it))),
+        json: old.json.into(),
+    }
 }
 
 fn call_format(old: records::CallFormat) -> CallFormat {

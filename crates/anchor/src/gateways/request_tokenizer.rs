@@ -204,11 +204,11 @@ impl RequestTokenizer {
             TokenizerTask::Decode(_) => &[],
         };
         let bytes = overhead(messages) + protocol::encoded_len(&task);
-        let tokenizer = self.tokenizer.clone();
+        let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
         let work = move |must_be_quick| match &task {
             TokenizerTask::Encode(chat) => {
                 let chat = Chat { date: PromptDate::today(), must_be_quick, ..Chat::clone(chat) };
-                Ok((chat.prompt(&*tokenizer)?.0, String::new()))
+                Ok((chat.tokens_to_read(&*tokenizer, context_tokens)?, String::new()))
             }
             TokenizerTask::Decode(tokens) => {
                 Ok((Vec::new(), decode(tokens, &*tokenizer).map_err(Failure::Refused)?))

@@ -135,7 +135,8 @@ impl Tokenizer for Bytes {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
-        Ok((vec![Token(0)], self.template.render(messages, options)?.1))
+        let (prompt, format) = self.template.render(messages, options)?;
+        Ok((self.encode_text(&spell(&prompt)), format))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {

@@ -26,7 +26,8 @@ const HARMONY: &str = "<|start|>system<|message|>{{ reasoning_effort }}\
 const GEMMA: &str = "{{ tools | tojson if tools }}{% for it in messages %}\
     {% if it.role == 'tool' %}<|tool_response>{{ it.content }}\
     {{ '<turn|>\n' if messages[loop.index0 - 1].content }}\
-    {% else %}<|turn>{{ it.role }}:{{ it.content }}{{ '<turn|>\n' if not it.tool_calls }}{% endif %}{% endfor %}\
+    {% else %}<|turn>{{ it.role }}:{{ it.content }}{{ it.tool_calls | tojson if it.tool_calls }}\
+    {{ '<turn|>\n' if not it.tool_calls }}{% endif %}{% endfor %}\
     {% if add_generation_prompt %}{% if messages[-1].role != 'tool' %}{{ '<|turn>model\n' }}\
     {{ '<|channel>thought\n<channel|>' if not enable_thinking }}\
     {% elif enable_thinking %}{{ '<|channel>thought\n' }}{% endif %}{% endif %}";
@@ -34,7 +35,7 @@ const GEMMA: &str = "{{ tools | tojson if tools }}{% for it in messages %}\
 const THOUGHT: &str = "<|channel|>analysis<|message|>Hm, <|end|>.<|end|><|start|>assistant";
 const ARGUMENTS: &str = r#"{"title": "<|end|>", "shelf": "7"}"#;
 
-fn model(dialect: Dialect) -> Bytes {
+pub(crate) fn model(dialect: Dialect) -> Bytes {
     let hidden = ["</s>", "<|turn>"].iter().chain(dialect.endings());
     let spellings = hidden.clone().chain(dialect.markers()).map(|&it| it.into());
     let controls =
@@ -173,6 +174,7 @@ fn harmonys_template_is_given_every_message_and_call_in_a_shape_that_it_writes()
     let options = PromptOptions {
         tools: &find("", "{}"),
         reasoning_effort: Some("none"),
+        version: PromptVersion::V2,
         ..Default::default()
     };
     let expected = [

@@ -7,6 +7,8 @@ mod forgery;
 mod limits;
 mod messages;
 mod rendering;
+mod truncation;
+mod whole_chats;
 
 use draftmesh_chat_template::{ChatTemplate, ControlTokens, Renderer, spell};
 use model::{Message, PromptOptions, Role, Token, Tool, ToolCall};

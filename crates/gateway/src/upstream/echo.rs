@@ -1,6 +1,6 @@
 //! The text of a prompt that a reply echoes, a token at a time.
 
-use model::{Chat, PromptForm};
+use model::{Chat, PromptForm, TokenText};
 use protocol::integrity::{Checked, CheckedVec};
 use protocol::serving::Opened;
 
@@ -46,11 +46,14 @@ impl SentText {
         })
     }
 
-    /// The text up to the end of the next token, which has these `bytes`. Whatever no token accounts for, such as a
-    /// control token's spelling, goes with the token after it.
+    /// The text up to the end of the next token, which has these `bytes`. Whatever no token accounts for goes with
+    /// the token after it. Before version 3 of prompts, that includes a control token's spelling.
     fn advance(&mut self, bytes: &[u8], is_last: bool) -> &[u8] {
         let start = *self.given.verified();
         let rest = &self.text[start..];
+        let token = TokenText::read(bytes);
+        let spelling = token.spellings().map(str::as_bytes).find(|it| rest.starts_with(it));
+        let bytes = spelling.unwrap_or(token.shown);
         let wanted = if rest.starts_with(bytes) { bytes } else { bytes.trim_ascii_start() };
         let found = (0..rest.len().min(SEARCHED_BYTES)).find(|&at| rest[at..].starts_with(wanted));
         let length = if is_last { rest.len() } else { found.map_or(0, |at| at + wanted.len()) };
@@ -67,8 +70,11 @@ mod tests {
 
     #[test]
     fn the_text_is_given_back_whole_whatever_the_tokenizer_added_dropped_or_changed() {
+        let (start, call) = (TokenText::write(["<|a|>"], ""), TokenText::write(["<|c|>"], "<c>"));
         for (tokens, expected) in [
-            (&["", " Hi", " and", " Hi"][..], &["", "Hi", " and", " Hi"][..]),
+            (&[&*start, "user", &start, "\n"][..], &["", "user", "<|a|>", "\n"][..]),
+            (&[&call, " or ", "<c>"], &["<|c|>", " or ", "<c>"]),
+            (&["", " Hi", " and", " Hi"], &["", "Hi", " and", " Hi"]),
             (&["", "user", "\n", "Hi", ""], &["", "<|a|>user", "\n", "Hi", "<|b|>"]),
             (&["caf", "\u{e9}", " au"], &["caf", "", "e\u{301} au"]),
         ] {

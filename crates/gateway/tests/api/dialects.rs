@@ -31,7 +31,7 @@ async fn each_api_gives_their_reasoning_text_and_calls_in_its_own_form() {
         let ask = async |route: &str, mut body: Value| {
             let (mut ledger, mut rig) = (Ledger::new(texts, FINISHED), Rig::start().await);
             ledger.format =
-                ReplyFormat { reasoning, calls: Some(calls.clone().into()), json: false };
+                ReplyFormat { reasoning, calls: Some(calls.clone().into()), json: false.into() };
             body["model"] = "default".into();
             ledger.call(&mut rig, route, &[], &body).await.json().await
         };

@@ -38,12 +38,15 @@ async fn answer(mut body: Value, texts: &[&[u8]]) -> Value {
 #[tokio::test(start_paused = true)]
 async fn the_prompt_comes_first_as_it_was_sent_and_is_neither_stopped_nor_counted_twice() {
     let body = json!({"prompt": "<|s|>Hi.", "stop": "."});
-    let completion = answer(body, &[b"", b"Hi", b".", b" Yes", b"."]).await;
-    let (choice, top) = (&completion["choices"][0], json!({"a": -0.3}));
+    let control = model::TokenText::write(["<|s|>"], "");
+    let completion = answer(body, &[control.as_bytes(), b"Hi", b".", b" Yes", b"."]).await;
+    let choice = &completion["choices"][0];
+    let top = |token: &str, logprob: f32| json!({"a": -0.3, token: logprob});
     assert_eq!(choice["text"], "<|s|>Hi. Yes");
     let expected = json!({
         "tokens": ["", "Hi", ".", " Yes", "."], "token_logprobs": [null, -1.0, -2.0, -3.0, -4.0],
-        "top_logprobs": [null, top, top, top, top], "text_offset": [0, 0, 7, 8, 12],
+        "top_logprobs": [null, top("Hi", -1.0), top(".", -2.0), top(" Yes", -3.0), top(".", -4.0)],
+        "text_offset": [0, 5, 7, 8, 12],
     });
     assert_eq!(choice["logprobs"], expected);
     assert_eq!(

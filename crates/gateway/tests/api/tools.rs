@@ -26,7 +26,7 @@ pub(crate) fn calling_ledger() -> Ledger {
     ledger.format = ReplyFormat {
         reasoning: Reasoning::Begun,
         calls: Some(Box::new(CallFormat::fallback())),
-        json: false,
+        json: false.into(),
     };
     ledger
 }
@@ -261,6 +261,32 @@ async fn an_id_continues_assistant_messages_in_a_row_as_the_history_spelt_out_do
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_response_that_continued_a_message_is_one_message_with_it_in_later_turns() {
+    let thinking = ["on", "</think>", "Paris."];
+    for (begun, status, texts, expected) in [
+        ("It is", "in_progress", &[" Paris."][..], &[("It is Paris.", None)][..]),
+        ("It is", "completed", &["Paris."], &[("It is", None), ("Paris.", None)]),
+        ("<think>So ", "in_progress", &thinking, &[("Paris.", Some("So on"))]),
+    ] {
+        let mut ledger = Ledger::new(texts, FINISHED);
+        ledger.format.reasoning =
+            if texts == thinking { Reasoning::Begun } else { Reasoning::None };
+        let begun = json!({"role": "assistant", "content": begun, "status": status});
+        let mut input = vec![json!({"role": "user", "content": "Which city?"}), begun];
+        let first = respond(&mut ledger, &[], json!({"input": input})).await;
+        input.extend(
+            first["output"].as_array().unwrap().iter().map(|item| json!({"id": item["id"]})),
+        );
+        for body in [json!({"previous_response_id": first["id"]}), json!({"input": input})] {
+            respond(&mut ledger, &[], body).await;
+            let messages = ledger.latest.take().unwrap().chat.messages;
+            let replies = messages[1..].iter().map(|it| (&*it.content, it.reasoning.as_deref()));
+            assert_eq!(Vec::from_iter(replies), expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn resuming_beyond_the_latest_event_is_refused_when_there_are_tools_too() {
     for end in [FINISHED, None] {
         let (mut ledger, mut rig) = (calling_ledger(), Rig::start().await);
@@ -310,7 +336,8 @@ async fn text_offsets_count_text_that_was_held_back() {
 async fn a_reply_is_one_turn_of_the_assistant_wherever_it_was_cut_and_however_it_is_sent_back() {
     let says = |role, content| json!({"role": role, "content": content});
     let hello = says("user", "Hello");
-    for before in [vec![hello.clone()], vec![hello, says("assistant", "Well")]] {
+    let finished = json!({"role": "assistant", "content": "Well", "status": "completed"});
+    for before in [vec![hello.clone()], vec![hello, finished]] {
         for tokens in 1..=TEXTS.len() {
             let mut ledger = calling_ledger();
             ledger.texts.truncate(tokens);

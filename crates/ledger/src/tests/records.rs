@@ -78,7 +78,7 @@ fn a_stream_is_charged_the_most_that_it_could_store_and_then_what_it_does_store(
         let plain = Request::clone(&request(&opening(1)).generation);
         let request = StreamRequest::new(
             &opening(1),
-            Request { extras: model::Extras { origins, echo: false }, ..plain },
+            Request { extras: model::Extras { origins, ..Default::default() }, ..plain },
             0,
         );
         let (mut cluster, most) = (Cluster::new(), request.most_bytes);

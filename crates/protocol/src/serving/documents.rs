@@ -1,16 +1,26 @@
 //! What the library's [documents](crate::documents) add to a gateway's requests.
 
 use bytes::Bytes;
-use model::Chat;
+use model::{Chat, PromptVersion, Role};
 
 use super::{FromGateway, OpenStream, Refusal, ToGateway};
-use crate::documents::{Grounding, LINK_VERSION};
+use crate::documents::{Grounding, LINK_VERSION, without_passage_tags};
 use crate::page::PageRefusal;
 
 impl OpenStream {
     /// The chat as the model is to read it.
     pub fn grounded_chat(&self) -> Chat {
         let mut chat = self.chat.clone();
+        if self.grounding.is_some() && chat.settings.prompt_version >= PromptVersion::V3 {
+            for message in chat.messages.iter_mut().filter(|it| it.role != Role::System) {
+                let calls =
+                    message.tool_calls.iter_mut().flat_map(|it| [&mut it.name, &mut it.arguments]);
+                let others = [&mut message.name, &mut message.reasoning].into_iter().flatten();
+                for text in others.chain(calls).chain([&mut message.content]) {
+                    *text = without_passage_tags(text);
+                }
+            }
+        }
         if let Some((grounding, question)) = self.grounding.as_ref().zip(chat.messages.last_mut()) {
             question.content.insert_str(0, &grounding.preamble);
         }

@@ -55,7 +55,7 @@ fn a_stop_string_matches_the_control_tokens_that_it_spells() {
     ] {
         let reply = reply_with_bias("<file_sep>", 100.0, &[stop], false);
         assert_eq!((reply.tokens.len(), reply.finish), (tokens, finish), "{stop}");
-        assert_eq!(reply.text.is_empty(), stop != "<file_sep>x", "{stop}");
+        assert_eq!(reply.text, "", "{stop}");
     }
 }
 
@@ -77,6 +77,32 @@ fn a_bias_or_a_stop_string_applies_to_each_end_token() {
         assert_eq!(reply_with_bias(end, 100.0, &[], true).finish, Finish::Length, "{end}");
         assert_eq!(reply_with_bias(end, 100.0, &[end], true).tokens.len(), 1, "{end}");
     }
+}
+
+#[test]
+fn a_stop_string_cuts_what_it_has_before_an_end_token() {
+    let whole = reply_with_bias("<file_sep>", 0.0, &[], false).text;
+    for stop in [".<|im_end|>", ".<|endoftext|>"] {
+        let cut = reply_with_bias("<file_sep>", 0.0, &[stop], false).text;
+        assert_eq!(Some(&*cut), whole.strip_suffix('.'));
+    }
+}
+
+#[test]
+fn an_echoed_end_token_gets_its_own_log_probability() {
+    let mut model = load(&FILE);
+    let scores = ["<|endoftext|>", "<|im_end|>"].map(|end| {
+        let messages = question(&format!("And so the story ends.{end}"));
+        let (form, max_tokens, logprobs) = (PromptForm::Text, Some(0), Some(0));
+        let chat = Chat { form, max_tokens, logprobs, echo: true, ..Chat::new(messages) };
+        let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0).unwrap();
+        // A gateway gives the prompt's text back by this spelling.
+        let spelt = request.spelt_tokens();
+        let last = spelt.bytes(*request.prompt.last().unwrap()).unwrap();
+        assert!(model::TokenText::read(last).spellings().eq([end]));
+        model::generate(&mut model, &request).prompt_logprobs.pop().unwrap().logprob
+    });
+    assert!(scores[0] != scores[1] && scores.iter().all(|&it| it > -50.0), "{scores:?}");
 }
 
 #[test]

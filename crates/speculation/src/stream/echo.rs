@@ -30,7 +30,7 @@ impl Stream {
             let (start, end) = (self.settled_text().len(), self.known_after(tokens));
             let end = if self.request.logprobs.is_some() { end.max(start) } else { start };
             let targets = self.text.verified(start..end).to_vec();
-            Scoring { targets, top: self.request.logprobs.unwrap_or(0) }
+            Scoring { targets, scorer: self.request.scorer().unwrap_or_default() }
         })
     }
 

@@ -457,3 +457,14 @@ fn only_the_operators_system_prompt_is_common_and_a_salt_keeps_even_that_apart()
 fn an_accounts_patrons_have_one_share_of_the_queue_between_them() {
     assert_eq!(with_all_offered_first(served_first((0..200).map(CallerId::of_patron))), 1);
 }
+
+#[tokio::test]
+async fn a_chat_that_asks_for_truncation_is_counted_as_the_model_would_read_it() {
+    let tokenizer = new_tokenizer(Tokenizing::Inline);
+    let messages = vec![Message::new(Role::User, "book ".repeat(1000)); 71];
+    let chat = Chat { truncates: true, ..Chat::new(messages) };
+    let counted = tokenizer.run(AccountId(1), TokenizerTask::Encode(Box::new(chat.clone()))).await;
+    let opening = Arc::new(OpenStream::new(StreamId(0), CallerId(1), chat));
+    let (request, _, dropped_messages) = tokenizer.tokenize(opening).await.unwrap();
+    assert!(dropped_messages > 0 && counted.unwrap().tokens == request.prompt);
+}

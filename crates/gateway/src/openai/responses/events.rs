@@ -320,6 +320,7 @@ mod tests {
 
     fn response_so_far(text: &str) -> ResponseEvents {
         let label = StoredSettings {
+            continues: false,
             unsorted_digest: None,
             details_digest: None,
             echo: "{}".into(),

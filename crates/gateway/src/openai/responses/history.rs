@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::Message;
+use model::{Message, THINK_CLOSE, THINK_OPEN};
 use protocol::Privacy;
 use protocol::serving::{StreamAction, first_turn};
 
@@ -66,7 +66,7 @@ pub(super) async fn resolve(
         let output = source.into_iter().flat_map(|source| &source.output);
         // A stored input has its calls inside their messages already, so it is not merged again.
         let mut stored = Vec::new();
-        let items = match input {
+        let mut items = match input {
             Input::Message(message) => vec![Item::Message(message)],
             Input::Reasoning(text) => vec![Item::Reasoning(text)],
             Input::PreviousResponse(_) => {
@@ -93,6 +93,10 @@ pub(super) async fn resolve(
         if !stored.is_empty() {
             turns = Turns::after(stored);
         }
+        let continues = source.is_some_and(|it| it.settings.continues);
+        if let Some(begun) = turns.last_reply().filter(|_| continues) {
+            items.retain(|item| !continue_with(begun, item));
+        }
         items.into_iter().for_each(|item| turns.add(item));
     }
     let mut messages = turns.finish();
@@ -102,6 +106,24 @@ pub(super) async fn resolve(
         .map(|quoted| quoted.iter().map(|it| it.privacy).max().unwrap_or_default());
     drop_oldest_reasoning(&mut messages, (bytes + stored_reasoning).saturating_sub(MAX_BYTES));
     Ok(Conversation { messages, earlier_privacy, quoted_privacy })
+}
+
+/// Adds an item of a reply to the message that the reply continued. Returns false for a call, which is left to
+/// [`Turns`].
+fn continue_with(begun: &mut Message, item: &Item) -> bool {
+    match item {
+        Item::Message(rest) if !rest.tool_calls.is_empty() => return false,
+        Item::Message(rest) => begun.content += &rest.content,
+        Item::Reasoning(rest) => {
+            let thought = begun.content.trim_start().strip_prefix(THINK_OPEN);
+            let thought = thought.filter(|it| !it.contains(THINK_CLOSE)).map(String::from);
+            if thought.is_some() {
+                begun.content.clear();
+            }
+            begun.add_reasoning(Some(thought.unwrap_or_default() + rest));
+        }
+    }
+    true
 }
 
 /// Frees at least `bytes`. Most templates show only the latest reasoning, so the rest must not end a chain

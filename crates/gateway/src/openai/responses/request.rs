@@ -171,6 +171,7 @@ pub(super) fn add_conversation(
         settings.input = messages.clone();
     }
     request.chat.messages.extend(messages);
+    settings.continues = settings.store && request.chat.continues(Default::default()) == Ok(true);
     request.privacy = request.privacy.max(quoted_privacy);
     request.earlier_privacy = earlier_privacy;
     NAMES.require_some(&request.chat.messages)
@@ -200,6 +201,11 @@ impl Turns {
     /// Goes on from `messages` that have been gathered already.
     pub(super) fn after(messages: Vec<Message>) -> Self {
         Self { messages, reasoning: None }
+    }
+
+    /// The last message so far, if it is the assistant's.
+    pub(super) fn last_reply(&mut self) -> Option<&mut Message> {
+        self.messages.last_mut().filter(|last| last.role == Role::Assistant)
     }
 
     pub(super) fn add(&mut self, item: Item) {
@@ -333,6 +339,7 @@ impl ResponseParams {
             store,
             stop,
             input: Vec::new(),
+            continues: false,
         };
         Ok((request, settings))
     }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::opening::memory_estimate::ReplySize;
 
+/// Ends the label of a response that [continues](StoredSettings::continues) a message.
+const CONTINUES: u8 = 1;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredSettings {
     /// A JSON object of the settings that the response repeats.
@@ -30,6 +33,9 @@ pub(crate) struct StoredSettings {
     /// The whole conversation, without `instructions`, so that a later turn needs no response but
     /// this one. Empty unless it is stored.
     pub(super) input: Vec<Message>,
+    /// The reply is the rest of the last of those messages. Release 0.4.0 did not store this.
+    #[serde(skip)]
+    pub(super) continues: bool,
 }
 
 impl StoredSettings {
@@ -40,7 +46,9 @@ impl StoredSettings {
         if reasoning.iter().all(|it| it.is_none()) {
             reasoning.clear();
         }
-        protocol::encode(&(self, reasoning, self.details_digest))
+        let mut label = protocol::encode(&(self, reasoning, self.details_digest));
+        label.extend(self.continues.then_some(CONTINUES));
+        label
     }
 
     /// Reads what [`Self::encode`] wrote.
@@ -50,6 +58,8 @@ impl StoredSettings {
         if !rest.is_empty() {
             let reasoning: Vec<Option<String>>;
             (reasoning, settings.details_digest) = protocol::decode(rest).ok()?;
+            let length = protocol::encoded_len(&(&reasoning, settings.details_digest));
+            settings.continues = rest.get(length) == Some(&CONTINUES);
             settings.input.iter_mut().zip(reasoning).for_each(|(it, text)| it.reasoning = text);
         }
         Some(settings)
