@@ -56,9 +56,6 @@ async fn answer(
         return Err(Error::OtherCluster);
     }
     Ok(match request {
-        CellRequest::Commit(update) if ledger.version() < update.first_ledger_version() => {
-            CellReply::Outdated
-        }
         CellRequest::Status => CellReply::Status(ledger.cell_status().await?),
         CellRequest::Commit(update) => {
             ledger.update_cell(generation, *update).await?;
@@ -91,6 +88,7 @@ async fn answer(
             let rows = ledger.inventory(generation).await?.terminals_after(last);
             CellReply::Records(Records::Terminals(rows))
         }
+        CellRequest::Outline => CellReply::Outline(ledger.export().outline()),
         CellRequest::Model => CellReply::Model(ledger.model_report()),
         CellRequest::LastWrite => CellReply::LastWrite(ledger.directorys_last_write(generation)?),
         CellRequest::Claims(first) => {
