@@ -15,6 +15,7 @@ use retrieval::{Passage, Query};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+pub use self::index::Fault;
 pub(crate) use self::index::{DocumentIndex, keep_current};
 pub(crate) use self::sources::Sources;
 use crate::http::error::ApiError;

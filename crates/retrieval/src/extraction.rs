@@ -1,20 +1,31 @@
 //! From an operator's file to its text. A parser can be made to take any time or memory, so it runs in the sandbox.
 
+mod columns;
+mod html;
+mod markdown;
+mod omissions;
+mod pdf;
+mod plain;
+
 use std::time::Duration;
 
 use bytes::Bytes;
-use pulldown_cmark::{Options, Parser};
 use sandbox::{Limits, Pool, Stopped};
 use serde::{Deserialize, Serialize};
-use unicode_normalization::UnicodeNormalization;
-use unpdf::model::Block;
-use unpdf::{ErrorMode, ParseOptions};
 
-use crate::PAGE_END;
+use self::omissions::Omissions;
+use crate::stored_text;
 
 const LIMITS: Limits = Limits::new(Duration::from_secs(60), 256 << 20);
-/// Wide enough that a paragraph, or a table's row, stays on one line.
-const HTML_COLUMNS: usize = 4000;
+
+/// What was read from a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extracted {
+    /// What a reader of the file sees, in the form in which it is stored.
+    pub text: String,
+    /// A sentence for the operator about each kind of thing that the file has and the text lacks.
+    pub notes: Vec<String>,
+}
 
 /// The kinds of file that can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +87,7 @@ impl Default for Extractor {
 
 impl Extractor {
     /// The text of a file. This blocks until it has been read.
-    pub fn extract(&self, format: Format, file: Bytes) -> Result<String, ExtractionError> {
+    pub fn extract(&self, format: Format, file: Bytes) -> Result<Extracted, ExtractionError> {
         let outcome = self.0.take_new(0).and_then(|mut it| it.call((format, file), LIMITS));
         let (text, _) = outcome.map_err(|stopped| match stopped {
             Stopped::Evicted | Stopped::TimedOut | Stopped::Unavailable(_) => {
@@ -96,7 +107,7 @@ impl sandbox::Service for ExtractionService {
     const NAME: &str = "documents";
     type Setup = ();
     type Request = (Format, Bytes);
-    type Response = Result<String, ExtractionError>;
+    type Response = Result<Extracted, ExtractionError>;
 
     fn new((): &()) -> Self {
         Self
@@ -104,14 +115,17 @@ impl sandbox::Service for ExtractionService {
 
     fn handle(&mut self, (format, file): Self::Request) -> Self::Response {
         let decoded = || text_file::from_bytes(file.clone()).map_err(unreadable);
-        let text = tidy(&match format {
-            Format::Text => decoded()?,
-            Format::Markdown => from_markdown(&decoded()?)?,
-            Format::Html => from_html(&decoded()?)?,
-            Format::Pdf => from_pdf(&file)?,
+        let mut omissions = Omissions::default();
+        let text = stored_text::write(match format {
+            Format::Text => plain::read(&decoded()?),
+            Format::Markdown => markdown::read(&decoded()?, &mut omissions)?,
+            Format::Html => html::read(&html::decode(&file)?, &mut omissions)?,
+            Format::Pdf => pdf::read(file.to_vec(), &mut omissions)?,
         });
         match format {
-            _ if text.contains(char::is_alphanumeric) => Ok(text),
+            _ if text.contains(char::is_alphanumeric) => {
+                Ok(Extracted { text, notes: omissions.into_notes() })
+            }
             Format::Pdf => Err(ExtractionError::Scan),
             _ => Err(ExtractionError::Empty),
         }
@@ -122,73 +136,7 @@ fn unreadable(error: impl ToString) -> ExtractionError {
     ExtractionError::Unreadable(error.to_string())
 }
 
-/// Markdown may have HTML in it, so it is read by way of that.
-fn from_markdown(markdown: &str) -> Result<String, ExtractionError> {
-    let options = Options::ENABLE_TABLES
-        | Options::ENABLE_STRIKETHROUGH
-        | Options::ENABLE_YAML_STYLE_METADATA_BLOCKS;
-    let mut html = String::new();
-    pulldown_cmark::html::push_html(&mut html, Parser::new_ext(markdown, options));
-    from_html(&html)
-}
-
-/// Each row of a table becomes a line, with a bar between its cells.
-fn from_html(html: &str) -> Result<String, ExtractionError> {
-    let renderer = html2text::config::plain_no_decorate().allow_width_overflow();
-    let text = renderer.string_from_read(html.as_bytes(), HTML_COLUMNS).map_err(unreadable)?;
-    let is_border = |it: char| ('─'..='╿').contains(&it) || it == ' ';
-    let lines = text.lines().filter(|line| line.is_empty() || !line.chars().all(is_border));
-    Ok(Vec::from_iter(lines).join("\n").replace('│', " | "))
-}
-
-/// A page or a word that cannot be read fails the whole file, since no one would notice that it was missing.
-fn from_pdf(file: &[u8]) -> Result<String, ExtractionError> {
-    let options = ParseOptions::new().sequential().with_error_mode(ErrorMode::Strict);
-    let pdf = unpdf::parse_bytes_with_options(file, options).map_err(|error| match error {
-        unpdf::Error::Encrypted | unpdf::Error::InvalidPassword => ExtractionError::Encrypted,
-        _ => unreadable(format!("it is damaged, or is not a PDF file ({error})")),
-    })?;
-    // Even in its strict mode, the parser reads what is left of a file, and skips text whose font it cannot use.
-    let quality = &pdf.extraction_quality;
-    if quality.xref_reconstructed || quality.pages_incomplete {
-        return Err(unreadable("it is damaged or cut short; copy it again, or save it again"));
-    }
-    if quality.suppressed_text_runs > 0 {
-        return Err(unreadable("one of its fonts cannot be read; save its text as a .txt file"));
-    }
-    let mut text = String::new();
-    for page in &pdf.pages {
-        for block in &page.elements {
-            if let Block::Paragraph(paragraph) = block
-                && let Some(level) = paragraph.heading_level()
-            {
-                text += &format!("{} ", "#".repeat(level.into()));
-            }
-            block.append_plain_text(&mut text);
-            text += "\n\n";
-        }
-        text.push(PAGE_END);
-    }
-    Ok(text.replace('\t', " | "))
-}
-
-/// Gives the same words one spelling, and drops the spaces and empty lines that only laid them out.
-fn tidy(text: &str) -> String {
-    // A typesetter's ligatures, such as "ﬁ", become their letters.
-    let plain =
-        text.chars().filter(|&it| it != '\u{ad}' && (it.is_whitespace() || !it.is_control()));
-    let mut letters = String::new();
-    for letter in plain.nfc() {
-        match letter {
-            'ﬀ'..='ﬆ' => letters.extend(letter.nfkc()),
-            _ => letters.push(letter),
-        }
-    }
-    let tidy_page = |page: &str| {
-        let words = |line: &str| Vec::from_iter(line.split_whitespace()).join(" ");
-        let mut lines = Vec::from_iter(page.trim().lines().map(words));
-        lines.dedup_by(|line, last| line.is_empty() && last.is_empty());
-        lines.join("\n")
-    };
-    Vec::from_iter(letters.split(PAGE_END).map(tidy_page)).join(&PAGE_END.to_string())
+/// A digit as a raised one, so that "$5" and a footnote's mark do not become "$51".
+fn raised(letter: char) -> char {
+    letter.to_digit(10).and_then(|it| "⁰¹²³⁴⁵⁶⁷⁸⁹".chars().nth(it as usize)).unwrap_or(letter)
 }

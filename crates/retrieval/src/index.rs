@@ -3,15 +3,11 @@
 //! The two rankings are combined by reciprocal rank fusion, which needs no common scale for their scores.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, OnceLock};
-
-use bm25::{Embedder, EmbedderBuilder, Embedding};
+use std::sync::{Arc, OnceLock};
 
 use crate::passages::{self, Passage, title_of};
+use crate::{stored_text, words};
 
-/// BM25's mean length of a passage, in words that count. It is fixed, so that one document can be added without
-/// weighing the others again.
-const USUAL_WORDS: f32 = 50.0;
 /// A word of the question before counts this much, so that "And on Sunday?" finds the opening hours.
 const EARLIER_WEIGHT: f32 = 0.3;
 /// How much of each end of a long question is searched for. What lies between is usually quoted text.
@@ -26,14 +22,12 @@ const LEAST_COSINE: f32 = 0.25;
 /// the best of either ranking should be among them.
 const RANK_OFFSET: f32 = 2.0;
 
-static WORDS: LazyLock<Embedder> =
-    LazyLock::new(|| EmbedderBuilder::with_avgdl(USUAL_WORDS).build());
-
 /// One document's passages, ready to be searched.
 pub struct Document {
     passages: Vec<Passage>,
-    words: Vec<Embedding>,
+    words: Vec<Box<[(u32, f32)]>>,
     vectors: OnceLock<Vec<Vec<f32>>>,
+    is_outdated: bool,
 }
 
 impl Document {
@@ -41,8 +35,14 @@ impl Document {
     pub fn new(name: &str, text: &str) -> Self {
         let passages = passages::split(name, text);
         let title = title_of(name);
-        let words = passages.iter().map(|it| WORDS.embed(&format!("{title}\n{}", it.text)));
-        Self { words: words.collect(), passages, vectors: OnceLock::new() }
+        let words = passages.iter().map(|it| words::weigh(&format!("{title}\n{}", it.text)));
+        let is_outdated = stored_text::is_outdated(text);
+        Self { words: words.collect(), passages, vectors: OnceLock::new(), is_outdated }
+    }
+
+    /// Whether release 0.4.0 read its file, so that the text may be wrong and the file should be added again.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
     }
 
     /// Its passages, in order.
@@ -55,7 +55,7 @@ impl Document {
         self.vectors.get().is_some()
     }
 
-    /// Gives each passage its embedding.
+    /// Gives each passage its embedding. A passage that is given an empty one is found only by its words.
     pub fn set_vectors(&self, vectors: Vec<Vec<f32>>) {
         assert_eq!(vectors.len(), self.passages.len());
         self.vectors.get_or_init(|| vectors.into_iter().map(normalized).collect());
@@ -96,7 +96,7 @@ pub struct Index {
     documents: Vec<Arc<Document>>,
     /// For each word, the passages that have it, and its weight in each. `bm25`'s own scorer is too slow for
     /// thousands of passages, as journal/documents.md shows.
-    postings: BTreeMap<u32, Vec<(Place, f32)>>,
+    postings: BTreeMap<u32, Vec<(u32, u32, f32)>>,
 }
 
 impl Index {
@@ -105,13 +105,12 @@ impl Index {
         let mut postings = BTreeMap::<_, Vec<_>>::new();
         for (number, document) in documents.iter().enumerate() {
             for (passage, words) in document.words.iter().enumerate() {
-                for word in words.iter() {
-                    postings.entry(word.index).or_default().push(((number, passage), word.value));
+                for &(word, weight) in words {
+                    postings.entry(word).or_default().push((number as u32, passage as u32, weight));
                 }
             }
         }
-        // A word is listed each time that a passage has it, always with the weight of all those times.
-        postings.values_mut().for_each(Vec::dedup);
+        postings.values_mut().for_each(Vec::shrink_to_fit);
         Self { documents, postings }
     }
 
@@ -143,15 +142,15 @@ impl Index {
     fn by_words(&self, query: &Query) -> Vec<(Place, f32)> {
         let mut weights = BTreeMap::new();
         for (text, weight) in [(&query.earlier, EARLIER_WEIGHT), (&query.question, 1.0)] {
-            weights.extend(WORDS.embed(text).indices().map(|&word| (word, weight)));
+            weights.extend(words::weigh(text).iter().map(|&(word, _)| (word, weight)));
         }
         let mut scores = Vec::from_iter(self.documents.iter().map(|it| vec![0.0; it.words.len()]));
         let passages = scores.iter().map(Vec::len).sum::<usize>() as f32;
         for (word, weight) in weights {
             let found = self.postings.get(&word).map_or(&[][..], Vec::as_slice);
             let inverse_frequency = ((passages + 1.0) / (found.len() as f32 + 0.5)).ln();
-            for &((document, passage), value) in found {
-                scores[document][passage] += weight * inverse_frequency * value;
+            for &(document, passage, value) in found {
+                scores[document as usize][passage as usize] += weight * inverse_frequency * value;
             }
         }
         let least = LEAST_SHARE * scores.iter().flatten().copied().fold(0.0, f32::max);
@@ -208,6 +207,18 @@ mod tests {
         assert_eq!(found("When are you CLOSING on Saturday?"), ["Hours"]);
         assert_eq!(found("How many days can I keep films?")[0], "Films");
         assert_eq!(found("What is the capital of Peru?"), [""; 0]);
+    }
+
+    #[test]
+    fn a_word_is_found_after_an_elision_without_its_hyphen_and_in_thai() {
+        let text =
+            "# Lift\nL’ascenseur est au fond.\n# Net\nWi-Fi is free.\n# Shut\nห้องสมุดปิดวันอาทิตย์";
+        let index = Index::new(vec![Arc::new(Document::new("a.md", text))]);
+        for (question, heading) in
+            [("un ascenseur ?", "Lift"), ("wifi?", "Net"), ("วันอาทิตย์เปิดไหม", "Shut")]
+        {
+            assert_eq!(headings(&index, &Query::new(question, "")), [heading]);
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 mod cells;
 mod disk;
+mod documents;
 mod findings;
 mod links;
 mod requests;
@@ -81,6 +82,7 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
         sites::check(&subject, found, &findings);
     }
     cells::check(&flags.secrets, best.as_ref(), &mut findings).await?;
+    documents::check(&flags.secrets, &findings);
     let servers: Vec<_> = sessions.iter().map(Session::host).collect();
     requests::check(&servers, &host, gateway_port, &flags.secrets, &mut findings).await?;
     ensure!(findings.faults == 0, "checks that failed: {}", findings.faults);

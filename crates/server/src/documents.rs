@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use gateway::document_list::{List, Search};
+use gateway::document_list::{Fault, List, Listed, Search, notes_in};
 use hyper::Method;
 use hyper::body::Bytes;
 
@@ -62,19 +62,24 @@ pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
                 );
             }
             for (file, name) in files.iter().zip(names) {
-                let add = async { send(&api, Method::PUT, name, fs::read(file)?.into()).await };
-                add.await.with_context(|| format!("cannot add {}", file.display()))?;
+                let query = [("name", Some(name.into()))];
+                let add = async {
+                    api.exchange(Method::PUT, "documents", &query, fs::read(file)?.into()).await
+                };
+                let (headers, _) =
+                    add.await.with_context(|| format!("cannot add {}", file.display()))?;
                 println!("Added {name}.");
+                notes_in(&headers).iter().for_each(|note| eprintln!("{name}: {note}"));
             }
         }
         Action::List { api } => print!("{}", page(api.get("documents", &[]).await?)),
         Action::Show { name, api } => {
-            let text = send(&api, Method::GET, &name, Bytes::new()).await?;
+            let text = send(&api, Method::GET, &name).await?;
             println!("{}", String::from_utf8_lossy(&text));
         }
         Action::Remove { names, api } => {
             for name in names {
-                let removal = send(&api, Method::DELETE, &name, Bytes::new()).await;
+                let removal = send(&api, Method::DELETE, &name).await;
                 removal.with_context(|| format!("cannot remove {name}"))?;
                 println!("Removed {name}.");
             }
@@ -88,8 +93,8 @@ fn name_of(file: &Path) -> Result<&str> {
     name.with_context(|| format!("{} is no file's name in UTF-8", file.display()))
 }
 
-async fn send(api: &OperatorApi, method: Method, name: &str, body: Bytes) -> Result<Bytes> {
-    api.send(method, "documents", &[("name", Some(name.into()))], body).await
+async fn send(api: &OperatorApi, method: Method, name: &str) -> Result<Bytes> {
+    api.send(method, "documents", &[("name", Some(name.into()))], Bytes::new()).await
 }
 
 fn page(List { documents, bytes, max_bytes, search }: List) -> String {
@@ -98,6 +103,18 @@ fn page(List { documents, bytes, max_bytes, search }: List) -> String {
             .into();
     }
     let kib = |bytes: usize| bytes.div_ceil(1024);
+    let advice = |fault, heading: &str| {
+        let faulty = documents.iter().filter(|it| it.fault == Some(fault));
+        let names = String::from_iter(faulty.map(|Listed { name, .. }| format!("  {name}\n")));
+        if names.is_empty() { names } else { format!("\n{heading} Add them again:\n{names}") }
+    };
+    let advice = advice(
+        Fault::Outdated,
+        "Release 0.4.0 read these files, and may have lost or misread words.",
+    ) + &advice(
+        Fault::Unread,
+        "This gateway cannot read these documents, and answers without them.",
+    );
     let rows = documents.into_iter().map(|it| vec![it.name, kib(it.bytes).to_string()]);
     let search = match search {
         Search::Words => "by words, since it has no --embedding-model",
@@ -105,7 +122,7 @@ fn page(List { documents, bytes, max_bytes, search }: List) -> String {
         Search::WordsAndEmbeddings => "by words and by embeddings",
     };
     format!(
-        "{}\n\nTheir text takes {} of {} KiB. This gateway searches them {search}.\n",
+        "{}\n\nTheir text takes {} of {} KiB. This gateway searches them {search}.\n{advice}",
         table("name|>text, KiB", rows),
         kib(bytes),
         kib(max_bytes)

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use http_body_util::{BodyExt, Full};
+use hyper::Request;
 use hyper::body::Bytes;
-use hyper::{Request, StatusCode};
+use hyper::http::response::Parts;
 use hyper_rustls::{FixedServerNameResolver, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
@@ -22,7 +23,7 @@ pub(crate) async fn exchange(
     trust: ClientConfig,
     name: Option<&str>,
     time_limit: Duration,
-) -> Result<(StatusCode, Bytes)> {
+) -> Result<(Parts, Bytes)> {
     let mut connector = HttpsConnectorBuilder::new().with_tls_config(trust).https_or_http();
     if let Some(name) = name {
         let name = FixedServerNameResolver::new(name.to_owned().try_into()?);
@@ -31,7 +32,8 @@ pub(crate) async fn exchange(
     let client = Client::builder(TokioExecutor::new()).build(connector.enable_http1().build());
     let exchange = async {
         let answer = client.request(request.map(|body| Full::new(body.into()))).await?;
-        anyhow::Ok((answer.status(), answer.collect().await?.to_bytes()))
+        let (head, body) = answer.into_parts();
+        anyhow::Ok((head, body.collect().await?.to_bytes()))
     };
     timeout(time_limit, exchange).await.context("it took too long").flatten()
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hyper::body::Bytes;
-use hyper::{Method, Request, StatusCode, Uri, header};
+use hyper::http::response::Parts;
+use hyper::{HeaderMap, Method, Request, StatusCode, Uri, header};
 use secrets::Folder;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -78,6 +79,17 @@ impl OperatorApi {
         query: &[(&str, Option<String>)],
         body: Bytes,
     ) -> Result<Bytes> {
+        Ok(self.exchange(method, path, query, body).await?.1)
+    }
+
+    /// The same, with the answer's headers.
+    pub(crate) async fn exchange(
+        &self,
+        method: Method,
+        path: &str,
+        query: &[(&str, Option<String>)],
+        body: Bytes,
+    ) -> Result<(HeaderMap, Bytes)> {
         let time_limit = if body.is_empty() { TIMEOUT } else { UPLOAD_TIMEOUT };
         let (mut url, key) = self.url_and_key()?;
         let request = |url: &str| {
@@ -100,14 +112,14 @@ impl OperatorApi {
                     .await;
             url = other;
         }
-        let (status, body) = answer.with_context(|| {
+        let (Parts { status, headers, .. }, body) = answer.with_context(|| {
             format!(
                 "no answer from {url}; give --url a running gateway, and --authority the cluster's \
                  authority.pem if that signed its certificate"
             )
         })?;
         if status.is_success() {
-            return Ok(body);
+            return Ok((headers, body));
         }
         let error = &serde_json::from_slice::<Value>(&body).unwrap_or_default()["error"];
         match (status, error["param"].as_str(), error["message"].as_str()) {

@@ -42,6 +42,11 @@ fn the_dashboard_takes_documents_and_the_chat_page_shows_their_passages() {
 }
 
 #[test]
+fn a_web_page_gives_the_words_that_a_browser_shows() {
+    run("web_pages.test.js");
+}
+
+#[test]
 fn replies_keep_their_sources_while_documents_change_and_nodes_fail() {
     run("documents_under_faults.test.js");
 }

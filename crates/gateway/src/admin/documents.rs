@@ -8,20 +8,25 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use protocol::documents::{Document, MAX_BYTES, MAX_NAME_BYTES};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use protocol::documents::{Document, Documents, MAX_BYTES, MAX_NAME_BYTES};
 use protocol::page::PageRefusal;
-use retrieval::{ExtractionError, Format};
+use retrieval::{Extracted, ExtractionError, Format};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::page;
 use crate::auth::Operator;
+pub use crate::documents::Fault;
 use crate::http::error::ApiError;
 use crate::http::headers::NO_STORE;
 use crate::request::body;
 use crate::state::Gateway;
+
+/// Says what was left out of a file that was added. Its sentences are percent-encoded, with commas between them.
+const LEFT_OUT: &str = "x-draftmesh-left-out";
 
 /// The answer to `GET /operator/documents`.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +48,9 @@ pub struct Listed {
     pub name: String,
     /// The length of its text.
     pub bytes: usize,
+    /// Why it should be added again, if it should.
+    #[serde(default)]
+    pub fault: Option<Fault>,
 }
 
 /// How a gateway finds passages.
@@ -73,17 +81,26 @@ pub(crate) async fn read(
     operator.confirm(&gateway).await?;
     let all = gateway.service.known_page().settings.documents.clone();
     if let Ok(Query(Named { name })) = asked {
+        let listed = all.get(&as_listed(&all, name)).ok_or_else(no_such_document)?;
         let text =
-            gateway.service.read_document(all.get(&name).ok_or_else(no_such_document)?).await;
+            gateway.service.read_document(listed).await.map_err(|_| gateway.unavailable())?;
         let as_text = [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
-        return Ok((NO_STORE, as_text, text.map_err(|_| gateway.unavailable())?).into_response());
+        return Ok(
+            (NO_STORE, as_text, retrieval::without_end_mark(&text).to_owned()).into_response()
+        );
     }
+    // The list is still of use, to remove a document, while this gateway has yet to read them all.
+    let faults = gateway.documents.faults_of(&all).await.unwrap_or_default();
     let search = match gateway.embeddings {
         None => Search::Words,
         Some(_) if gateway.documents.has_vectors_of(&all) => Search::WordsAndEmbeddings,
         Some(_) => Search::WordsWhileEmbedding,
     };
-    let documents = all.iter().map(|(name, it)| Listed { name: name.clone(), bytes: it.bytes });
+    let documents = all.iter().map(|(name, it)| Listed {
+        name: name.clone(),
+        bytes: it.bytes,
+        fault: faults.get(name).copied(),
+    });
     let list =
         List { documents: documents.collect(), bytes: all.bytes(), max_bytes: MAX_BYTES, search };
     Ok((NO_STORE, Json(list)).into_response())
@@ -95,25 +112,41 @@ pub(crate) async fn add(
     operator: Operator,
     asked: Asked,
     file: Body,
-) -> Result<StatusCode, ApiError> {
+) -> Result<Response, ApiError> {
     let name = name_in(asked)?;
     if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
         let rule = format!("a name may have {MAX_NAME_BYTES} bytes, and no control characters");
         return Err(ApiError::invalid("name", rule));
     }
     let format = Format::of(&name).map_err(refusal)?;
-    let file = body::read(file, body::DOCUMENT, &operator.1).await?;
+    let file = body::read_file(file, &operator.1).await?;
     operator.confirm(&gateway).await?;
     let extractor = gateway.extractor.clone().lock_owned().await;
     let text = spawn_blocking(move || extractor.extract(format, file.into())).await;
-    let text = text.map_err(|_| gateway.unavailable())?.map_err(refusal)?;
+    let Extracted { text, notes } = text.map_err(|_| gateway.unavailable())?.map_err(refusal)?;
+    let name = as_listed(&gateway.service.known_page().settings.documents, name);
     let outcome = match text.len() <= MAX_BYTES {
         true => {
+            operator.1.pay_for_read(text.len()).await?;
             gateway.service.change_document(operator.0, &name, Some(Document::new(&text))).await
         }
         false => Ok(Err(PageRefusal::Full)),
     };
-    page::answer(outcome.map_err(|_| gateway.unavailable())?)
+    // A file that has yet to reach some cell is in use in the others, so that error has the notes too.
+    let answer = page::answer(outcome.map_err(|_| gateway.unavailable())?);
+    let notes = Vec::from_iter(
+        notes.iter().map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC).to_string()),
+    );
+    Ok(((!notes.is_empty()).then(|| [(LEFT_OUT, notes.join(","))]), answer).into_response())
+}
+
+/// What the answer to `PUT` says was left out of the file.
+pub fn notes_in(headers: &HeaderMap) -> Vec<String> {
+    let notes = headers.get(LEFT_OUT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    notes
+        .split_terminator(',')
+        .map(|it| percent_decode_str(it).decode_utf8_lossy().into())
+        .collect()
 }
 
 /// `DELETE /operator/documents?name=NAME`.
@@ -124,7 +157,9 @@ pub(crate) async fn remove(
 ) -> Result<StatusCode, ApiError> {
     let name = name_in(asked)?;
     operator.confirm(&gateway).await?;
-    let was_listed = gateway.service.known_page().settings.documents.get(&name).is_some();
+    let all = gateway.service.known_page().settings.documents.clone();
+    let name = as_listed(&all, name);
+    let was_listed = all.get(&name).is_some();
     // The ledger is asked in any case, so that a repeat names the cells that still have the document.
     let outcome = gateway.service.change_document(operator.0, &name, None).await;
     let status = page::answer(outcome.map_err(|_| gateway.unavailable())?)?;
@@ -134,6 +169,12 @@ pub(crate) async fn remove(
 fn name_in(asked: Asked) -> Result<String, ApiError> {
     let unnamed = |_| ApiError::invalid("name", "name the document, as in ?name=hours.pdf");
     asked.map(|Query(it)| it.name).map_err(unnamed)
+}
+
+/// The spelling under which the document with this `name` is listed, if there is one.
+fn as_listed(all: &Documents, name: String) -> String {
+    let same = all.iter().map(|(listed, _)| listed).find(|it| retrieval::are_same_name(it, &name));
+    same.filter(|_| all.get(&name).is_none()).map_or(name, String::clone)
 }
 
 fn no_such_document() -> ApiError {

@@ -159,8 +159,11 @@ impl ClientConnection {
         grant: Arc<Grant>,
         kind: RequestKind,
     ) -> Result<Arc<Permit>, ApiError> {
-        let permit =
-            self.limits.quotas.admit(QuotaOwner::Caller(grant.caller()), &grant.limits, kind)?;
+        let owner = match grant.kind {
+            secrets::Kind::OperatorKey => QuotaOwner::Operator(grant.caller()),
+            _ => QuotaOwner::Caller(grant.caller()),
+        };
+        let permit = self.limits.quotas.admit(owner, &grant.limits, kind)?;
         Ok(self.serve(Some(grant), permit))
     }
 

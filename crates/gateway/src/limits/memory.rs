@@ -49,15 +49,35 @@ const JSON_VALUE_BYTES: usize = 512;
 const JSON_ARRAY_BYTES: usize = 1024;
 const JSON_OBJECT_BYTES: usize = 1536;
 
-/// The most memory that this JSON text, or this part of one, takes while its request is served.
-pub(crate) fn for_json(text: &[u8]) -> usize {
-    let parsed = text.iter().map(|byte| match byte {
-        b',' => JSON_VALUE_BYTES,
-        b'[' => JSON_ARRAY_BYTES,
-        b'{' => JSON_OBJECT_BYTES,
-        _ => 0,
-    });
-    COPIES_OF_TEXT * text.len() + parsed.sum::<usize>()
+/// The most memory that `bytes` of text take while their request is served.
+pub(crate) fn for_text(bytes: usize) -> usize {
+    COPIES_OF_TEXT * bytes
+}
+
+/// Prices a JSON text, which may come in parts.
+#[derive(Default)]
+pub(crate) struct JsonCost {
+    is_in_string: bool,
+    is_escaped: bool,
+}
+
+impl JsonCost {
+    /// The most memory that the next part takes while its request is served. No string is parsed again.
+    pub(crate) fn of(&mut self, part: &[u8]) -> usize {
+        let mut bytes = for_text(part.len());
+        for byte in part {
+            match byte {
+                _ if self.is_escaped => self.is_escaped = false,
+                b'"' => self.is_in_string = !self.is_in_string,
+                _ if self.is_in_string => self.is_escaped = *byte == b'\\',
+                b',' => bytes += JSON_VALUE_BYTES,
+                b'[' => bytes += JSON_ARRAY_BYTES,
+                b'{' => bytes += JSON_OBJECT_BYTES,
+                _ => {}
+            }
+        }
+        bytes
+    }
 }
 
 /// The memory that each account has reserved. Anyone can use many addresses, so all patrons
@@ -139,6 +159,17 @@ mod tests {
 
     fn fill(memory: &mut Memory, account: AccountId) -> usize {
         (0..).take_while(|_| memory.reserve(account, MEGABYTE)).count()
+    }
+
+    #[test]
+    fn only_the_marks_outside_strings_are_charged_as_values_however_the_text_is_cut() {
+        let text = br#"["a,{\",[", "\\", {}]"#;
+        let marks = JSON_ARRAY_BYTES + 2 * JSON_VALUE_BYTES + JSON_OBJECT_BYTES;
+        for length in 1..=text.len() {
+            let mut cost = JsonCost::default();
+            let bytes: usize = text.chunks(length).map(|part| cost.of(part)).sum();
+            assert_eq!(bytes, for_text(text.len()) + marks);
+        }
     }
 
     #[test]

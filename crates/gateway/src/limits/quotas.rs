@@ -40,6 +40,8 @@ const LEDGER_WAIT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum QuotaOwner {
     Caller(CallerId),
+    /// An operator is let in when memory has run out, since it may be there to remove the cause.
+    Operator(CallerId),
     /// A client's address, for patrons, who have no key.
     Origin(IpAddr),
 }
@@ -47,7 +49,7 @@ pub(crate) enum QuotaOwner {
 impl QuotaOwner {
     fn account(self) -> AccountId {
         match self {
-            Self::Caller(caller) => caller.into(),
+            Self::Caller(caller) | Self::Operator(caller) => caller.into(),
             Self::Origin(address) => {
                 let digest = blake3::derive_key("draftmesh address", &protocol::encode(&address));
                 AccountId::of_address(u64::from_le_bytes(std::array::from_fn(|at| digest[at])))
@@ -155,7 +157,9 @@ impl Quotas {
             charged_as,
             over_quota,
         };
-        permit.reserve_memory(CONNECTION_BYTES)?;
+        if !matches!(owner, QuotaOwner::Operator(_)) {
+            permit.reserve_memory(CONNECTION_BYTES)?;
+        }
         Ok(permit)
     }
 

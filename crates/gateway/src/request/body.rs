@@ -14,7 +14,7 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use crate::http::error::ApiError;
-use crate::limits::memory;
+use crate::limits::memory::{self, JsonCost};
 use crate::limits::quotas::Permit;
 use crate::request::attachments::{self, TEXT_ONLY};
 
@@ -25,7 +25,7 @@ pub(crate) const CONVERSATION: Size =
 pub(crate) const TEXTS: Size =
     Size { max_bytes: 4 << 20, field: "input", advice: "send fewer texts at a time" };
 /// A file that an operator adds. Most of a large one is pictures, which are not kept.
-pub(crate) const DOCUMENT: Size = Size {
+const FILE: Size = Size {
     max_bytes: 16 << 20,
     field: "file",
     advice: "split the file, or save it without its pictures",
@@ -72,21 +72,49 @@ async fn discard(body: Body) -> Result<(), axum::Error> {
     body.into_data_stream().try_for_each(async |_| Ok(())).await
 }
 
-/// Reads a whole body, and charges `permit` for holding and for parsing it.
+/// Reads a whole body of JSON, and charges `permit` for holding and for parsing it.
 pub(crate) async fn read(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, ApiError> {
-    let bytes = timeout(TIME_LIMIT, collect(body, size, permit)).await.map_err(|_| {
-        ApiError::new(StatusCode::REQUEST_TIMEOUT, "body_too_slow", "the body came too slowly")
-    })??;
+    let (mut cost, mut attachments) = (JsonCost::default(), attachments::Scanner::default());
+    let price = |chunk: &[u8]| {
+        attachments.scan(chunk);
+        cost.of(chunk)
+    };
+    let bytes = collect(body, size, permit, price).await?;
+    let bytes = bytes.ok_or_else(|| too_long(size, attachments.has_found_one))?;
     permit.charge_traffic(bytes.len())?;
     // The request may have arrived in a turn of its address. It is parsed in one of its account's.
     yield_now().await;
     Ok(bytes)
 }
 
-async fn collect(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, ApiError> {
+/// Reads a file that an operator adds. It is charged only for being held, since the sandbox parses it, one
+/// file at a time.
+pub(crate) async fn read_file(body: Body, permit: &Permit) -> Result<Vec<u8>, ApiError> {
+    let file = collect(body, FILE, permit, |chunk| memory::for_text(chunk.len())).await?;
+    let message = format!("it is larger than {} MiB; {}", FILE.max_bytes >> 20, FILE.advice);
+    file.ok_or_else(|| payload_too_large(message, FILE.field))
+}
+
+/// `None` if the body is too long. `price` gives the memory to reserve for each of its chunks.
+async fn collect(
+    body: Body,
+    size: Size,
+    permit: &Permit,
+    price: impl FnMut(&[u8]) -> usize,
+) -> Result<Option<Vec<u8>>, ApiError> {
+    timeout(TIME_LIMIT, collect_chunks(body, size, permit, price)).await.map_err(|_| {
+        ApiError::new(StatusCode::REQUEST_TIMEOUT, "body_too_slow", "the body came too slowly")
+    })?
+}
+
+async fn collect_chunks(
+    body: Body,
+    size: Size,
+    permit: &Permit,
+    mut price: impl FnMut(&[u8]) -> usize,
+) -> Result<Option<Vec<u8>>, ApiError> {
     let mut chunks = body.into_data_stream();
-    let (mut kept, mut length) = (Ok(Vec::new()), 0);
-    let mut attachments = attachments::Scanner::default();
+    let (mut kept, mut length) = (Ok(Some(Vec::new())), 0);
     while length <= MAX_DISCARDED_BYTES
         && let Some(chunk) = chunks.next().await
     {
@@ -94,12 +122,12 @@ async fn collect(body: Body, size: Size, permit: &Permit) -> Result<Vec<u8>, Api
             ApiError::new(StatusCode::BAD_REQUEST, "body_unreadable", "the body was cut short")
         })?;
         length += chunk.len();
-        attachments.scan(&chunk);
+        let memory = price(&chunk);
         kept = match kept {
-            _ if length > size.max_bytes => Err(too_long(size, attachments.has_found_one)),
-            Ok(mut bytes) => permit.reserve_memory(memory::for_json(&chunk)).map(|()| {
+            _ if length > size.max_bytes => Ok(None),
+            Ok(Some(mut bytes)) => permit.reserve_memory(memory).map(|()| {
                 bytes.extend_from_slice(&chunk);
-                bytes
+                Some(bytes)
             }),
             refused => refused,
         };
@@ -114,5 +142,9 @@ fn too_long(Size { max_bytes, field, advice }: Size, has_attachment: bool) -> Ap
         ),
         false => format!("the body is longer than {max_bytes} bytes; {advice}"),
     };
+    payload_too_large(message, field)
+}
+
+fn payload_too_large(message: String, field: &str) -> ApiError {
     ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_long", message).about(field)
 }

@@ -11,6 +11,7 @@ mod choices;
 mod clients;
 mod departures;
 mod dialects;
+mod documents;
 mod echo;
 mod embeddings;
 mod failover;

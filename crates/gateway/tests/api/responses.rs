@@ -312,6 +312,19 @@ async fn a_deletion_may_be_repeated_but_a_response_that_never_was_is_not_found()
     assert_eq!(elsewhere(&mut ledger, &unknown).await.status, 404);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_response_whose_text_is_all_braces_can_be_continued_read_and_erased() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let mut fields = json!({"truncation": "auto", "input": "{".repeat(450_000)});
+    let first = create(&mut ledger, &mut rig, fields.clone()).await.json().await;
+    fields["previous_response_id"] = first["id"].as_str().expect("it was accepted").into();
+    let second = create(&mut ledger, &mut rig, fields).await.json().await;
+    for (method, status) in [("GET", 200), ("DELETE", 200), ("GET", 404)] {
+        let answer = elsewhere(&mut ledger, &format!("{method} {}", path(&second))).await;
+        assert_eq!(answer.status, status, "{method}");
+    }
+}
+
 /// Settings that can change the prompt, and that release 0.3 did not read.
 fn details() -> [Value; 2] {
     [json!({"truncation": "auto"}), json!({"chat_template_kwargs": {"enable_thinking": false}})]

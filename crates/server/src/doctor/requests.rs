@@ -187,8 +187,8 @@ impl Caller<'_> {
             request = request.header("x-draftmesh-assistant", "1");
         }
         let request = request.body(body.to_string())?;
-        let (status, body) =
+        let (head, body) =
             https::exchange(request, self.trust.clone(), Some(name), REPLY_TIMEOUT).await?;
-        Ok((status, serde_json::from_slice(&body).unwrap_or_default()))
+        Ok((head.status, serde_json::from_slice(&body).unwrap_or_default()))
     }
 }

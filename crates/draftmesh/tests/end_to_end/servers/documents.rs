@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use protocol::documents::Document;
 use serde_json::{Value, json};
 
 use super::backups::replacement;
@@ -46,6 +47,28 @@ async fn documents_are_restored_from_a_backup_and_a_removed_one_is_in_no_file_of
     assert_eq!(passages(&new).await, json!(["Hours\nWe close at four."]));
     let listed = new.run("documents list").await;
     assert!(listed.contains("hours.md") && !listed.contains("draft.txt"), "{listed}");
+}
+
+#[tokio::test]
+async fn the_operator_is_told_what_a_file_lost_and_which_files_an_earlier_release_read() {
+    let server = pilot().await;
+    add(&server, "new.html", "Open.").await;
+    fs::write(server.root.path().join("new.html"), "Open.<p hidden>Snow").unwrap();
+    let added = server
+        .try_run(&format!("documents add {}", server.root.path().join("new.html").display()))
+        .await;
+    assert_eq!(
+        String::from_utf8(added.stderr).unwrap(),
+        "new.html: Hidden text was left out: “Snow”.\n"
+    );
+    assert!(!server.run("documents list").await.contains("again"));
+
+    let mut export = server.secrets().export().unwrap();
+    export.page.documents.set("old.pdf".into(), Some(Document::new("As 0.4.0 stored it.")));
+    export.page.revision += 1;
+    server.secrets().set_export(export).unwrap();
+    let findings = String::from_utf8(server.try_run("doctor").await.stdout).unwrap();
+    assert!(findings.contains("may have lost or misread words in old.pdf\n"), "{findings}");
 }
 
 #[tokio::test]

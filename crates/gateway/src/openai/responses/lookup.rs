@@ -18,7 +18,7 @@ use crate::auth::Caller;
 use crate::http::error::ApiError;
 use crate::http::headers::stream_headers;
 use crate::http::sse::EventSource;
-use crate::limits::memory;
+use crate::limits::memory::{self, JsonCost};
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
 use crate::opening::memory_estimate::{self, ReplySize};
@@ -106,9 +106,9 @@ impl StoredResponse {
     /// `None` if the label is withheld, as a sealed response's is from anyone who lacks its key.
     fn head(&self, opened: Opened) -> Result<Option<ResponseHead>, ApiError> {
         let Some(label) = StoredSettings::decode(opened.gateways_label()) else { return Ok(None) };
-        self.permit.reserve_memory(
-            memory::for_json(&opened.label) + memory_estimate::overhead(&label.input),
-        )?;
+        let echo = JsonCost::default().of(label.echo.as_bytes());
+        let text = memory::for_text(opened.label.len().saturating_sub(label.echo.len()));
+        self.permit.reserve_memory(echo + text + memory_estimate::overhead(&label.input))?;
         Ok(Some(ResponseHead { name: self.name, label, opened }))
     }
 
@@ -145,7 +145,10 @@ impl StoredResponse {
     /// long as the response's tombstone lasts.
     pub(super) async fn delete(&self) -> Result<(), ApiError> {
         let is_known = match self.fetch(StreamAction::Find, None).await? {
-            Some(opened) => self.head(opened)?.is_some_and(|head| head.label.store),
+            // It needs no memory reserved, since the label is dropped at once.
+            Some(opened) => {
+                StoredSettings::decode(opened.gateways_label()).is_some_and(|it| it.store)
+            }
             None => self.gateway.service.has_record_of_stored(self.stream, self.caller).await?,
         };
         if is_known { self.erase().await } else { Err(not_found()) }
