@@ -64,6 +64,39 @@ test("the dashboard adds files, names those that it cannot read, and removes one
   await patron.page.getByText(`Sources: ${HOSTILE}.txt`, { exact: true }).waitFor();
 });
 
+test("the dashboard says what was left out, even after Done, and shows a document's text", async (t) => {
+  const operator = await newPage(t, browser, PHONE);
+  await operator.goto(`${cluster.url}/operator`);
+  await operator.getByLabel("Operator’s key").fill(cluster.operator_key);
+  await operator.keyboard.press("Enter");
+  await operator.getByRole("button", { name: "Documents" }).click();
+  const dialog = operator.getByRole("dialog");
+  const isHeld = new Promise((hold) => operator.route("**/documents?name=*", hold, { times: 1 }));
+  const page = "<p>Café: <s>10</s> 15 cents.<p hidden>Closed for &lt;b>snow</p>";
+  await dialog.getByLabel("Add text").setInputFiles(file("cafe\u0301.html", page));
+  const upload = await isHeld;
+  await dialog.getByRole("button", { name: "Done" }).click();
+  await upload.continue();
+  await dialog.getByText("Hidden text was left out: “Closed for <b>snow”.").waitFor();
+  await dialog.getByText("Text that is struck out was left out: “10”.").waitFor();
+
+  await dialog.getByLabel("Add text").setInputFiles(file("caf\u00e9.html", "Café: 20 cents."));
+  await dialog.getByText("Hidden text").waitFor({ state: "detached" });
+  await dialog.getByText("Added 1 of 1.").waitFor();
+  // The list is as a gateway gives it after an upgrade.
+  await operator.route("**/operator/documents", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.documents.forEach((it) => (it.fault = it.name.startsWith("caf") ? "outdated" : null));
+    await route.fulfill({ json });
+  });
+  await dialog.getByRole("button", { name: "Done" }).click();
+  await operator.getByRole("button", { name: "Documents" }).click();
+  await dialog.getByText("Add this file again. Release 0.4.0 read it").waitFor();
+  await dialog.getByRole("button", { name: /^Show caf/ }).click();
+  await dialog.getByText("Café: 20 cents.").waitFor();
+  await assertAccessible(operator);
+});
+
 test("a reply keeps its text and its sources through a change, a reload and Private", async (t) => {
   await setHours("On Saturday we close at four.");
   const patron = await Patron.arrive(t, { cluster, browser, tokens: 400 });

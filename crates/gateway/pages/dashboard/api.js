@@ -9,7 +9,7 @@ export const signIn = (key) => sessionStorage.setItem(KEY, key);
 export const signOut = () => sessionStorage.removeItem(KEY);
 
 /**
- * Never throws. The status is 0 if the gateway did not answer. A body of CSV is a Blob.
+ * Never throws. The status is 0 if the gateway did not answer. A body of CSV or text is a Blob.
  * A request that needs the ledger is given longer, since it may wait for a quorum. A `body` that is a
  * File is sent as it is, and the gateway may take a while to read it.
  */
@@ -25,10 +25,11 @@ export async function call(method, path, body) {
     const signal = AbortSignal.timeout(waitMs + uploadMs(sent));
     const request = { method, headers, body: sent, signal };
     const answer = await fetch(`operator/${path}`, request);
-    const isFile = answer.headers.get("Content-Type")?.startsWith("text/csv");
+    const isFile = answer.ok && answer.headers.get("Content-Type")?.startsWith("text/");
     return {
       ok: answer.ok,
       status: answer.status,
+      headers: answer.headers,
       body: answer.status === 204 ? null : await (isFile ? answer.blob() : answer.json()),
     };
   } catch {
