@@ -9,6 +9,8 @@ import { Cluster, assertAccessible, launch, markup, stopAll } from "./rig.js";
 
 const LETTER = "Dear Ms Núñez, your lease ends on 30 June.\nThe deposit is €450.";
 const PICTURE = `<svg width="200" height="200"><circle cx="99" cy="99" r="80"/></svg>`;
+const GREY_DOT = "R0lGODlhAQABAIAAAICAgAAAACwAAAAAAQABAAACAkQBADs=";
+const SCAN = `<img width="700" height="800" src="data:image/gif;base64,${GREY_DOT}">`;
 const NEW_PAGE = `<div style="break-before: page"></div>`;
 
 let cluster, browser;
@@ -78,13 +80,45 @@ test("a text gives the same question however an editor saved it", async (t) => {
     await assertReadAs(patron, Buffer.from(bytes), LETTER);
   const aboutPdfs = "Every such file begins with %PDF-1.7 or the like.";
   await assertReadAs(patron, Buffer.from(aboutPdfs), aboutPdfs);
+  await assertReadAs(patron, Buffer.from("Why is there a \uFFFD?"), "Why is there a \uFFFD?");
 });
 
 test("a PDF may have pages of pictures, a form, or Japanese with no table of its own", async (t) => {
   const patron = await arrive(t);
   const mixed = await printedPdf(browser, ["One", PICTURE, PICTURE, "Two"].join(NEW_PAGE));
-  await assertReadAs(patron, mixed, "One\n\nTwo", "Pages with no text: 2.");
+  await assertReadAs(patron, mixed, "One\n\nTwo", "They are on these pages: 2, 3.");
   await assertReadAs(patron, handwrittenPdf({ japanese: "図書館" }), "図書館\nCard: 2471");
+});
+
+test("a stamped scan is refused, and a warning of scanned pages stays with its file", async (t) => {
+  const patron = await arrive(t);
+  const stamped = (page) => `${SCAN}<p>Scanned with an app, page ${page}</p>`;
+  await patron.attach("scan", await printedPdf(browser, [1, 2, 3].map(stamped).join(NEW_PAGE)));
+  await patron.sees("only scans or pictures");
+  await patron.attach("mixed", await printedPdf(browser, [LETTER, stamped(2)].join(NEW_PAGE)));
+  await patron.sees("They are on these pages: 2.");
+  await patron.box.press("Enter");
+  await patron.page.reload();
+  await patron.sees("They are on these pages: 2.");
+  await assertAccessible(patron.page);
+  await patron.press("Remove");
+  await patron.page.getByText("these pages").waitFor({ state: "detached" });
+});
+
+test("a PDF keeps its columns, its footnotes' marks and what was typed onto it", async (t) => {
+  const patron = await arrive(t);
+  const table = `<table width="100%"><tr><td>Month<td>Rent<td>Water<tr><td>May<td><td>12</table>`;
+  const bill = await printedPdf(browser, `<p>Pay $5<sup>1</sup> a day.</p>${table}`);
+  await assertReadAs(patron, bill, "Pay $5¹ a day.\nMonth | Rent | Water\nMay | | 12");
+  await assertReadAs(patron, handwrittenPdf({ typedOn: "$450" }), "本 $450\nCard: 2471");
+});
+
+test("the patron is told of words that are struck out, and of letters that are lost", async (t) => {
+  const patron = await arrive(t);
+  const pages = ["Rent is <u>due</u>.", "It is <s>400</s> 450.", "रविवार को बंद"];
+  await patron.attach("lease", await printedPdf(browser, pages.join(NEW_PAGE)));
+  await patron.sees("may take them as true. They are on these pages: 2.");
+  await patron.sees("may get words wrong. They are on these pages: 3.");
 });
 
 test("a file that cannot be used is named for what it is, and loses nothing", async (t) => {
@@ -101,11 +135,17 @@ test("a file that cannot be used is named for what it is, and loses nothing", as
     [Buffer.from(" \n"), "is empty"],
     [Buffer.from("word ".repeat(500_000)), "too long"],
     [Buffer.from("PK\x03\x04\0\0word/document.xml"), "only PDF and plain text"],
+    [Buffer.from("{\\rtf1\\ansi Dear Ms Lee}"), "only PDF and plain text"],
+    [pdf.subarray(0, 0.7 * pdf.length), "It may be damaged"],
     [Buffer.from("Núñez", "latin1"), "encoding UTF-8"],
   ]) {
     await patron.attach("other", bytes);
     await patron.sees(notice);
   }
+  await patron.attach("kept.txt", Buffer.from(" "));
+  await patron.sees("is empty");
+  await patron.attach("unmarked.txt", Buffer.from(LETTER, "utf16le"));
+  await patron.sees("encoding UTF-8");
   await patron.page.route("**/assets/pdf-reader.js", (route) => route.fulfill({ status: 404 }));
   await patron.attach("other", pdf);
   await patron.sees("cannot be read just now");
@@ -121,7 +161,7 @@ test("a file that only the service finds too long comes back with its question",
   await patron.attach("dense.txt", Buffer.from("📚".repeat(7000)));
   await patron.sees("The file is attached");
   await patron.ask("What is this?");
-  await patron.sees("That file is too long");
+  await patron.sees("That file is too long for the assistant to read with your question");
   await patron.press("Remove");
   await patron.box.press("Enter");
   await patron.getsExactlyTheRightReply();

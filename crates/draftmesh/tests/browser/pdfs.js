@@ -8,19 +8,20 @@ export async function printedPdf(browser, html) {
 }
 
 /** A filled-in form in Japanese, whose font is not embedded. With `hasPassword`, the empty password does not open it. */
-export function handwrittenPdf({ japanese = "本", hasPassword = false }) {
+export function handwrittenPdf({ japanese = "本", hasPassword = false, typedOn = "" }) {
   const codes = Buffer.from(japanese, "utf16le").swap16().toString("hex");
   const drawing = `BT /F 12 Tf 20 100 Td <${codes}> Tj ET`;
   const system = "/CIDSystemInfo << /Registry (Adobe) /Ordering (Japan1) /Supplement 2 >>";
   const objects = [
     "<< /Type /Catalog /Pages 2 0 R >>",
     "<< /Type /Pages /Kids [3 0 R] /Count 1 >>",
-    "<< /Type /Page /Parent 2 0 R /MediaBox [0 0 200 200] /Contents 4 0 R /Annots [8 0 R] /Resources << /Font << /F 5 0 R >> >> >>",
+    "<< /Type /Page /Parent 2 0 R /MediaBox [0 0 200 200] /Contents 4 0 R /Annots [8 0 R 9 0 R] /Resources << /Font << /F 5 0 R >> >> >>",
     `<< /Length ${drawing.length} >>\nstream\n${drawing}\nendstream`,
     "<< /Type /Font /Subtype /Type0 /BaseFont /Mincho /Encoding /UniJIS-UCS2-H /DescendantFonts [6 0 R] >>",
     `<< /Type /Font /Subtype /CIDFontType0 /BaseFont /Mincho ${system} /FontDescriptor 7 0 R >>`,
     "<< /Type /FontDescriptor /FontName /Mincho /Flags 6 >>",
     "<< /Type /Annot /Subtype /Widget /Rect [20 20 180 40] /FT /Tx /T (f1) /TU (Card) /V (2471) >>",
+    `<< /Type /Annot /Subtype /FreeText /Rect [60 96 180 112] /Contents (${typedOn}) >>`,
   ];
   const hash = `<${"5a".repeat(32)}>`;
   const lock = `/Encrypt << /Filter /Standard /V 1 /R 2 /O ${hash} /U ${hash} /P -4 >> /ID [<01> <01>]`;

@@ -3,10 +3,10 @@
 
 import { byId, setText } from "../dom.js";
 import { Unreadable, readFile } from "./files.js";
-import { contextTokens } from "./settings.js";
+import { contextTokens, presentLanguage } from "./settings.js";
 import { setStatus } from "./status.js";
 
-/** @typedef {{ name: string, text: string }} Attachment */
+/** @typedef {{ name: string, text: string, warnings?: import("./files.js").Warnings }} Attachment */
 
 const [line, attachButton, detachButton, composer] = /** @type {HTMLElement[]} */ (
   ["attachment", "attach", "detach", "composer"].map(byId)
@@ -27,6 +27,10 @@ export function stopReadingFile() {
 export function drawAttachment(file) {
   line.hidden = !file;
   setText(byId("attachment-name"), file?.name ?? "");
+  const language = presentLanguage();
+  const warnings = Object.entries(file?.warnings ?? {});
+  const said = warnings.map(([name, pages]) => language.say(name, { pages: pages.join(", ") }));
+  setText(byId("attachment-warning"), said.join(" "));
 }
 
 /** @type {(files: File[], onChange: (file: Attachment) => void) => Promise<void>} */
@@ -37,10 +41,9 @@ async function attach([file, ...others], onChange) {
   const { signal } = (reading = new AbortController());
   setStatus({ notice: "file_reading" });
   try {
-    const { text, blankPages } = await readFile(file, { contextTokens: contextTokens(), signal });
-    onChange({ name: file.name, text });
-    const numbers = { pages: blankPages };
-    setStatus({ notice: blankPages ? "file_partly" : "file_attached" }, { numbers });
+    const { text, warnings } = await readFile(file, { contextTokens: contextTokens(), signal });
+    onChange({ name: file.name, text, warnings });
+    setStatus({ notice: "file_attached" });
   } catch (error) {
     if (signal.aborted) return;
     setStatus({ notice: error instanceof Unreadable ? error.message : "file_damaged" });

@@ -69,5 +69,5 @@ export function adviceOnLength(turns, turn, { message }) {
   const isAlone = turn === turns[0] || message.includes("The last turn alone");
   if (turn.origin === "button") return isAlone ? "refused" : "chat_full";
   if (!isAlone) return "chat_too_long";
-  return turn.file ? "file_too_long" : "question_too_long";
+  return turn.file ? "file_does_not_fit" : "question_too_long";
 }

@@ -28,6 +28,7 @@ const OURS: &[File] = ours![
     "chat/history.js",
     "chat/idle.js",
     "chat/markdown.js",
+    "chat/pdf-lines.js",
     "chat/pdf-reader.js",
     "chat/privacy.js",
     "chat/service.js",
