@@ -13,8 +13,6 @@ use crate::changes::ChangeId;
 
 /// The first ledger version that holds documents.
 pub const LEDGER_VERSION: u32 = 22;
-/// The first link version that carries them.
-pub const LINK_VERSION: u8 = 16;
 /// The most text in all documents together. A founding imports them in one command, of at most 8 MiB.
 pub const MAX_BYTES: usize = 4 << 20;
 /// The most documents.
@@ -115,7 +113,12 @@ impl Documents {
     /// The same list, without the texts that `known` has.
     pub fn without_texts_of(&self, known: &Self) -> Self {
         let known = known.texts();
-        self.with_texts(|it| it.text.clone().filter(|_| !known.contains_key(&it.digest)))
+        self.without_texts(|digest| known.contains_key(digest))
+    }
+
+    /// The same list, without each text that `is_known`.
+    pub fn without_texts(&self, is_known: impl Fn(&TextDigest) -> bool) -> Self {
+        self.with_texts(|it| it.text.clone().filter(|_| !is_known(&it.digest)))
     }
 
     /// The same list, with the texts that were left out of it. `None` if `known` lacks one of those.
