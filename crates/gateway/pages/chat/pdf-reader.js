@@ -95,7 +95,8 @@ async function readPage(page) {
     .filter(({ subtype, contentsObj }) => subtype === "FreeText" && contentsObj?.str)
     .map(({ contentsObj, rect }) => ({ text: contentsObj.str, rect }));
   const lines = [...linesOf(printed, typed), ...typedLines(annotations).filter(Boolean)];
-  const text = lines.join("\n").replace(LOOK_ALIKES, (it) => it.normalize("NFKC"));
+  const drawn = lines.join("\n").replaceAll("\0", "\uFFFD");
+  const text = drawn.replace(LOOK_ALIKES, (it) => it.normalize("NFKC"));
   if (!text.trim()) return { text, faults: ["file_partly"] };
 
   const { pictures, rules, isRecognised } = await drawingOf(page);
@@ -109,10 +110,10 @@ async function readPage(page) {
   const faults = {
     file_partly: covered > 0.2 && !isRecognised && text.replace(/\s/g, "").length < STAMP_LETTERS,
     file_struck: rules.some(strikes) || annotations.some((it) => it.subtype === "StrikeOut"),
-    file_letters: /[\0\uFFFD]/.test(text) || REORDERED.test(text),
+    file_letters: text.includes("\uFFFD") || REORDERED.test(text),
   };
   const names = Object.entries(faults).flatMap(([name, isFound]) => (isFound ? [name] : []));
-  return { text: text.replaceAll("\0", "\uFFFD"), faults: names };
+  return { text, faults: names };
 }
 
 /**

@@ -71,7 +71,7 @@ pub(super) fn read(html: &str, omissions: &mut Omissions) -> Result<Vec<Block>, 
     }
     let css = style::without_comments(&css);
     let mut reader = Reader {
-        sheet: StyleSheet::parse(&css),
+        sheet: StyleSheet::parse(&css, omissions),
         omissions,
         blocks: Vec::new(),
         line: String::new(),
@@ -94,7 +94,7 @@ struct Reader<'a> {
     sheet: StyleSheet<'a>,
     omissions: &'a mut Omissions,
     blocks: Vec<Block>,
-    /// The line so far.
+    /// The line so far, or the lines of text that keeps its own.
     line: String,
     /// The bullet or number of a list's item, until its first line is written.
     marker: String,
@@ -173,15 +173,11 @@ impl Reader<'_> {
             return self.line.push(' ');
         }
         self.name_left_out();
-        if style.keeps_lines && text.contains('\n') {
-            let (lines, rest) = text.rsplit_once('\n').unwrap_or_default();
-            let lines = take(&mut self.marker) + &replace(&mut self.line, rest.into()) + lines;
-            self.blocks.extend(plain::read(&lines));
-        } else if style.is_raised {
-            self.line.extend(text.chars().map(raised));
-        } else {
-            self.line += text;
-        }
+        self.line.extend(text.chars().map(|letter| match letter {
+            '\n' if !style.keeps_lines => ' ',
+            _ if style.is_raised => raised(letter),
+            _ => letter,
+        }));
     }
 
     fn name_left_out(&mut self) {
@@ -198,7 +194,9 @@ impl Reader<'_> {
             Display::Block | Display::Paragraph => {
                 self.name_left_out();
                 let line = take(&mut self.line);
-                if !line.trim().is_empty() {
+                if line.contains('\n') {
+                    self.blocks.extend(plain::read(&(take(&mut self.marker) + &line)));
+                } else if !line.trim().is_empty() {
                     self.blocks.push(Block::Line(take(&mut self.marker) + &line));
                 }
                 if display == Display::Paragraph && self.blocks.last() != Some(&Block::Gap) {

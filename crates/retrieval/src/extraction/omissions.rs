@@ -15,6 +15,7 @@ pub(super) enum Omission {
     FrontMatter,
     Frame,
     StyleSheet,
+    Selector,
     Comment,
     /// The examples of this kind and the later ones are pages.
     Picture,
@@ -67,6 +68,9 @@ impl Omissions {
                 Omission::Frame => format!("What a frame shows is not in the file: {list}."),
                 Omission::StyleSheet => format!(
                     "A style sheet is not in the file, so any text that it hides was kept: {list}."
+                ),
+                Omission::Selector => format!(
+                    "Some rules of style could not be applied, so any text that they hide was kept: {list}."
                 ),
                 Omission::Comment => format!("Comments were left out: {list}."),
                 Omission::Picture => format!(

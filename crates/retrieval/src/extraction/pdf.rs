@@ -8,6 +8,7 @@ mod annotations;
 mod blocks;
 mod canvas;
 mod fragments;
+mod gap;
 mod glyph;
 mod integrity;
 mod rows;

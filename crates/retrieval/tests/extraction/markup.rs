@@ -81,6 +81,15 @@ fn hidden_and_struck_text_is_left_out_and_named() {
 }
 
 #[test]
+fn white_text_needs_a_background_and_a_rule_that_cannot_be_applied_is_named() {
+    let page = "<style>:is(a, p, b):not(.new) { display: none }</style><p>Open<font color=white>Snow</font>\
+        <p style='background: navy'><b style='color: #FFF'>Welcome</b>";
+    assert_eq!(lines("a.html", page), ["Open", "Welcome"]);
+    let notes = read("a.html", page).unwrap().1;
+    assert!(notes.contains("“Snow”") && notes.contains("“:is(a, p, b):not(.new)”"), "{notes}");
+}
+
+#[test]
 fn a_merged_cell_stands_in_every_place_that_it_spans() {
     let page = "<table><tr><th colspan=99>Hours<tr><th rowspan=2>Branch<th colspan=2>Summer<th>Winter\
         <tr><th>Mon<th>Tue<th>Mon<tr><td>North<td colspan=2>9-8<td rowspan=2>shut<tr><td>South<td><td>1-5</table>";

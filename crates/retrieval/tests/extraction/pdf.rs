@@ -133,6 +133,23 @@ fn a_table_that_is_drawn_column_by_column_is_read_row_by_row() {
 }
 
 #[test]
+fn what_is_drawn_before_its_turn_is_read_in_its_place() {
+    let page = [
+        at(280, 20, "Page one"),
+        at(500, 600, "30"),
+        at(50, 700, "Welcome"),
+        at(50, 600, "Adults"),
+    ];
+    let page =
+        page.concat() + &at(50, 500, "Ask at the desk if you need to borrow any more than that");
+    let text = extract("a.pdf", pdf(&[&page])).unwrap();
+    assert!(
+        text.starts_with("Welcome\n\nAdults | 30\n\nAsk") && text.ends_with("Page one\x0c"),
+        "{text}"
+    );
+}
+
+#[test]
 fn what_was_typed_onto_a_page_or_into_its_form_stands_beside_its_label() {
     let page = at(50, 700, "Pay __________ by June.")
         + &at(50, 650, "Card:")

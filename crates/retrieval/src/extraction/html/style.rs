@@ -6,10 +6,15 @@ use regex::Regex;
 use simplecss::Selector;
 
 use super::element::Element;
+use crate::extraction::omissions::{Omission, Omissions};
 
 /// The page is read as a screen of this width shows it.
 const SCREEN_PIXELS: f32 = 1280.0;
-const PROPERTIES: [&str; 15] = [
+const PROPERTIES: [&str; 19] = [
+    "background",
+    "background-color",
+    "background-image",
+    "position",
     "clip",
     "color",
     "content-visibility",
@@ -54,6 +59,8 @@ pub(super) struct Style {
     is_invisible: bool,
     is_tiny: bool,
     is_transparent: bool,
+    /// It may lie on something other than the white page.
+    has_backdrop: bool,
     /// It is a flex or grid container, whose children are blocks.
     parts_children: bool,
 }
@@ -75,7 +82,7 @@ pub(super) struct StyleSheet<'a>(Vec<(Selector<'a>, Vec<Declaration<'a>>)>);
 
 impl<'a> StyleSheet<'a> {
     /// `css` must be [`without_comments`].
-    pub(super) fn parse(css: &'a str) -> Self {
+    pub(super) fn parse(css: &'a str, omissions: &mut Omissions) -> Self {
         let (mut rules, mut start) = (Vec::new(), 0);
         // For each block that is open: what came before its brace, and whether the rules in it apply.
         let mut open = Vec::<(&str, bool)>::new();
@@ -92,9 +99,21 @@ impl<'a> StyleSheet<'a> {
                 && open.last().is_none_or(|outer| outer.1)
                 && declarations(text).next().is_some()
             {
-                let selectors = selectors.split(',').filter(|it| !it.contains(['(', ')', '@']));
-                let selectors = selectors.filter_map(|it| Selector::parse(it.trim()));
-                rules.extend(selectors.map(|it| (it, declarations(text).collect())));
+                let hides = declarations(text).any(|it| {
+                    matches!(
+                        (it.property, it.value),
+                        ("display", "none") | ("visibility", "hidden")
+                    ) || it.value.contains("line-through")
+                });
+                for selector in split_list(selectors).filter(|it| !it.starts_with('@')) {
+                    match Selector::parse(selector).filter(|_| !selector.contains('(')) {
+                        Some(parsed) => rules.push((parsed, declarations(text).collect())),
+                        None if hides && !selector.contains("::") => {
+                            omissions.add(Omission::Selector, selector)
+                        }
+                        None => {}
+                    }
+                }
             }
         }
         rules.sort_by_key(|(selector, _)| selector.specificity());
@@ -130,7 +149,23 @@ impl<'a> StyleSheet<'a> {
             .map_or(matches!(name, "s" | "strike" | "del"), |it| it.contains("line-through"));
         let keeps_lines =
             parent.keeps_lines || matches!(name, "pre" | "listing" | "xmp" | "textarea");
+        let is_white =
+            |colour: &str| matches!(&*colour.to_ascii_lowercase(), "white" | "#fff" | "#ffffff");
+        let backdrops =
+            [value(&["background", "background-color"]), value(&["background-image", "position"])];
+        let mut backdrops = backdrops
+            .into_iter()
+            .chain(["bgcolor", "background", "class"].map(|it| element.attribute(it)));
+        // A class may get its background from a style sheet that is not in the file.
+        let has_backdrop =
+            parent.has_backdrop || backdrops.any(|it| it.is_some_and(|it| !is_white(&it)));
+        let own_colour =
+            inline.iter().rfind(|it| it.property == "color").map(|it| it.value.to_owned());
+        let own_colour = own_colour.or_else(|| element.attribute("color"));
+        let is_blank = !has_backdrop && own_colour.is_some_and(|it| is_white(&it));
+        let is_unlit = parent.is_transparent && has_backdrop == parent.has_backdrop;
         Style {
+            has_backdrop,
             display: match display_of(element, &display) {
                 _ if is_unseen.contains(&Some(true)) => Display::None,
                 Display::Inline | Display::Box if parent.parts_children => Display::Block,
@@ -141,7 +176,7 @@ impl<'a> StyleSheet<'a> {
             keeps_lines: is("white-space", |it| it.starts_with("pre")).unwrap_or(keeps_lines),
             is_invisible: is("visibility", |it| it != "visible").unwrap_or(parent.is_invisible),
             is_tiny: is("font-size", is_zero).unwrap_or(parent.is_tiny),
-            is_transparent: is("color", |it| it == "transparent").unwrap_or(parent.is_transparent),
+            is_transparent: is_blank || is("color", |it| it == "transparent").unwrap_or(is_unlit),
             parts_children: display.ends_with("flex") || display.ends_with("grid"),
         }
     }
@@ -163,6 +198,16 @@ fn display_of(element: &Element, declared: &str) -> Display {
         "" if !is_in(BLOCKS) => Display::Inline,
         _ => Display::Block,
     }
+}
+
+/// The selectors in a list, which may have lists of their own in brackets.
+fn split_list(list: &str) -> impl Iterator<Item = &str> {
+    let mut depth = 0;
+    let ends_selector = move |letter| {
+        depth += i32::from(matches!(letter, '(' | '[')) - i32::from(matches!(letter, ')' | ']'));
+        letter == ',' && depth == 0
+    };
+    list.split(ends_selector).map(str::trim)
 }
 
 pub(super) fn without_comments(css: &str) -> String {

@@ -150,6 +150,18 @@ fn table(rows: &[Row], rules: &Rules) -> Vec<Vec<String>> {
             }
         }
     }
+    for (row, cells) in
+        rows.iter().zip(&mut placed).filter(|(it, _)| sides(&it.cells[0], rules).is_some())
+    {
+        let down =
+            Vec::from_iter(rules.down(row.top() - 0.3 * row.first().size, f64::MIN..f64::MAX));
+        let boxes = down.windows(2).map(|it| it[0] + 1.0..it[1] - 1.0);
+        let is_empty = |x: &Range<f64>| {
+            x.end - x.start > 0.7 * row.first().size
+                && cells.iter().all(|it| overlap(&it.0, x) <= 0.0)
+        };
+        cells.extend(Vec::from_iter(boxes.filter(is_empty).map(|it| (it, String::new()))));
+    }
     placed
         .iter_mut()
         .for_each(|row| row.sort_by(|one, other| one.0.start.total_cmp(&other.0.start)));

@@ -4,18 +4,12 @@ use std::ops::Range;
 
 use unicode_bidi::{BidiClass, Level, ParagraphBidiInfo, bidi_class};
 
+use super::gap::{Gap, STRETCHED_GAP, WORD_GAP};
 use super::glyph::Glyph;
 use super::rules::Rules;
 use crate::extraction::columns::overlap;
 use crate::extraction::raised;
 
-/// A wider gap parts two words.
-const WORD_GAP: f64 = 0.14;
-/// A wider gap parts two cells, or if it has a space in it, a gap of the second width.
-const CELL_GAP: f64 = 1.1;
-const SPACED_CELL_GAP: f64 = 1.8;
-/// Justified prose can have gaps up to this width, so a narrower one must be repeated in another line.
-const STRETCHED_GAP: f64 = 3.0;
 /// How many lines above and below are looked at for the start of a column.
 const NEARBY_LINES: usize = 4;
 
@@ -49,29 +43,27 @@ struct Line {
 /// The fragments of a page, in the order in which they were drawn.
 pub(super) fn of(glyphs: Vec<Glyph>, rules: &Rules) -> Vec<Fragment> {
     let lines = Vec::from_iter(lines_of(glyphs).into_iter().map(Line::of));
+    // TeX draws no spaces between words, and leaves gaps instead.
+    let gaps =
+        lines.iter().flat_map(|line| line.words.windows(2).map(|it| line.gap(&it[0], &it[1])));
+    let narrow = gaps.filter(|it| it.ems < 3.0 * WORD_GAP);
+    let has_spaces = narrow.map(|it| if it.has_space { 1 } else { -1 }).sum::<i64>() > 0;
     let wide_gaps = Vec::from_iter(lines.iter().map(|line| {
-        let wide = line.words.windows(2).filter(|it| line.is_wide_gap(&it[0], &it[1]));
-        Vec::from_iter(wide.map(|it| it[0].x.end..it[1].x.start))
+        let gaps = line.words.windows(2).map(|it| line.gap(&it[0], &it[1]));
+        Vec::from_iter(gaps.filter(|it| it.is_wide(has_spaces)))
     }));
     let mut fragments = Vec::new();
     for (at, line) in lines.iter().enumerate() {
-        let nearby = (at.saturating_sub(NEARBY_LINES)..lines.len().min(at + NEARBY_LINES + 1))
-            .filter(|&it| it != at);
-        let nearby = Vec::from_iter(nearby.flat_map(|it| &wide_gaps[it]));
+        let near = at.saturating_sub(NEARBY_LINES)..lines.len().min(at + NEARBY_LINES + 1);
+        let nearby = Vec::from_iter(near.filter(|&it| it != at).flat_map(|it| &wide_gaps[it]));
+        let down = Vec::from_iter(rules.down(line.y - 0.3 * line.size, f64::MIN..f64::MAX));
+        let is_in_grid = down.windows(2).filter(|it| it[1] - it[0] > line.size).count() > 1;
         let is_joined = |left: &Word, right: &Word| {
-            let gap = left.x.end..right.x.start;
-            let parts_cells = match line.is_wide_gap(left, right) {
-                true => {
-                    gap.end - gap.start > STRETCHED_GAP * line.size
-                        || nearby.iter().any(|it| overlap(it, &gap) > 0.0)
-                }
-                // The widest cell of a column may leave no more than a space's width before the next.
-                false => {
-                    !right.follows_space
-                        && nearby.iter().any(|it| (it.end - gap.end).abs() < 0.02 * line.size)
-                }
-            };
-            !parts_cells && rules.down(line.y - 0.3 * line.size, gap).next().is_none()
+            let gap = line.gap(left, right);
+            // TeX stretches the text of a cell to fill it.
+            let is_stretched = is_in_grid && !has_spaces && gap.ems < 2.0 * STRETCHED_GAP;
+            !down.iter().any(|it| gap.x.contains(it))
+                && (is_stretched || !gap.parts_cells(&nearby, has_spaces))
         };
         let mut parts = Vec::from_iter(line.words.chunk_by(is_joined));
         parts.sort_by_key(|words| words.iter().map(|it| it.number).min());
@@ -162,10 +154,18 @@ impl Line {
         Self { words, y, size }
     }
 
-    fn is_wide_gap(&self, left: &Word, right: &Word) -> bool {
-        let is_marker = left.glyphs.iter().all(|it| matches!(&*it.text, "•" | "◦" | "▪" | "●"));
-        let least = if right.follows_space { SPACED_CELL_GAP } else { CELL_GAP };
-        right.x.start - left.x.end > if is_marker { 3.0 } else { least } * self.size
+    fn gap(&self, left: &Word, right: &Word) -> Gap {
+        let last = left.glyphs.last().map_or("", |it| &it.text);
+        let is_marker = left.glyphs.len() <= 3
+            && left.x == self.words[0].x
+            && last.ends_with(['•', '◦', '▪', '●', '.', ')']);
+        Gap {
+            x: left.x.end..right.x.start,
+            ems: (right.x.start - left.x.end) / self.size,
+            has_space: right.follows_space,
+            follows_marker: is_marker,
+            follows_clause: last.ends_with(['.', ',', ':', '?', '!']),
+        }
     }
 
     fn fragment(&self, words: &[Word]) -> Fragment {

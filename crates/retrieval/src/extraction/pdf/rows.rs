@@ -24,8 +24,8 @@ pub(super) struct Cell(pub(super) Vec<Fragment>);
 
 pub(super) struct Row {
     pub(super) cells: Vec<Cell>,
-    /// Whether the drawing went back up the page to begin it.
-    begins_column: bool,
+    /// Counts the times that the drawing had gone back up the page before this row.
+    column: usize,
 }
 
 impl Cell {
@@ -58,6 +58,11 @@ impl Row {
         self.cells.iter().map(|it| it.last().y).fold(f64::MIN, f64::max)
     }
 
+    fn reach(&self) -> Range<f64> {
+        let cells = self.cells.iter().map(Cell::x);
+        cells.fold(self.first().x.clone(), |all, it| all.start.min(it.start)..all.end.max(it.end))
+    }
+
     /// How far `x` is from the nearest cell, which is negative if they overlap.
     fn distance(&self, x: &Range<f64>) -> f64 {
         self.cells.iter().map(|it| -overlap(&it.x(), x)).fold(f64::MAX, f64::min)
@@ -81,21 +86,23 @@ pub(super) fn of(fragments: Vec<Fragment>, rules: &Rules) -> Vec<Row> {
                 row.cells.last_mut().expect("a row has a cell").0.extend(cell.0);
             }
             (None, row) => {
-                let begins_column =
-                    row.is_none_or(|it| fragment.y < it.top() + fragment.size / 2.0);
-                rows.push(Row {
-                    cells: vec![cell],
-                    begins_column: begins_column || fragment.is_typed,
-                });
+                let goes_up =
+                    |it: &Row| fragment.is_typed || fragment.y < it.top() + fragment.size / 2.0;
+                let column = row.map_or(0, |it| it.column + usize::from(goes_up(it)));
+                rows.push(Row { cells: vec![cell], column });
             }
         }
     }
-    let mut placed = Vec::new();
-    while !rows.is_empty() {
-        let length = 1 + rows[1..].iter().take_while(|it| !it.begins_column).count();
-        place_column(rows.drain(..length).collect(), &mut placed);
-    }
-    placed
+    let joined = columns(rows).fold(Vec::new(), join_level_rows);
+    columns(joined).fold(Vec::new(), put_in_order)
+}
+
+fn columns(rows: Vec<Row>) -> impl Iterator<Item = Vec<Row>> {
+    let mut rows = rows.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let column = rows.peek()?.column;
+        Some(std::iter::from_fn(|| rows.next_if(|it| it.column == column)).collect())
+    })
 }
 
 fn middle(it: &Fragment) -> f64 {
@@ -157,7 +164,17 @@ fn lines_of_first_cell(rows: &[Row], later: &[Fragment], rules: &Rules) -> Optio
     let is_another_column = match is_ruled {
         true => lines > CELL_LINES || has_rule_under(rules, last, bottom, row_top),
         false => {
-            let are_alike = above > 0 && (above + 1 == lines || above.min(lines - 1) >= 2);
+            let is_narrow = last.x.end - last.x.start < PROSE_WIDTH * em;
+            let follows_row = rows
+                .iter()
+                .rev()
+                .nth(above + 1)
+                .is_some_and(|it| it.cells.len() > 1 && row_top - it.bottom() < 3.0 * em);
+            let is_wrapped = is_narrow
+                && above < 3
+                && (follows_row || last.text.starts_with(char::is_lowercase));
+            let are_alike =
+                !is_wrapped && above > 0 && (above + 1 == lines || above.min(lines - 1) >= 2);
             rise > CELL_HEIGHT * em || bottom < row_top - em / 2.0 || rise > em / 2.0 && are_alike
         }
     };
@@ -175,8 +192,8 @@ fn continues_last_cell(row: &Row, later: &[Fragment], rules: &Rules) -> bool {
 }
 
 /// Adds rows that were drawn one below another. They are further cells of the rows that are level with them, if
-/// most have such a row and neither side is prose.
-fn place_column(column: Vec<Row>, placed: &mut Vec<Row>) {
+/// most on one side have such a row and neither side is prose.
+fn join_level_rows(mut placed: Vec<Row>, mut column: Vec<Row>) -> Vec<Row> {
     let partner = |row: &Row| {
         let is_level = |it: &Row| (it.top() - row.top()).abs() < 0.35 * row.first().size;
         let distance =
@@ -197,25 +214,39 @@ fn place_column(column: Vec<Row>, placed: &mut Vec<Row>) {
         mostly(rows, is_wide) && 3 * continued.count() > rows.len()
     };
     let on_both_sides = |test| mostly(&own, test) && mostly(&others, test);
-    let is_apart = 3 * own.len() < 2 * alongside
+    let on_other_side =
+        placed.iter().filter(|it| others.iter().any(|other| other.column == it.column)).count();
+    let is_apart = 3 * own.len() < 2 * alongside.min(on_other_side)
         || runs_on(&own)
         || runs_on(&others)
         || on_both_sides(is_wide)
         || on_both_sides(|it| it.cells.len() > 1);
-    let mut column = Vec::from_iter(column.into_iter().zip(partners));
-    let rest = column.split_off(if is_apart { 0 } else { alongside });
-    let mut unpaired = Vec::new();
-    for (row, partner) in column {
-        match partner {
-            Some(at) => placed[at].cells.extend(row.cells),
-            None => unpaired.push(row),
+    // The joined rows stand where the longer column was drawn.
+    let is_longer = column.len() > on_other_side;
+    for (row, at) in column.iter_mut().zip(partners).filter(|_| !is_apart) {
+        match at {
+            Some(at) if is_longer => row.cells.append(&mut placed[at].cells),
+            Some(at) => placed[at].cells.append(&mut row.cells),
+            None => {}
         }
     }
-    for (row, _) in rest {
-        if row.first().is_typed { unpaired.push(row) } else { placed.push(row) }
+    placed.extend(column);
+    placed.retain(|it| !it.cells.is_empty());
+    placed
+}
+
+/// Puts a column's rows before any that were drawn earlier but lie below them, such as a page's footer.
+fn put_in_order(mut placed: Vec<Row>, column: Vec<Row>) -> Vec<Row> {
+    let mut limit = placed.len();
+    for row in column.into_iter().rev() {
+        let is_in_line =
+            |it: &Row| row.first().is_typed || overlap(&it.reach(), &row.reach()) > 0.0;
+        let above = placed[..limit].iter().rposition(|it| is_in_line(it) && it.top() < row.top());
+        let first = above.map_or(0, |at| at + 1);
+        let below =
+            placed[first..limit].iter().position(|it| is_in_line(it) && it.top() > row.bottom());
+        limit = below.map_or(limit, |at| first + at);
+        placed.insert(limit, row);
     }
-    for row in unpaired {
-        let above = placed.iter().rposition(|it| it.top() <= row.top());
-        placed.insert(above.map_or(0, |at| at + 1), row);
-    }
+    placed
 }
