@@ -39,6 +39,7 @@ Private erases the open stream and starts another with the same seed, which must
 The first choice was `pdf-extract`, the best-known crate. A browser test printed a page from Chromium, and "free" came back as "fr ee": the crate misreads ranges of glyph widths.
 Its function for pages also stops in silence at the first that it cannot read. `unpdf` gave that file's words, headings and table whole, and kept the columns of a two-column page apart, though it ran four rows of a narrow table together.
 It read 2,000 pages in 19 s. `pdf_oxide` was not tried, since it has 450,000 lines.
+`unpdf` was later found to lose and reorder words, and [was replaced](reading-files.md).
 
 ## The search
 The `bm25` crate splits, stems and weighs the words. Its scorer hashes each candidate and then scans its words, so the index keeps plain lists of postings instead. With 10,104 passages:

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
-import { Cluster, launch, newPage, stopAll } from "./rig.js";
+import { Cluster, launch, stopAll } from "./rig.js";
 
 const PAGES = Number(process.env.PAGES ?? 200);
 const TAGS = `a abbr address article aside b blockquote br button caption center code dd dialog div dl dt em
@@ -53,12 +53,13 @@ function shownText() {
   return document.body.innerText;
 }
 
-test("random pages give every word that a browser shows and no other, and join none that it parts", async (t) => {
+test("random pages give every word that a browser shows and no other, and join none that it parts", async () => {
   const [cluster, browser] = await Promise.all([
     Cluster.start("--anchors=1", "--fleet=none"),
     launch(),
   ]);
-  const tab = await newPage(t, browser);
+  // The pages' scripts are nonsense, so their errors are no faults.
+  const tab = await browser.newPage();
   const headers = { Authorization: `Bearer ${cluster.operator_key}` };
   const url = `${cluster.url}/operator/documents?name=page.html`;
   const wordsOf = (text) => (text.match(/w\d+/g) ?? []).sort();

@@ -12,7 +12,10 @@ pub(super) fn overlap(one: &Range<f64>, other: &Range<f64>) -> f64 {
 
 /// Gives each row a cell for every column. Each row's cells must be in order, from left to right.
 pub(super) fn align(rows: Vec<Vec<PlacedCell>>) -> Vec<Vec<String>> {
-    let columns = columns_of(&rows);
+    align_to(&columns_of(&rows), rows)
+}
+
+pub(super) fn align_to(columns: &[Range<f64>], rows: Vec<Vec<PlacedCell>>) -> Vec<Vec<String>> {
     let place = |row: Vec<PlacedCell>| {
         if row.len() == columns.len() {
             return row.into_iter().map(|(_, text)| text).collect();
@@ -34,7 +37,7 @@ pub(super) fn align(rows: Vec<Vec<PlacedCell>>) -> Vec<Vec<String>> {
 }
 
 /// The fullest rows set the columns. A cell of another row adds one if it stands in none of them.
-fn columns_of(rows: &[Vec<PlacedCell>]) -> Vec<Range<f64>> {
+pub(super) fn columns_of(rows: &[Vec<PlacedCell>]) -> Vec<Range<f64>> {
     let mut rows = Vec::from_iter(rows);
     rows.sort_by_key(|row| Reverse(row.len()));
     let mut columns = Vec::<Range<f64>>::new();

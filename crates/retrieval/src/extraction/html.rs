@@ -25,7 +25,7 @@ use crate::stored_text::{Block, tidy};
 const MAX_DEPTH: usize = 512;
 /// The elements that hold code, or what only a browser that lacks them would show.
 const NOT_TEXT: &str = "annotation audio canvas datalist defs desc head metadata noembed noframes noscript \
-    rp style template title video";
+    rp style title video";
 
 /// A page's text, in the encoding that it declares. An editor that saves it as UTF-8 leaves the declaration as
 /// it was, so that holds only for a file that could be in no other.
@@ -273,8 +273,16 @@ impl Reader<'_> {
     }
 
     fn row(&mut self, row: &Element, parent: Style, is_in_head: bool) -> Option<Row> {
+        if row.name() != "tr" {
+            self.element(row, parent);
+            return None;
+        }
         let (style, mut cells) = (self.style_of(row, parent)?, Vec::new());
         row.each_child(|cell| {
+            // The parser lets a form or a hidden field stand among the cells.
+            if !matches!(cell.name(), "td" | "th") {
+                return self.element(&cell, style);
+            }
             let Some(style) = self.style_of(&cell, style) else { return };
             let span =
                 |name| cell.number(name).and_then(|it| usize::try_from(it).ok()).unwrap_or(1);

@@ -11,6 +11,7 @@ mod fragments;
 mod gap;
 mod glyph;
 mod integrity;
+mod letters;
 mod rows;
 mod rules;
 
@@ -19,7 +20,7 @@ use std::collections::BTreeMap;
 use hayro_interpret::InterpreterCache;
 use hayro_interpret::hayro_syntax::{DecryptionError, LoadPdfError, Pdf};
 
-use self::blocks::SizedBlock;
+use self::blocks::{Columns, SizedBlock};
 use self::canvas::Drawing;
 use self::glyph::{Glyph, UNKNOWN};
 use self::rules::Rules;
@@ -46,7 +47,7 @@ pub(super) fn read(
     integrity::check_pages(&pdf)?;
     let (cache, mut blocks, mut stamps) = (InterpreterCache::new(), Vec::new(), Vec::new());
     let is_from_tex = pdf.metadata().producer.as_ref().is_some_and(|it| it.starts_with(b"pdfTeX"));
-    let mut plain_pass = integrity::PlainPass::default();
+    let (mut plain_pass, mut columns) = (integrity::PlainPass::default(), Columns::new());
     for (number, page) in (1..).zip(pdf.pages().iter()) {
         let strings = plain_pass.count_strings(page)?;
         let drawing =
@@ -59,7 +60,7 @@ pub(super) fn read(
             omissions.add_page(Omission::Picture, number);
             stamps.push(letters.replace(char::is_numeric, ""));
         }
-        blocks.extend(read_page(drawing, number, omissions)?);
+        blocks.extend(read_page(drawing, number, &mut columns, omissions)?);
         blocks.push(SizedBlock { block: Block::PageEnd, size: 0.0 });
     }
     // A scanner stamps the same words on every page.
@@ -81,6 +82,7 @@ fn bad_font(page: usize) -> ExtractionError {
 fn read_page(
     Drawing { glyphs, rules, width, .. }: Drawing,
     number: usize,
+    columns: &mut Columns,
     omissions: &mut Omissions,
 ) -> Result<Vec<SizedBlock>, ExtractionError> {
     let mut by_direction = BTreeMap::<_, Vec<_>>::new();
@@ -100,7 +102,8 @@ fn read_page(
             }
             omissions.add_page(Omission::Symbol, number);
         }
-        let blocks = blocks::of(rows::of(fragments, &rules), &rules, width);
+        let columns = if degrees == 0 { &mut *columns } else { &mut Columns::new() };
+        let blocks = blocks::of(rows::of(fragments, &rules), &rules, width, columns);
         if blocks.iter().map(SizedBlock::letters).sum::<usize>() < drawn {
             return Err(unreadable(format!(
                 "page {number} cannot be read whole; save its text as a .txt file"

@@ -92,7 +92,7 @@ fn white_text_needs_a_background_and_a_rule_that_cannot_be_applied_is_named() {
 #[test]
 fn a_merged_cell_stands_in_every_place_that_it_spans() {
     let page = "<table><tr><th colspan=99>Hours<tr><th rowspan=2>Branch<th colspan=2>Summer<th>Winter\
-        <tr><th>Mon<th>Tue<th>Mon<tr><td>North<td colspan=2>9-8<td rowspan=2>shut<tr><td>South<td><td>1-5</table>";
+        <tr><th>Mon<th>Tue<th>Mon<tr><td>North<td colspan=2>9-8<td rowspan=2>shut<tr><form><td>South<td><td>1-5</table>";
     let expected = [
         "Hours",
         "Branch | Summer Mon | Summer Tue | Winter Mon",

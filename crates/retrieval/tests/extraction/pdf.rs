@@ -133,6 +133,16 @@ fn a_table_that_is_drawn_column_by_column_is_read_row_by_row() {
 }
 
 #[test]
+fn a_table_keeps_a_column_that_is_empty_on_its_next_page() {
+    let first = [at(50, 99, "Branch"), at(200, 99, "Mon"), at(300, 99, "Tue")].concat();
+    let second = at(50, 700, "North") + &at(300, 700, "9-5");
+    assert_eq!(
+        extract("a.pdf", pdf(&[&first, &second])).unwrap(),
+        "Branch | Mon | Tue\x0cNorth | | 9-5\x0c"
+    );
+}
+
+#[test]
 fn what_is_drawn_before_its_turn_is_read_in_its_place() {
     let page = [
         at(280, 20, "Page one"),

@@ -54,9 +54,13 @@ impl simplecss::Element for Element<'_> {
     }
 
     fn attribute_matches(&self, name: &str, operator: AttributeOperator) -> bool {
-        self.attribute(name).is_some_and(|value| match operator {
-            AttributeOperator::Contains(word) => value.split_whitespace().any(|it| it == word),
-            _ => operator.matches(&value),
+        let NodeData::Element { attrs, .. } = &self.node.data else { return false };
+        let attributes = attrs.borrow();
+        attributes.iter().filter(|it| &*it.name.local == name).any(|it| match operator {
+            AttributeOperator::Contains(word) => {
+                it.value.split_ascii_whitespace().any(|it| it == word)
+            }
+            _ => operator.matches(&it.value),
         })
     }
 

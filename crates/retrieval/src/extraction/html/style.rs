@@ -189,7 +189,7 @@ fn display_of(element: &Element, declared: &str) -> Display {
         "none" => Display::None,
         "inline" | "contents" => Display::Inline,
         _ if declared.starts_with("inline") => Display::Box,
-        "" if name == "script" => Display::None,
+        "" if matches!(name, "script" | "template") => Display::None,
         "" if has("hidden") || has("popover") || name == "dialog" && !has("open") => Display::None,
         _ if is_in(PARAGRAPHS) => Display::Paragraph,
         "" if matches!(name, "button" | "input" | "select" | "textarea" | "img" | "rt") => {

@@ -1,5 +1,6 @@
 //! Makes paragraphs and tables of a page's rows.
 
+use std::mem::take;
 use std::ops::Range;
 
 use super::fragments::{Fragment, is_from_right};
@@ -28,7 +29,15 @@ impl SizedBlock {
     }
 }
 
-pub(super) fn of(rows: Vec<Row>, rules: &Rules, page_width: f64) -> Vec<SizedBlock> {
+/// Where the columns of a page's last table are. It may go on overleaf, with nothing in some of them.
+pub(super) type Columns = Vec<Range<f64>>;
+
+pub(super) fn of(
+    rows: Vec<Row>,
+    rules: &Rules,
+    page_width: f64,
+    last: &mut Columns,
+) -> Vec<SizedBlock> {
     let has_sides = |row: &Row| sides(&row.cells[0], rules).is_some();
     let is_in_table = |row: &Row| row.cells.len() > 1 || has_sides(row);
     let belong_together = |upper: &Row, lower: &Row| {
@@ -44,11 +53,16 @@ pub(super) fn of(rows: Vec<Row>, rules: &Rules, page_width: f64) -> Vec<SizedBlo
         }
         (0.0..LEADING * first.size).contains(&gap) && (first.size - upper.first().size).abs() < 0.5
     };
-    let mut blocks = Vec::new();
+    let (mut blocks, mut earlier) = (Vec::new(), take(last));
     for run in rows.chunk_by(belong_together) {
         let size = run[0].first().size;
         if run.iter().any(|it| it.cells.len() > 1) {
-            blocks.push(SizedBlock { block: Block::Table(table(run, rules)), size });
+            // Only a running heading may stand above a table that goes on.
+            let earlier =
+                Some(take(&mut earlier)).filter(|_| blocks.len() <= 2).unwrap_or_default();
+            let cells;
+            (cells, *last) = table(run, rules, &earlier);
+            blocks.push(SizedBlock { block: Block::Table(cells), size });
         } else {
             blocks.extend(paragraph(
                 &Vec::from_iter(run.iter().flat_map(|it| &it.cells[0].0)),
@@ -120,7 +134,7 @@ fn sides(cell: &Cell, rules: &Rules) -> Option<Range<f64>> {
 }
 
 /// A cell that has rules around it spans all the columns and rows that they enclose.
-fn table(rows: &[Row], rules: &Rules) -> Vec<Vec<String>> {
+fn table(rows: &[Row], rules: &Rules, earlier: &Columns) -> (Vec<Vec<String>>, Columns) {
     let mut placed = Vec::<Vec<PlacedCell>>::new();
     for row in rows {
         let place = |cell: &Cell| {
@@ -165,9 +179,18 @@ fn table(rows: &[Row], rules: &Rules) -> Vec<Vec<String>> {
     placed
         .iter_mut()
         .for_each(|row| row.sort_by(|one, other| one.0.start.total_cmp(&other.0.start)));
-    let mut cells = columns::align(placed);
+    let own = columns::columns_of(&placed);
+    let matches = |these: &Columns, those: &Columns, least| {
+        these
+            .iter()
+            .all(|x| (least..=1).contains(&those.iter().filter(|it| overlap(it, x) > 0.0).count()))
+    };
+    let goes_on =
+        own.len() < earlier.len() && matches(&own, earlier, 1) && matches(earlier, &own, 0);
+    let columns = if goes_on { earlier.clone() } else { own };
+    let mut cells = columns::align_to(&columns, placed);
     if is_from_right(&cells.concat().concat()) {
         cells.iter_mut().for_each(|row| row.reverse());
     }
-    cells
+    (cells, columns)
 }

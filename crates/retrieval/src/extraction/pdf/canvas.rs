@@ -1,14 +1,13 @@
 //! Takes the library's drawing of a page, and keeps the glyphs that stay in sight and the rules between them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hayro_interpret::font::{self, GlyphRun, PositionedGlyph};
-use hayro_interpret::hayro_cmap::{BfString, WritingMode};
+use hayro_interpret::font::{self, GlyphRun};
+use hayro_interpret::hayro_cmap::WritingMode;
 use hayro_interpret::hayro_syntax::object::Dict;
 use hayro_interpret::hayro_syntax::page::Page;
-use hayro_interpret::kurbo::{BezPath, PathEl, PathSeg, Point, Rect, Shape, Vec2};
+use hayro_interpret::kurbo::{BezPath, PathEl, PathSeg, Point, Rect, Shape};
 use hayro_interpret::{
     BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, Image, ImageDrawProps,
     InterpreterCache, InterpreterSettings, InterpreterWarning, Paint, RenderContent, SoftMask,
@@ -16,7 +15,8 @@ use hayro_interpret::{
 };
 
 use super::annotations::{self, text_string};
-use super::glyph::{Glyph, UNKNOWN, quote, turn};
+use super::glyph::{Glyph, Places, quote, turn, turn_columns};
+use super::letters::text_of;
 use crate::extraction::omissions::{Omission, Omissions};
 
 /// The library measures a glyph in thousandths of its font's size.
@@ -138,7 +138,7 @@ impl Canvas {
     /// Also says whether some of them are the invisible text that OCR puts on a scan.
     fn glyphs_in_sight(&mut self, omissions: &mut Omissions) -> (Vec<Glyph>, bool) {
         let (mut seen, mut hidden, mut has_recognised_text) = (Vec::new(), Vec::new(), false);
-        let mut places = BTreeSet::new();
+        let mut places = Places::default();
         for Mark { glyph, colour, is_clipped, areas_before } in std::mem::take(&mut self.marks) {
             let centre = glyph.centre();
             let (under, over) = self.areas.split_at(areas_before);
@@ -164,22 +164,13 @@ impl Canvas {
             }
             has_recognised_text |= is_recognised;
             // A program may make a letter bold, or give it a shadow, by drawing it twice.
-            let [x, y] = [centre.x, centre.y].map(|it| (it / glyph.size * 20.0) as i64);
-            let near = places.range(
-                (glyph.text.clone(), x - 2, i64::MIN)..=(glyph.text.clone(), x + 2, i64::MAX),
-            );
-            if glyph.x.is_empty() || !near.into_iter().any(|it: &(_, _, i64)| it.2.abs_diff(y) <= 2)
-            {
-                places.insert((glyph.text.clone(), x, y));
+            if !places.has(&glyph) || glyph.x.is_empty() {
+                places.add(&glyph);
                 seen.push(glyph);
             }
         }
-        let is_seen = |it: &Glyph| {
-            let y = (it.centre().y / it.size * 20.0) as i64;
-            places.contains(&(it.text.clone(), (it.centre().x / it.size * 20.0) as i64, y))
-        };
         for line in hidden.chunk_by(|one, other| (one.y - other.y).abs() < one.size / 2.0) {
-            if !line.iter().all(|it| it.is_space() || is_seen(it)) {
+            if !line.iter().all(|it| it.is_space() || places.has(it)) {
                 omissions.add(Omission::Hidden, &quote(line));
             }
         }
@@ -312,53 +303,4 @@ impl<'a> Device<'a> for Canvas {
 
 fn colour_of(paint: &Paint) -> Option<Colour> {
     if let Paint::Color(colour) = paint { Some(colour.to_rgba().to_rgba8()) } else { None }
-}
-
-fn text_of(glyph: &PositionedGlyph, is_from_tex: bool) -> String {
-    let text = match glyph.as_unicode() {
-        Some(BfString::Char(letter)) => letter.into(),
-        Some(BfString::String(letters)) => letters,
-        None if is_from_tex && matches!(**glyph, font::Glyph::Type3(_)) => {
-            tex_letter(glyph.char_code())
-        }
-        None => String::from(UNKNOWN),
-    };
-    let is_private = |it| ('\u{e000}'..='\u{f8ff}').contains(&it);
-    match &**glyph {
-        // The bullets of Word's and LibreOffice's fonts of symbols.
-        _ if matches!(&*text, "\u{f0b7}" | "\u{f0a7}") => "•".into(),
-        _ if !text.contains(|it| it == '\0' || it == UNKNOWN || is_private(it)) => text,
-        font::Glyph::Outline(it) if it.glyph_id().to_u32() != 0 && it.outline().is_empty() => {
-            " ".into()
-        }
-        _ => UNKNOWN.into(),
-    }
-}
-
-/// TeX's bitmap fonts name no letters. Their codes above 127 differ from one font to another.
-fn tex_letter(code: u32) -> String {
-    let letter = match code {
-        16 => '“',
-        17 => '”',
-        21 => '–',
-        22 => '—',
-        27..=31 => char::from_u32('ﬀ' as u32 + code - 27).unwrap_or(UNKNOWN),
-        33..=126 => char::from(code as u8),
-        _ => UNKNOWN,
-    };
-    letter.into()
-}
-
-/// Chinese and Japanese may be written in columns, with each glyph upright and placed by itself.
-fn turn_columns(glyphs: &mut [Glyph]) {
-    let is_below = |upper: &Glyph, lower: &Glyph| {
-        let is_wide = |it: &Glyph| it.degrees == 0 && it.text.starts_with(|it| it >= '\u{2e80}');
-        let step = (lower.centre() - upper.centre()) / upper.size - Vec2::new(0.0, 1.0);
-        is_wide(upper) && is_wide(lower) && step.hypot() < 0.1
-    };
-    for glyph in glyphs.chunk_by_mut(is_below).filter(|column| column.len() > 1).flatten() {
-        let centre = turn(90) * glyph.centre();
-        glyph.x = centre.x - glyph.size / 2.0..centre.x + glyph.size / 2.0;
-        (glyph.y, glyph.degrees) = (centre.y + 0.3 * glyph.size, 90);
-    }
 }

@@ -164,6 +164,8 @@ impl Line {
             ems: (right.x.start - left.x.end) / self.size,
             has_space: right.follows_space,
             follows_marker: is_marker,
+            is_in_sentence: last.ends_with(char::is_lowercase)
+                && right.glyphs[0].text.starts_with(char::is_lowercase),
             follows_clause: last.ends_with(['.', ',', ':', '?', '!']),
         }
     }

@@ -19,6 +19,8 @@ pub(super) struct Gap {
     /// It follows the bullet or the number of a list's item.
     pub(super) follows_marker: bool,
     pub(super) follows_clause: bool,
+    /// It has small letters on both sides, as within a sentence.
+    pub(super) is_in_sentence: bool,
 }
 
 impl Gap {
@@ -38,6 +40,9 @@ impl Gap {
         let is_repeated = nearby.iter().any(|it| overlap(&it.x, &self.x) > 0.0);
         let starts_column = nearby.iter().any(|it| (it.x.end - self.x.end).abs() < 0.2);
         match (self.is_wide(has_spaces), self.has_space) {
+            (true, false) if !has_spaces && self.is_in_sentence && !starts_column => {
+                self.ems > 2.0 * STRETCHED_GAP
+            }
             (true, _) if self.ems > STRETCHED_GAP || is_repeated => true,
             (true, true) => false,
             (true, false) if has_spaces => self.ems > CELL_GAP || !nearby.is_empty(),

@@ -1,8 +1,9 @@
 //! One glyph on a page.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hayro_interpret::kurbo::{Affine, Point};
+use hayro_interpret::kurbo::{Affine, Point, Vec2};
 
 /// The text of a glyph whose font does not say which letter it is.
 pub(super) const UNKNOWN: char = '\u{fffd}';
@@ -39,7 +40,7 @@ pub(super) struct Glyph {
 }
 
 pub(super) fn turn(degrees: i32) -> Affine {
-    Affine::rotate(-f64::from(degrees).to_radians())
+    if degrees == 0 { Affine::IDENTITY } else { Affine::rotate(-f64::from(degrees).to_radians()) }
 }
 
 impl Glyph {
@@ -62,6 +63,43 @@ impl Glyph {
 
     pub(super) fn letters(&self) -> impl Iterator<Item = char> {
         self.text.chars().filter(|it| it.is_alphanumeric() && !matches!(it, 'ˆ' | 'ˇ'))
+    }
+}
+
+/// Chinese and Japanese may be written in columns, with each glyph upright and placed by itself.
+pub(super) fn turn_columns(glyphs: &mut [Glyph]) {
+    let is_below = |upper: &Glyph, lower: &Glyph| {
+        let is_wide = |it: &Glyph| it.degrees == 0 && it.text.starts_with(|it| it >= '\u{2e80}');
+        let step = (lower.centre() - upper.centre()) / upper.size - Vec2::new(0.0, 1.0);
+        is_wide(upper) && is_wide(lower) && step.hypot() < 0.1
+    };
+    for glyph in glyphs.chunk_by_mut(is_below).filter(|column| column.len() > 1).flatten() {
+        let centre = turn(90) * glyph.centre();
+        glyph.x = centre.x - glyph.size / 2.0..centre.x + glyph.size / 2.0;
+        (glyph.y, glyph.degrees) = (centre.y + 0.3 * glyph.size, 90);
+    }
+}
+
+/// Where each letter has been drawn, in twentieths of an em.
+#[derive(Default)]
+pub(super) struct Places(BTreeSet<(Option<char>, i64, i64)>);
+
+impl Places {
+    fn of(glyph: &Glyph) -> (Option<char>, i64, i64) {
+        let [x, y] = [glyph.x.start, glyph.y].map(|it| (it / glyph.size * 20.0) as i32);
+        (glyph.text.chars().next(), x.into(), y.into())
+    }
+
+    pub(super) fn add(&mut self, glyph: &Glyph) {
+        self.0.insert(Self::of(glyph));
+    }
+
+    /// Whether the same letter has been drawn within a tenth of an em.
+    pub(super) fn has(&self, glyph: &Glyph) -> bool {
+        let (letter, x, y) = Self::of(glyph);
+        self.0
+            .range((letter, x - 2, y - 2)..=(letter, x + 2, y + 2))
+            .any(|it| it.2.abs_diff(y) <= 2)
     }
 }
 
