@@ -55,7 +55,9 @@ pub(super) fn of(glyphs: Vec<Glyph>, rules: &Rules) -> Vec<Fragment> {
     let mut fragments = Vec::new();
     for (at, line) in lines.iter().enumerate() {
         let near = at.saturating_sub(NEARBY_LINES)..lines.len().min(at + NEARBY_LINES + 1);
-        let nearby = Vec::from_iter(near.filter(|&it| it != at).flat_map(|it| &wide_gaps[it]));
+        let widest = wide_gaps[at].iter().filter(|it| it.ems > STRETCHED_GAP);
+        let nearby =
+            Vec::from_iter(near.filter(|&it| it != at).flat_map(|it| &wide_gaps[it]).chain(widest));
         let down = Vec::from_iter(rules.down(line.y - 0.3 * line.size, f64::MIN..f64::MAX));
         let is_in_grid = down.windows(2).filter(|it| it[1] - it[0] > line.size).count() > 1;
         let is_joined = |left: &Word, right: &Word| {
@@ -162,7 +164,7 @@ impl Line {
         Gap {
             x: left.x.end..right.x.start,
             ems: (right.x.start - left.x.end) / self.size,
-            has_space: right.follows_space,
+            has_space: right.follows_space || left.glyphs[0].is_typed != right.glyphs[0].is_typed,
             follows_marker: is_marker,
             is_in_sentence: last.ends_with(char::is_lowercase)
                 && right.glyphs[0].text.starts_with(char::is_lowercase),

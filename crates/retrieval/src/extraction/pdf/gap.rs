@@ -35,7 +35,7 @@ impl Gap {
         self.ems > least
     }
 
-    /// `nearby` are the wide gaps of the lines above and below.
+    /// `nearby` are the wide gaps of the lines above and below, and the widest of its own.
     pub(super) fn parts_cells(&self, nearby: &[&Self], has_spaces: bool) -> bool {
         let is_repeated = nearby.iter().any(|it| overlap(&it.x, &self.x) > 0.0);
         let starts_column = nearby.iter().any(|it| (it.x.end - self.x.end).abs() < 0.2);
