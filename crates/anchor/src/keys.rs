@@ -60,7 +60,9 @@ pub(crate) async fn serve(
     while let Ok(request) = requests.recv().await {
         let reply = answer(request, folder.clone(), &ledger, directory.as_ref()).await;
         let reply = reply.unwrap_or_else(|error| Reply::Failed(error.to_string()));
-        if replies.send(&reply).await.is_err() {
+        let sent = replies.send(&reply).await;
+        link::without_stalling(true, || drop(reply));
+        if sent.is_err() {
             return;
         }
     }

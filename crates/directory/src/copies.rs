@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use link::without_stalling;
 use protocol::CellId;
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate};
 use protocol::cells::operating::CellsError;
@@ -70,13 +71,17 @@ async fn send_in_parts(
 ) -> Result<CellStatus, Failure> {
     let (mut link, mut status) = cells.dial(&cell.anchors, Some(cell.cluster)).await?;
     let lacking = match link.ask(CellRequest::Outline).await {
-        Ok(CellReply::Outline(outline)) => export.beyond(&outline),
+        Ok(CellReply::Outline(outline)) => without_stalling(true, || export.beyond(&outline)),
         Ok(_) => return Err(Failure::WrongReply),
         Err(Failure::Outdated) => export.clone(),
         Err(failure) => return Err(failure),
     };
-    let is_whole = extent == Extent::All || lacking.is_one_part();
-    let mut parts = if is_whole { lacking } else { lacking.revocations() }.into_parts().into_iter();
+    let (is_whole, parts) =
+        without_stalling(true, || match extent == Extent::All || lacking.is_one_part() {
+            true => (true, lacking.into_parts()),
+            false => (false, lacking.revocations().into_parts()),
+        });
+    let mut parts = parts.into_iter();
     while let Some(part) = parts.next() {
         let reached = if is_whole && parts.len() == 0 { export.revision() } else { 0 };
         status =

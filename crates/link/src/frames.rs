@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::long_messages::convert;
+use crate::long_messages::without_stalling;
 use crate::round_trips::RoundTrips;
 use crate::{Delays, Error, Io, LongMessages, Purpose};
 
@@ -169,7 +169,7 @@ impl<Out: Serialize> Sender<Out> {
     /// Queues a message, and waits while the other end is not reading.
     /// If cancelled, it has sent the whole message or none of it.
     pub async fn send(&mut self, message: &Out) -> Result<(), Error> {
-        let bytes = convert(self.carries_all_keys, || protocol::encode(message));
+        let bytes = without_stalling(self.carries_all_keys, || protocol::encode(message));
         if bytes.len() > self.max_bytes {
             return Err(Error::TooLong(bytes.len()));
         }
@@ -212,7 +212,9 @@ impl<In: DeserializeOwned> Receiver<In> {
                 Some(frame) if frame.is_empty() => {}
                 Some(frame) => {
                     self.long_messages.clear();
-                    return Ok(convert(self.carries_all_keys, || protocol::decode(&frame))?);
+                    return Ok(without_stalling(self.carries_all_keys, || {
+                        protocol::decode(&frame)
+                    })?);
                 }
                 None => self.read_more().await?,
             }

@@ -28,7 +28,7 @@ pub use delays::Delays;
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use handshake::VERSIONS;
 pub use links::{Incoming, Links};
-pub use long_messages::LongMessages;
+pub use long_messages::{LongMessages, without_stalling};
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;

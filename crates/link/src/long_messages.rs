@@ -43,9 +43,9 @@ impl LongMessages {
     }
 }
 
-/// Encodes or decodes a message. If that `may_be_slow`, other tasks move to another thread meanwhile, or the
-/// keep-alives of every link could stop. A simulation has one thread, and its clock stands still during the work.
-pub(crate) fn convert<T>(may_be_slow: bool, work: impl FnOnce() -> T) -> T {
+/// Does `work`. If that `may_be_slow`, as it is with all the keys, other tasks move to another thread meanwhile, or
+/// the keep-alives of every link could stop. A simulation has one thread, and its clock stands still during the work.
+pub fn without_stalling<T>(may_be_slow: bool, work: impl FnOnce() -> T) -> T {
     let has_threads = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
     if may_be_slow && has_threads() { block_in_place(work) } else { work() }
 }

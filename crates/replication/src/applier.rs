@@ -20,6 +20,9 @@ use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, T
 use crate::storage::{Log, Snapshots};
 use crate::{Error, IoMode, lock, versions};
 
+/// A longer command, such as the keys with which a large ledger is founded, can take seconds to apply.
+const LONG_COMMAND_BYTES: usize = 1 << 20;
+
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
 
 /// The state machine, and how far along the log it has been applied. Clones share both.
@@ -251,7 +254,9 @@ impl RaftStateMachine<Types> for Applier {
     {
         let mut applied = Vec::new();
         while let Some((entry, proposer)) = entries.try_next().await? {
-            let outcome = self.apply_one(&entry).map_err(|error| self.fatal.raise(error))?;
+            let is_long = matches!(&entry.payload, EntryPayload::Normal(it) if it.bytes.len() > LONG_COMMAND_BYTES);
+            let outcome = link::without_stalling(is_long, || self.apply_one(&entry));
+            let outcome = outcome.map_err(|error| self.fatal.raise(error))?;
             applied.push(entry.log_id);
             if let Some(proposer) = proposer {
                 proposer.send(outcome);

@@ -70,8 +70,8 @@ impl Ledger {
     pub async fn import(&self, export: Export) -> Result<(), Refusal> {
         let own = self.export();
         if !own.covers(&export) {
-            let lacking = Export { keys: export.keys.not_in(&own.keys).into(), ..export };
-            for part in lacking.into_parts() {
+            let lacking = || Export { keys: export.keys.not_in(&own.keys).into(), ..export };
+            for part in link::without_stalling(true, || lacking().into_parts()) {
                 self.try_commit(Command::Import(part)).await.ok_or(Refusal::Unavailable)?;
             }
             self.until_exported().await;
