@@ -1,13 +1,15 @@
 # Bug 1584: a request is cancelled as its cluster becomes a cell
 
-## How it showed
-In [an independent check](../check-of-release-0.4.md), an anchor was killed just as its cluster became a cell. One request with no `Idempotency-Key` got 410 `stream_cancelled`, although its client had not hung up.
+**Found by** [an independent check](../check-of-release-0.4.md).
 
-## Cause
-This was read in the code, and has not been reproduced. Release 0.3 has the same steps.
+**How it showed.** While a cluster became a cell, requests with no `Idempotency-Key` got 410 `stream_cancelled`, although their clients had not hung up. An answer that took over 250 ms was enough.
 
-The gateway sends the request as to a cluster on its own, and tries a second anchor when the first dies. That one refuses it, since a cell needs a request to be routed.
-After two attempts, `start_or_find` tries to erase the stream in case the first had started it. The cell refuses that too, so the gateway queues a cancellation. `place` then routes the request under the same id, and the cancellation ends it.
+**Cause.** The gateway asked a second anchor, which refused the request because a cell needs it to be routed. The gateway then cancelled the id, in case the first anchor had started it, and routed the request under that same id.
 
-## Options
-None has been built. The routed request could take its spare id, as it does when a cell is lost.
+**Rule and fix.** An id that the gateway has cancelled or erased is never sent again. Unanswered attempts are now only noted, in `upstream/strays.rs`, and are barred once the request has been placed or refused for good. Those in the cluster that has opened the stream need no bar.
+
+**Options that lost.** Taking a new id after each erasure. A response has only one spare id, because its number must say where an earlier attempt may be, and a request can be declined many times.
+
+**Cost.** A slow attempt can run in one cell for as long as the request takes to find another. In return, the request no longer waits for an erasure before it moves on.
+
+**Tests.** `an_id_that_will_be_sent_again_is_neither_erased_nor_cancelled`.

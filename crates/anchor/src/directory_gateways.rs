@@ -128,6 +128,7 @@ async fn answer(
         FromGateway::Open { request_id, .. }
         | FromGateway::OpenKeyed { request_id, .. }
         | FromGateway::Act { request_id, .. }
+        | FromGateway::Search { request_id, .. }
         | FromGateway::Tokenize { request_id, .. } => {
             ToGateway::Answer { request_id, outcome: Err(Refusal::Unavailable) }
         }

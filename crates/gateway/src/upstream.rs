@@ -2,6 +2,7 @@
 //! streams, and following them through failovers. Nothing here knows of HTTP.
 
 mod answers;
+mod attempts;
 mod backup;
 mod cancellations;
 mod checked_parser;
@@ -24,12 +25,14 @@ mod reports;
 mod retry;
 mod router;
 mod shared;
+mod strays;
 mod terminals;
 mod timeouts;
 mod transcript;
 mod unread;
 
 pub(crate) use answers::Expected;
+pub(crate) use attempts::MAX_UNANSWERED;
 pub(crate) use cluster::Upstream;
 pub(crate) use contacts::Contacts;
 pub use dialling::REDIAL_AFTER;
@@ -38,9 +41,10 @@ pub(crate) use opening::{Reading, committed};
 pub(crate) use page::KnownPage;
 pub(crate) use prefill::PrefillReader;
 pub(crate) use reply::{Finished, MAX_STEPS, Progress, Reply, Step, finish_reason};
-pub(crate) use retry::{BRIEF_TIMEOUT, MAX_UNANSWERED};
+pub(crate) use retry::BRIEF_TIMEOUT;
 pub use shared::Histories;
 pub(crate) use shared::Shared;
+pub(crate) use strays::Strays;
 pub(crate) use terminals::Unread;
 pub(crate) use timeouts::QUORUM_TIMEOUT;
 pub(crate) use transcript::{PackedPiece, StreamError};

@@ -7,7 +7,7 @@ use super::holder::Holder;
 use super::turn::{ExtraPrivacy, Turn};
 use crate::routing::candidates::Candidates;
 use crate::routing::names::StreamName;
-use crate::upstream::{LiveTurn, Reading};
+use crate::upstream::{LiveTurn, Reading, Strays};
 
 /// A request for a completion, with what decides how it is routed.
 pub(crate) struct Opening {
@@ -21,9 +21,9 @@ pub(super) struct Attempt {
     pub(super) opening: Opening,
     pub(super) turn: Turn,
     pub(super) reading: Reading,
-    pub(super) arrived: Instant,
     pub(super) live_turn: Option<LiveTurn>,
     pub(super) has_been_sent: bool,
+    pub(super) strays: Strays,
 }
 
 impl Attempt {

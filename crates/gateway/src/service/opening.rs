@@ -18,7 +18,7 @@ use crate::routing::alternative::Refused;
 use crate::routing::anywhere::{Anywhere, Retry};
 use crate::routing::candidates::Candidates;
 use crate::routing::names::Location;
-use crate::upstream::{Reading, Reply, committed};
+use crate::upstream::{Reading, Reply, Strays, committed};
 
 /// How often a request that has nowhere to go looks again.
 const POLL_EVERY: Duration = Duration::from_millis(25);
@@ -42,9 +42,17 @@ impl Service {
         // are then dropped, as they would be if it had left later.
         let task = self.openings.spawn(async move {
             let turn = Turn::of(&opening.request, opening.extra_privacy);
-            let mut attempt =
-                Attempt { opening, turn, reading, arrived, live_turn: None, has_been_sent: false };
-            let (holder, choices) = match service.place(&mut attempt).await {
+            let mut attempt = Attempt {
+                opening,
+                turn,
+                reading,
+                live_turn: None,
+                has_been_sent: false,
+                strays: Strays::default(),
+            };
+            let placed = service.place(&mut attempt).await;
+            let strays = std::mem::take(&mut attempt.strays);
+            let (holder, choices) = match service.bar(strays, placed, reading, arrived).await {
                 Ok(placed) => placed,
                 Err(refusal) => {
                     return Err((refusal.clone(), service.alternative(&attempt, &refusal)));
@@ -63,9 +71,30 @@ impl Service {
         task.await.unwrap_or(Err((Refusal::Unavailable, None)))
     }
 
+    /// Keeps a request's unanswered attempts from starting another stream, or from starting one after a refusal.
+    async fn bar(
+        &self,
+        strays: Strays,
+        placed: Result<Placed, Refusal>,
+        reading: Reading,
+        arrived: Instant,
+    ) -> Result<Placed, Refusal> {
+        match &placed {
+            _ if strays.is_empty() => {}
+            // A key's claim has left those cells, so they have fenced it.
+            Ok(_) if reading.repeatable => {}
+            Ok(_) => _ = self.openings.spawn(strays.end(arrived)),
+            Err(refusal) if reading.repeatable => {
+                return Err(strays.confirm(refusal.clone()).await);
+            }
+            Err(_) => strays.end(arrived).await,
+        }
+        placed
+    }
+
     async fn place(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
-        let Attempt { opening: Opening { request, name, .. }, reading, arrived, .. } = &*attempt;
-        let at_home = self.home.start_or_find(request, None, name.twin, *reading, *arrived);
+        let Attempt { opening: Opening { request, name, .. }, reading, strays, .. } = attempt;
+        let at_home = self.home.start_or_find(request, None, name.twin, *reading, strays);
         if let Some(outcome) = self.try_alone(at_home).await {
             return Ok((self.home_as_holder(), outcome?));
         }
@@ -138,7 +167,7 @@ impl Service {
         &self,
         cell: CellId,
         routing: Option<watch::Receiver<Routing>>,
-        Attempt { opening, reading, arrived, has_been_sent, .. }: &mut Attempt,
+        Attempt { opening, reading, has_been_sent, strays, .. }: &mut Attempt,
     ) -> Result<Placed, Refusal> {
         let holder = self.holder(cell).await?;
         if holder.upstream.is_down() {
@@ -147,7 +176,7 @@ impl Service {
         *has_been_sent = true;
         let Opening { request, name, .. } = opening;
         let choices =
-            holder.upstream.start_or_find(request, routing, name.twin, *reading, *arrived).await?;
+            holder.upstream.start_or_find(request, routing, name.twin, *reading, strays).await?;
         Ok((holder, choices))
     }
 

@@ -5,13 +5,15 @@ use std::future::pending;
 use std::sync::{Arc, Mutex};
 
 use protocol::cells::Routing;
-use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, StreamAction};
+use protocol::serving::{FromGateway, OpenStream, Opened, Refusal};
 use protocol::{CallerId, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::attempts::Attempts;
 use super::cluster::Upstream;
 use super::reply::{HangUp, Reply};
+use super::strays::{Strays, has_claim, is_for_now};
 
 /// How a client reads the stream that it opens. Only the gateway needs to know this.
 #[derive(Clone, Copy, Default)]
@@ -26,9 +28,9 @@ pub(crate) struct Reading {
 
 /// The request ids of the attempts at one opening.
 #[derive(Default)]
-struct Attempts(Mutex<Vec<u64>>);
+struct RequestIds(Mutex<Vec<u64>>);
 
-impl Attempts {
+impl RequestIds {
     fn add(&self, request_id: u64) {
         self.0.lock().expect("no holder panics").push(request_id);
     }
@@ -40,51 +42,46 @@ impl Attempts {
 
 impl Upstream {
     /// Starts the choices that `opening` describes, or finds them. Every attempt has the latest `routing`, and a
-    /// cluster on its own needs none.
+    /// cluster on its own needs none. An attempt that may start them despite a refusal is added to `strays`.
     pub(crate) async fn start_or_find(
-        &self,
+        self: &Arc<Self>,
         opening: &OpenStream,
         routing: Option<watch::Receiver<Routing>>,
         twin: Option<StreamId>,
         Reading { repeatable, seen, .. }: Reading,
-        arrived: Instant,
+        strays: &mut Strays,
     ) -> Result<Vec<Opened>, Refusal> {
         if !opening.resuming
             && let Some(load) = &mut self.router().load
         {
             load.streams = load.streams.saturating_add(opening.choices.into());
         }
-        let (attempts, changes) = (Attempts::default(), routing.clone());
+        let (ids, changes) = (RequestIds::default(), routing.clone());
         let routing = || routing.as_ref().map(|latest| *latest.borrow());
         let request = |request_id| {
-            attempts.add(request_id);
+            ids.add(request_id);
             let opening = OpenStream { routing: routing(), ..opening.clone() };
             match twin {
                 Some(twin) => FromGateway::OpenKeyed { request_id, opening, twin },
                 None => FromGateway::Open { request_id, opening },
             }
         };
-        let choices = tokio::select! {
+        // Nothing can bar a slower attempt of such a request, so its answer is waited for.
+        let must_be_unanimous =
+            |it: &Refusal| repeatable && !has_claim(routing()) && is_for_now(it);
+        let mut attempts = Attempts::new(true);
+        let choices: Result<Vec<Opened>, _> = tokio::select! {
             biased;
-            choices = self.ask::<Vec<Opened>>(request) => choices,
-            never = self.send_levels(changes, &attempts) => match never {},
+            choices = self.ask_on_record(request, &mut attempts, must_be_unanimous) => choices,
+            never = self.send_levels(changes, &ids) => match never {},
         };
-        let may_run_unread = match &choices {
-            Ok(_) => false,
-            Err(_) if repeatable => false,
-            // The ledger may have opened the streams although no answer came.
-            Err(Refusal::Unavailable) => true,
-            // One anchor has refused, but another may yet admit the request. A tombstone bars that.
-            Err(_) if attempts.all().len() > 1 => self
-                .erase(opening.stream, StreamAction::Erase, opening.caller, routing())
-                .await
-                .is_err(),
-            Err(_) => false,
-        };
-        if may_run_unread {
-            for stream in opening.stream.choices().take(opening.choices.into()) {
-                self.router().cancel(stream, arrived);
+        match &choices {
+            Ok(_) => strays.forget(self, opening.stream),
+            Err(_) if opening.resuming => {}
+            Err(refusal) if attempts.is_in_doubt() || *refusal == Refusal::Unavailable => {
+                strays.add(self, opening, routing(), refusal);
             }
+            Err(_) => {}
         }
         let choices = choices?;
         if opening.model.as_ref().is_some_and(|it| choices.iter().any(|one| one.model != *it)) {
@@ -97,17 +94,17 @@ impl Upstream {
         Ok(choices)
     }
 
-    /// Tells each new routing to the anchors that have yet to answer one of the `attempts`.
+    /// Tells each new routing to the anchors that have yet to answer one of the `ids`.
     async fn send_levels(
         &self,
         mut routing: Option<watch::Receiver<Routing>>,
-        attempts: &Attempts,
+        ids: &RequestIds,
     ) -> Infallible {
         while let Some(latest) = &mut routing
             && latest.changed().await.is_ok()
         {
             let routing = *latest.borrow_and_update();
-            attempts.all().into_iter().for_each(|it| self.router().send_level(it, routing));
+            ids.all().into_iter().for_each(|it| self.router().send_level(it, routing));
         }
         pending().await
     }

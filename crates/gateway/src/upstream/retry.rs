@@ -1,10 +1,7 @@
 //! Retries and hedged requests to the ledger, across anchors.
 //!
-//! Every attempt names the same stream, so repeating one is harmless. But a request might be one
-//! that crashes any anchor that reads it. So it is never sent to a second anchor while the first
-//! says that it is working on it, and it is held back once two links have broken while it was
-//! outstanding, unless a rotation of certificates explains that. A long stall at either
-//! end breaks links too, so it goes on if one of those anchors is linked again and has not restarted.
+//! Every attempt names the same stream, so repeating one is harmless. A request is never sent to a second anchor
+//! while the first says that it is working on it, and its [`Attempts`] decide how many anchors may have it.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -14,6 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::answers::{Expected, News, Outcome};
+use super::attempts::Attempts;
 use super::cluster::Upstream;
 use super::timeouts::QUORUM_TIMEOUT;
 
@@ -21,12 +19,6 @@ use super::timeouts::QUORUM_TIMEOUT;
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// The pause when there is no anchor to ask, and the shortest after an anchor could not answer.
 const RETRY_AFTER: Duration = Duration::from_millis(25);
-/// The most attempts that may be outstanding at once. If it is the ledger that is slow, more
-/// attempts would only slow it further.
-pub(crate) const MAX_UNANSWERED: usize = 3;
-/// A request is held back after this many links have broken while it was outstanding. One anchor may
-/// crash at any moment, but a second within seconds suggests that the request is the cause.
-const MAX_LOST: usize = 2;
 /// How long an answer that can be done without is waited for from one anchor.
 const BRIEF_HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// How long it is waited for from all, if a client has to wait meanwhile.
@@ -38,7 +30,19 @@ impl Upstream {
         &self,
         request: impl Fn(u64) -> FromGateway,
     ) -> Result<T, Refusal> {
-        ask(self, request, self.next_anchor()).await
+        self.ask_on_record(request, &mut Attempts::new(T::IS_RISKY), |_| false).await
+    }
+
+    /// The same, but leaves its record in `attempts`. A refusal that `must_be_unanimous` is returned only once every
+    /// attempt is over, and not if one of them succeeds.
+    pub(super) async fn ask_on_record<T: Expected>(
+        &self,
+        request: impl Fn(u64) -> FromGateway,
+        attempts: &mut Attempts,
+        must_be_unanimous: impl Fn(&Refusal) -> bool,
+    ) -> Result<T, Refusal> {
+        let asking = retry(self, request, self.next_anchor(), attempts, must_be_unanimous);
+        expected(self.before_giving_up(asking).await)
     }
 
     /// The same, but fails at once if the cluster has been out of reach for longer than a request waits.
@@ -65,17 +69,7 @@ impl Upstream {
     }
 }
 
-/// Asks the anchors in turn, from the `first`, until one gives a definite answer or time runs out.
-/// `request` is given each attempt's id.
-async fn ask<T: Expected>(
-    upstream: &Upstream,
-    request: impl Fn(u64) -> FromGateway,
-    first: usize,
-) -> Result<T, Refusal> {
-    expected(upstream.before_giving_up(retry(upstream, request, first, T::IS_RISKY)).await)
-}
-
-/// The same, but no anchor is asked twice, and none is waited for unless it serves.
+/// No anchor is asked twice, and none is waited for unless it serves.
 async fn ask_briefly<T: Expected>(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
@@ -106,48 +100,58 @@ fn expected<T: Expected>(outcome: Option<Result<Outcome, Refusal>>) -> Result<T,
     T::of(outcome.ok_or(Refusal::Unavailable)??).ok_or(Refusal::Unavailable)
 }
 
+/// Asks the anchors in turn, from the `next`, until one gives a definite answer. `request` is given each attempt's id.
 async fn retry(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     mut next: usize,
-    is_risky: bool,
+    attempts: &mut Attempts,
+    must_be_unanimous: impl Fn(&Refusal) -> bool,
 ) -> Result<Outcome, Refusal> {
-    let (sender, mut news) = mpsc::unbounded_channel();
-    let (began, mut unanswered, mut lost) = (Instant::now(), Vec::new(), Vec::new());
-    let mut silent = Vec::new();
+    let (asker, mut news) = mpsc::unbounded_channel();
+    let (prober, mut probes) = mpsc::unbounded_channel();
+    let (began, delays, mut refusal) = (Instant::now(), &upstream.shared.delays, None);
     loop {
         let mut retry_at = Some(Instant::now() + RETRY_AFTER);
-        lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
+        if refusal.is_none()
+            && let Some(connection) = attempts.send(&mut upstream.router(), &request, next, &asker)
+        {
+            (next, retry_at) = (connection.0 + 1, None);
+        }
         // A request that is held back is not waiting for delayed anchors, so it is given no longer.
-        if lost.len() >= MAX_LOST && upstream.shared.delays.uptime_since(began) >= QUORUM_TIMEOUT {
+        if attempts.is_held_back() && delays.uptime_since(began) >= QUORUM_TIMEOUT {
             return Err(Refusal::Unavailable);
         }
-        if unanswered.len() < MAX_UNANSWERED
-            && lost.len() < MAX_LOST
-            && let Some(connection) =
-                upstream.router().ask(&request, next, &unanswered, &mut silent, &sender)
-        {
-            unanswered.push(connection);
-            next = connection.0 + 1;
-            retry_at = None;
-        }
         let mut heard = Instant::now();
-        while let Some((connection, news)) = tokio::select! {
-            biased;
-            news = news.recv() => news,
-            () = sleep_until(retry_at.unwrap_or(heard)), if retry_at.is_some() => None,
-            () = upstream.shared.delays.expiry(HEDGE_AFTER, heard) => None,
-        } {
+        loop {
+            let probe_at = attempts.next_probe();
+            let (connection, news) = tokio::select! {
+                biased;
+                Some(news) = news.recv() => news,
+                Some((connection, _)) = probes.recv() => {
+                    attempts.note_probe_answered(connection);
+                    continue;
+                }
+                () = sleep_until(probe_at.unwrap_or(heard)), if probe_at.is_some() => {
+                    attempts.probe(&mut upstream.router(), &prober);
+                    continue;
+                }
+                () = sleep_until(retry_at.unwrap_or(heard)), if retry_at.is_some() => break,
+                () = delays.expiry(HEDGE_AFTER, heard) => break,
+            };
+            attempts.note(connection, &news);
             match news {
                 News::Working => {
                     (heard, retry_at) = (Instant::now(), None);
                     continue;
                 }
-                News::Lost(boot_id) => lost.push(boot_id),
-                News::Answered(Err(Refusal::Unavailable)) => silent.retain(|it| it.0 != connection),
+                News::Lost(_) | News::Answered(Err(Refusal::Unavailable)) => {}
+                News::Answered(Err(it)) if must_be_unanimous(&it) => refusal = Some(it),
                 News::Answered(outcome) => return outcome,
             }
-            unanswered.retain(|&asked| asked != connection);
+            if let Some(refusal) = refusal.take_if(|_| attempts.are_all_over()) {
+                return Err(refusal);
+            }
             // The pauses grow, so that a busy anchor is not sent a large request hundreds of times.
             retry_at.get_or_insert(Instant::now() + RETRY_AFTER.max(began.elapsed() / 4));
         }

@@ -30,7 +30,7 @@ use super::shared::Shared;
 use super::transcript::Transcript;
 
 /// The channel on which a request hears what became of each of its attempts.
-type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
+pub(super) type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 
 pub(super) struct AnchorRouter {
     connections: Vec<AnchorConnection>,

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use crate::rig::{Rig, opened, settle};
 
 /// A service whose one cell is the rig's, and whose directory, of this generation, cannot be reached.
-fn layout(generation: u64, revision: u64) -> Layout {
+pub(crate) fn layout(generation: u64, revision: u64) -> Layout {
     let description = CellDescription { model: "stand-in".into(), ..Default::default() };
     Layout {
         revision,
@@ -24,7 +24,7 @@ fn layout(generation: u64, revision: u64) -> Layout {
     }
 }
 
-async fn announce(rig: &Rig, layout: Layout) {
+pub(crate) async fn announce(rig: &Rig, layout: Layout) {
     (0..3).for_each(|anchor| rig.say(anchor, ToGateway::Layout(layout.clone())));
     settle().await;
 }

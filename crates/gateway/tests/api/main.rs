@@ -3,6 +3,7 @@
 //! The network is in memory and the clock is tokio's paused one, so the times here are exact.
 
 mod attachments;
+mod attempts;
 mod backups;
 mod cells;
 mod chat_details;

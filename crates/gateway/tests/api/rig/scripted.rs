@@ -352,6 +352,11 @@ async fn play_anchor(
                     Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
                         backed_up.send((anchor, message)).ok();
                     }
+                    // A probe.
+                    Ok(FromGateway::Search { request_id, stream: None, turn: None, .. }) => {
+                        let outcome = Err(Refusal::Unavailable);
+                        sender.send(&ToGateway::Searched { request_id, outcome }).await.ok();
+                    }
                     Ok(FromGateway::Acknowledge { .. }) => {}
                     Ok(FromGateway::Details(next)) => details = Some(next),
                     Ok(message) => {
