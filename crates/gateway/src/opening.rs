@@ -155,7 +155,7 @@ pub(crate) fn opening(
 
 /// Puts the operator's system prompt before `chat`. Fails if the chat has a system message or tools
 /// of its own, which could override it.
-fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
+pub(crate) fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
     // A chat template writes the tools' descriptions into the system message.
     let has_system_text = chat.messages.iter().any(|message| message.role == Role::System)
         || !chat.tools.offered.is_empty();

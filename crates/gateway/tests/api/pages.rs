@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use protocol::page::Page;
 use protocol::report::{Listed, PeerState, PeerStats, PeersGain, PeersVerdict, Report, TimeUse};
-use protocol::serving::{FromGateway, Refusal, ToGateway, Tokenized};
+use protocol::serving::{FromGateway, Refusal, ToGateway, Tokenized, TokenizerTask};
 use protocol::{AnchorId, Privacy};
 use regex::Regex;
 use serde_json::{Value, json};
@@ -123,6 +123,23 @@ async fn a_chat_with_its_own_system_message_can_be_repeated_after_the_operator_h
         assert!(asked.opening.resuming && !asked.opening.operator_prompt);
         rig.answer(&asked, outcome);
         assert_eq!(response.await.unwrap().status, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chat_for_the_pages_assistant_is_counted_with_its_system_prompt() {
+    let mut rig = Rig::start().await;
+    let page = Page { revision: 1, system_prompt: "We close at eight.".into(), ..Page::default() };
+    rig.say(0, ToGateway::Page(page));
+    rig.all_heard().await;
+    let body = json!({"model": "default", "messages": [{"role": "user", "content": "Hi"}]});
+    for path in ["POST /tokenize", "POST /v1/messages/count_tokens"] {
+        let _answer = rig.send(path, &[("x-draftmesh-assistant", "1")], body.to_string().into());
+        let (_, FromGateway::Tokenize { task: TokenizerTask::Encode(chat), .. }) = rig.hear().await
+        else {
+            panic!("it did not ask for tokens");
+        };
+        assert!(chat.messages.iter().map(|it| &it.content).eq(["We close at eight.", "Hi"]));
     }
 }
 
