@@ -28,7 +28,7 @@ These tables were new, but the layout had been corrected on earlier ones from th
 None of the three says what it left out, so none could have been checked. `hayro-interpret` is a renderer: it reports each glyph, path and picture, and extracts no text. It is all safe Rust, with the standard fonts and character maps built in, so nothing is downloaded.
 Binding PDFium or Poppler was not tried. The first is a binary that must be fetched, and the second is under the GPL.
 
-The price is about 1,500 lines of layout of our own. In return it knows what the others cannot: a rule through a word, the rules around a merged cell, and text that is white or covered.
+The price is about 1,700 lines of layout of our own. In return it knows what the others cannot: a rule through a word, the rules around a merged cell, and text that is white or covered.
 
 | file | `unpdf`, s | now, s |
 |---|---|---|
@@ -51,7 +51,11 @@ Random tables then showed what a fixed width for "a gap between cells" gets wron
 | Floats, which are drawn first, pulled their rows to the top of the page. | Joined rows stand where the longer column was drawn. |
 | A column that was empty on a table's next page vanished there. | A table that goes on overleaf keeps its columns. |
 
-With the bars and empty cells also required to be right, the counts above are 733, 723 and 733. Eight of the ten misses are in one narrow table of two columns, whose words are in order. The other two are in tables where LibreOffice may split a row at the end of a page, which is then read as two rows.
+With the bars and empty cells also required to be right, the counts above were 733, 723 and 733. Eight of the ten misses were one new table that took the columns of the page before, which was then corrected.
+The other two are rows that LibreOffice split at the end of a page. Each is read as two rows, as it looks.
+
+The 50 PDF files in Debian's manuals for TeX and some libraries were then compared with `pdftotext`. One is a picture, and seven are refused for a font that names no letters. The other 42 lack 0.6% of its 208,000 words.
+In the two files whose differences were looked into, those were words that one of the programs had left hyphenated or split at an accent. The comparison also showed that a frame round a slide made all its text a table, so a grid now needs a rule between two cells.
 
 Two checks guard the result. A plain pass over each page's operators fails the file if a stream, a font or a form is lost or has a wrong checksum, and counts the strings that the renderer should have shown. Each page's letters are also counted before and after the layout.
 

@@ -143,6 +143,13 @@ fn a_table_keeps_a_column_that_is_empty_on_its_next_page() {
 }
 
 #[test]
+fn a_frame_round_a_page_does_not_make_its_text_a_table() {
+    let page =
+        ["20 20 560 760 re S ", &at(50, 700, "Limits"), &at(50, 680, "Maps"), &at(300, 680, "3")];
+    assert_eq!(extract("a.pdf", pdf(&[&page.concat()])).unwrap(), "Limits\n\nMaps | 3\x0c");
+}
+
+#[test]
 fn what_is_drawn_before_its_turn_is_read_in_its_place() {
     let page = [
         at(280, 20, "Page one"),

@@ -11,6 +11,8 @@ use crate::stored_text::Block;
 
 /// A table with no rules ends at a gap of this many ems between two baselines.
 const TABLE_GAP: f64 = 3.5;
+/// A page's running heading has no more letters than this.
+const RUNNING_LETTERS: usize = 80;
 
 pub(super) struct SizedBlock {
     pub(super) block: Block,
@@ -38,7 +40,12 @@ pub(super) fn of(
     page_width: f64,
     last: &mut Columns,
 ) -> Vec<SizedBlock> {
-    let has_sides = |row: &Row| sides(&row.cells[0], rules).is_some();
+    // A frame round the page, or round a notice, has no rule between two cells.
+    let boxes =
+        rows.iter().map(|row| Vec::from_iter(row.cells.iter().filter_map(|it| sides(it, rules))));
+    let grid = Vec::from_iter(boxes.filter(|it| it.first() != it.last()).flatten());
+    let is_in_grid = |own: Range<f64>| grid.iter().any(|it| (it.start - own.start).abs() < 2.0);
+    let has_sides = |row: &Row| sides(&row.cells[0], rules).is_some_and(is_in_grid);
     let is_in_table = |row: &Row| row.cells.len() > 1 || has_sides(row);
     let belong_together = |upper: &Row, lower: &Row| {
         let (first, gap) = (lower.first(), lower.top() - upper.bottom());
@@ -58,8 +65,10 @@ pub(super) fn of(
         let size = run[0].first().size;
         if run.iter().any(|it| it.cells.len() > 1) {
             // Only a running heading may stand above a table that goes on.
-            let earlier =
-                Some(take(&mut earlier)).filter(|_| blocks.len() <= 2).unwrap_or_default();
+            let is_minor =
+                |it: &SizedBlock| it.size < size + 0.5 && it.letters() <= RUNNING_LETTERS;
+            let goes_on = blocks.len() <= 2 && blocks.iter().all(is_minor);
+            let earlier = Some(take(&mut earlier)).filter(|_| goes_on).unwrap_or_default();
             let cells;
             (cells, *last) = table(run, rules, &earlier);
             blocks.push(SizedBlock { block: Block::Table(cells), size });
@@ -85,7 +94,8 @@ fn paragraph(lines: &[&Fragment], page_width: f64) -> Vec<SizedBlock> {
         let is_long = widest > 0.6 * page_width
             && lower.text.starts_with(char::is_alphanumeric)
             && !upper.text.ends_with(char::is_numeric);
-        width(upper) + share * width(lower) > widest
+        let is_hyphenated = goes_on && upper.text.ends_with('-');
+        (is_hyphenated || width(upper) + share * width(lower) > widest)
             && widest > PROSE_WIDTH * upper.size
             && (goes_on || is_long)
     };

@@ -5,6 +5,18 @@ use hayro_interpret::hayro_cmap::BfString;
 
 use super::glyph::UNKNOWN;
 
+/// The bullets, ticks and boxes that word processors take from the fonts Symbol and Wingdings.
+const SYMBOLS: [(&str, &str); 8] = [
+    ("\u{f076}", "•"),
+    ("\u{f0a7}", "•"),
+    ("\u{f0a8}", "☐"),
+    ("\u{f0b7}", "•"),
+    ("\u{f0d8}", "•"),
+    ("\u{f0fb}", "✗"),
+    ("\u{f0fc}", "✓"),
+    ("\u{f0fe}", "☑"),
+];
+
 pub(super) fn text_of(glyph: &PositionedGlyph, is_from_tex: bool) -> String {
     let text = match glyph.as_unicode() {
         Some(BfString::Char(letter)) => letter.into(),
@@ -16,8 +28,7 @@ pub(super) fn text_of(glyph: &PositionedGlyph, is_from_tex: bool) -> String {
     };
     let is_private = |it| ('\u{e000}'..='\u{f8ff}').contains(&it);
     match &**glyph {
-        // The bullets of Word's and LibreOffice's fonts of symbols.
-        _ if matches!(&*text, "\u{f0b7}" | "\u{f0a7}") => "•".into(),
+        _ if let Some((_, symbol)) = SYMBOLS.iter().find(|it| it.0 == text) => (*symbol).into(),
         _ if !text.contains(|it| it == '\0' || it == UNKNOWN || is_private(it)) => text,
         font::Glyph::Outline(it) if it.glyph_id().to_u32() != 0 && it.outline().is_empty() => {
             " ".into()
