@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::gateways::announcements::Announcements;
+use crate::gateways::pause::Pause;
 use crate::gateways::{MAX_UNANSWERED, SEND_TIMEOUT, next_result};
 
 /// Serves one gateway until its link ends.
@@ -18,11 +19,12 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
     let (mut sender, mut requests) = link.split();
     let mut announcements =
         Announcements::new(ledger.clone(), Status { anchor, ..Status::default() }, version);
-    let mut answers = JoinSet::new();
+    let (mut answers, pause) = (JoinSet::new(), Pause::of(&ledger));
     loop {
         let mut messages = Vec::new();
         tokio::select! {
             biased;
+            () = pause.changed() => return,
             news = announcements.next() => messages.push(news),
             Some(answer) = next_result::<Option<ToGateway>>(&mut answers) => {
                 // An answer never overtakes a change that was applied before it was made.
@@ -34,6 +36,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             }
             request = requests.recv(), if answers.len() < MAX_UNANSWERED => match request {
                 Ok(FromGateway::Revocations(revoked)) => announcements.note_revocations(revoked),
+                Ok(request) if !pause.admits(&request) => {}
                 Ok(request) => {
                     answers.spawn(answer(anchor, ledger.clone(), directory.clone(), version, request));
                 }

@@ -5,6 +5,7 @@ mod chat_levels;
 mod connection;
 mod fair_queue;
 mod key_news;
+pub(crate) mod pause;
 mod request_tokenizer;
 mod window;
 

@@ -151,7 +151,9 @@ async fn answer(
         }
         Request::Change(change) => {
             let outcome = ledger.change_keys_as_server(change.clone()).await;
-            let outcome = outcome.map_err(|_| unavailable())?;
+            // A paused ledger may have been read for the last time, and be about to be deleted.
+            let outcome = outcome.ok().filter(|_| !*ledger.paused().borrow());
+            let outcome = outcome.ok_or_else(unavailable)?;
             Ok(Reply::Changed(match directory {
                 Some(directory) => directory.confirm(&change.action, outcome).await,
                 None => outcome,

@@ -94,12 +94,7 @@ impl Ledger {
                 async move { timelines::begin_with_each_term(&local, &replica, boot_id).await },
             );
         }
-        tasks.spawn(track_serving(
-            local.clone(),
-            replica.status(),
-            departure.subscribe(),
-            announce,
-        ));
+        tasks.spawn(track_serving(local.clone(), replica.clone(), departure.subscribe(), announce));
         let (settings, _tasks) = (Arc::new(settings), Arc::new(tasks));
         Ok((Self { settings, started, local, replica, serving, departure, _tasks }, changes))
     }
@@ -109,9 +104,14 @@ impl Ledger {
         self.replica.accept(link);
     }
 
-    /// Whether this anchor has joined, is in touch with a quorum, and is neither draining nor leaving.
+    /// Whether this anchor has joined, is in touch with a quorum, and is not draining, leaving or paused.
     pub fn serving(&self) -> watch::Receiver<bool> {
         self.serving.clone()
+    }
+
+    /// See [`Replica::paused`].
+    pub fn paused(&self) -> watch::Receiver<bool> {
+        self.replica.paused()
     }
 
     /// Whether the cluster is full: even a short request from a caller who has nothing running
@@ -329,16 +329,18 @@ impl Ledger {
 
 async fn track_serving(
     local: Arc<Local>,
-    mut status: watch::Receiver<Status>,
+    replica: Replica,
     mut departure: watch::Receiver<Departure>,
     announce: watch::Sender<bool>,
 ) {
     let _ = local.has_joined.subscribe().wait_for(|has_joined| *has_joined).await;
     let mut draining = local.draining.subscribe();
+    let (mut status, mut paused) = (replica.status(), replica.paused());
     loop {
         let staying = *departure.borrow_and_update() == Departure::Staying;
         let staying = !*draining.borrow_and_update() && staying;
         let serving = staying && status.borrow_and_update().serving;
+        let serving = serving && !replica.is_paused();
         local.metrics.serving.set(serving.into());
         if serving != *announce.borrow() {
             tracing::info!("{}", if serving { "serving" } else { "not serving" });
@@ -349,6 +351,7 @@ async fn track_serving(
             Ok(()) = status.changed() => {}
             Ok(()) = departure.changed() => {}
             Ok(()) = draining.changed() => {}
+            Ok(()) = paused.changed() => {}
             else => return,
         }
     }

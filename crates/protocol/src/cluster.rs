@@ -78,7 +78,8 @@ pub enum Awaited {
     /// Most voters have lost their disks, and with them what they may have committed, so an operator
     /// must force a recovery.
     Consent,
-    /// These anchors hold another ledger than this one, so an operator must choose between the two.
+    /// These anchors hold another ledger than this one, so an operator must choose between the two. If there are none,
+    /// a choice has been begun, and the ledger is paused until it is finished.
     Choice(Vec<AnchorId>),
     /// The voters' copies of the ledger differ, and no majority says which is right.
     Agreement,
@@ -137,6 +138,9 @@ impl fmt::Display for Awaited {
             Self::Consent => "too many voters have lost their disks or have yet to copy the \
                 ledger, so the copy that is left may be out of date; if this machine was retired, \
                 switch it off, and otherwise run `draftmesh anchors recover`"
+                .into(),
+            Self::Choice(rivals) if rivals.is_empty() => "no client is served until `draftmesh \
+                anchors choose` has finished; if it was interrupted, run it again"
                 .into(),
             Self::Choice(rivals) => format!(
                 "the ledger has split: this anchor and {} may each have committed what the other \

@@ -125,6 +125,12 @@ impl History {
         self.timelines.iter().rev().take_while(is_new).any(|it| it.accepts_loss)
     }
 
+    /// Whether this history has the `timeline`, and no operator has accepted a loss after its start.
+    pub fn is_unaccepted_since(&self, timeline: u64) -> bool {
+        let latest = self.timelines.iter().rfind(|it| it.id == timeline || it.accepts_loss);
+        latest.is_some_and(|it| it.id == timeline)
+    }
+
     /// The latest write. It is the default if there is none, or its timeline has been forgotten.
     pub fn last_write(&self) -> WriteId {
         self.write_numbered(self.writes).unwrap_or_default()

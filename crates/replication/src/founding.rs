@@ -15,6 +15,7 @@
 pub(crate) mod foundings;
 pub(crate) mod meeting;
 pub(crate) mod orders;
+pub(crate) mod pause;
 pub(crate) mod plan;
 pub(crate) mod precedence;
 pub(crate) mod rivals;

@@ -128,7 +128,8 @@ impl<'a> Monitor<'a> {
             });
             let serving = cluster.status().serving;
             let veto = node.condition.is_vetoed().then_some(Awaited::Keys);
-            cluster.set_awaited(veto.or((!serving).then_some(awaited)));
+            let pause = node.foundings.is_paused.borrow().then(|| Awaited::Choice(Vec::new()));
+            cluster.set_awaited(veto.or((!serving).then_some(awaited)).or(pause));
             cluster.publish_crashed();
             node.metrics.allowance_seconds.set(cluster.delays().allowance().as_secs_f64());
         }

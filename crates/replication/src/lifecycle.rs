@@ -23,7 +23,7 @@ use crate::elections::{Elections, longer_logs};
 use crate::error::FatalError;
 use crate::founding::foundings::{Foundings, Orders};
 use crate::founding::orders;
-use crate::founding::rivals;
+use crate::founding::{pause, rivals};
 use crate::health::Monitor;
 use crate::machine::{ErasedMachine, Salvage};
 use crate::membership::appointment::Appointments;
@@ -188,6 +188,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
         never = longer_logs::copy_when_stranded(cluster, log, applier, raft) => Ok(never),
+        never = pause::keep_reviewing(node) => Ok(never),
         never = versions::raise::run(node, raft) => Ok(never),
         never = health.ping() => Ok(never),
         never = health.consult_when_stalled() => Ok(never),

@@ -13,7 +13,7 @@ use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId, ClusterId};
 use tokio::time::{Instant, sleep};
 
-pub use self::choice::{Choice, Side, choose, plan_choice};
+pub use self::choice::{Choice, Side, choose, pause, plan_choice};
 pub use self::inquiry::Refusal;
 use self::inquiry::{Answer, BETWEEN_ATTEMPTS, ask_everyone, require};
 use crate::founding::plan::{self, NoSource, founders};

@@ -129,6 +129,16 @@ impl<M: Machine> Replica<M> {
         self.node.condition.set_vetoed(is_vetoed);
     }
 
+    /// Whether an operator's choice is being carried out. The replica's owner must serve no client meanwhile.
+    pub fn is_paused(&self) -> bool {
+        crate::founding::pause::review(&self.node)
+    }
+
+    /// Watches that. It changes before the operator is told that a pause has begun.
+    pub fn paused(&self) -> watch::Receiver<bool> {
+        self.node.foundings.is_paused.subscribe()
+    }
+
     /// The latest committed membership, while this replica serves.
     pub fn membership(&self) -> Option<MembershipId> {
         let ledger = self.ledger().filter(|_| self.node.cluster.status().serving)?;

@@ -3,6 +3,7 @@
 mod requests;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::announcements::Announcements;
 use super::chat_levels::ChatLevels;
+use super::pause::Pause;
 use super::window::Window;
 use super::{GatewayService, SEND_TIMEOUT, next_result};
 
@@ -33,6 +35,8 @@ enum CloseReason {
     NotReading,
     #[error("it follows too many streams")]
     TooManyFollows,
+    #[error("an operator's choice of ledger has begun or ended")]
+    Choice,
 }
 
 /// Serves one gateway until its link ends.
@@ -101,11 +105,14 @@ impl Connection {
         mut receiver: link::Receiver<FromGateway>,
     ) -> Result<std::convert::Infallible, CloseReason> {
         let mut prefills = self.service.status_client.prefills.subscribe();
+        let pause = Pause::of(&self.service.ledger);
+        let mut pause_changed = pin!(pause.changed());
         loop {
             let (is_open, next_probe) = (self.window.is_open(), self.window.next_probe());
             let deadline = next_probe.unwrap_or(self.window.last_change() + SEND_TIMEOUT);
             tokio::select! {
                 biased;
+                () = &mut pause_changed => return Err(CloseReason::Choice),
                 news = self.announcements.next() => self.send(news).await?,
                 Some(answer) = next_result(&mut self.answers) => {
                     match answer {
@@ -144,7 +151,11 @@ impl Connection {
                         self.send(ToGateway::Report { request_id, report: report.into() }).await?;
                     }
                 }
-                message = receiver.recv() => self.on_message(message?).await?,
+                message = receiver.recv() => {
+                    if let Some(message) = Some(message?).filter(|it| pause.admits(it)) {
+                        self.on_message(message).await?;
+                    }
+                }
                 updates = self.follower.next(), if is_open => {
                     self.deliver(updates).await?;
                     // Otherwise one account that fills the window would stop everyone's backups.

@@ -19,6 +19,7 @@ mod lost_parts;
 mod models;
 mod offers;
 mod outage_reasons;
+mod pauses;
 mod recoveries;
 mod replacing;
 mod restored_pilots;

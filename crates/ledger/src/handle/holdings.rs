@@ -34,7 +34,10 @@ impl Ledger {
     /// Records that an operator accepts this ledger as it is, so that gateways which have seen more serve from it.
     pub async fn accept_loss(&self) -> Result<(), Refusal> {
         let begin = Command::BeginTimeline { boot_id: self.boot_id(), accepts_loss: true };
-        self.try_commit(begin).await.map(drop).ok_or(Refusal::Unavailable)
+        self.try_commit(begin).await.ok_or(Refusal::Unavailable)?;
+        // This ends a pause, and the operator is about to be told that clients are served.
+        self.replica.is_paused();
+        Ok(())
     }
 
     /// Notes the revocations that a gateway knows of, until the caller drops them.

@@ -1,10 +1,10 @@
-//! A replica's own part in the foundings that are under way. Only `orders` changes it.
+//! A replica's own part in the foundings that are under way. Only `orders` and `pause` change it.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::ancestry::LogSummary;
 use crate::lock;
@@ -22,12 +22,14 @@ pub(crate) struct Foundings {
     pub(super) pledges: Pledges,
     pub(super) is_founding: AtomicBool,
     pub(super) former: Mutex<Option<LogSummary>>,
+    pub(crate) is_paused: watch::Sender<bool>,
 }
 
 impl Foundings {
     pub(crate) fn new(pledges: Pledges) -> (Self, Orders) {
         let (orders, ordered) = mpsc::channel(QUEUED_ORDERS);
-        (Self { orders, pledges, is_founding: false.into(), former: Mutex::default() }, ordered)
+        let (is_founding, former, is_paused) = Default::default();
+        (Self { orders, pledges, is_founding, former, is_paused }, ordered)
     }
 
     pub(crate) fn pledges(&self) -> BTreeSet<Pledge> {

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::ancestry::Ancestry;
 use crate::founding::foundings::Orders;
 use crate::founding::meeting::may_pledge;
+use crate::founding::pause;
 use crate::founding::plan::{founders, founding};
 use crate::founding::precedence::Rivalry;
 use crate::node::Node;
@@ -54,6 +55,7 @@ pub(crate) async fn obey(
         Order::Pledge(next) if !pledge(node, &next).await? => return Ok(false),
         Order::Pledge(_) => {}
         Order::Choose(ledger, address) => _ = choose(node, ledger, address).await?,
+        Order::Pause(timelines) => pause::begin(node, timelines).await,
     }
     _ = obeyed.send(());
     Ok(false)
@@ -62,13 +64,18 @@ pub(crate) async fn obey(
 /// Takes the orders that come while Raft is running. Resolves when one needs a restart.
 pub(crate) async fn await_restart(node: &Node, orders: &mut Orders) -> Result<Infallible, Error> {
     loop {
-        let (order, _obeyed) = orders.recv().await.expect("the node keeps the sender");
+        let (order, obeyed) = orders.recv().await.expect("the node keeps the sender");
         let must_restart = match order {
             Order::Found(Founding { ancestry: next, .. }) | Order::Pledge(next) => {
                 (node.settings.is_witness() || !node.report().serving)
                     && pledge(node, &next).await?
             }
             Order::Choose(ledger, address) => choose(node, ledger, address).await?,
+            Order::Pause(timelines) => {
+                pause::begin(node, timelines).await;
+                _ = obeyed.send(());
+                false
+            }
         };
         if must_restart {
             return Err(Error::Recovering);

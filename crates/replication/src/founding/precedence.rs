@@ -19,6 +19,8 @@ use crate::rpc::messages::Report;
 
 /// The number of a [`Rivalry`] among the extensions of a report, and of the log's header.
 const EXTENSION: u32 = 20;
+/// The same for its pauses, which release 0.4 lacks.
+const PAUSES_EXTENSION: u32 = 21;
 
 /// What a replica knows of the other ledgers of its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +35,9 @@ pub(crate) struct Rivalry {
     obstacles: Vec<Obstacle>,
     /// The voters of each rival that a recovery founded to replace this ledger, as they were met.
     replacements: BTreeMap<u64, BTreeSet<AnchorId>>,
+    /// The timelines in which an operator has [paused](super::pause) this ledger.
+    #[serde(skip)]
+    pub(crate) paused_in: BTreeSet<u64>,
 }
 
 /// A replica whose last report showed that a ledger must not go on.
@@ -53,11 +58,19 @@ pub(crate) struct Obstacle {
 impl Rivalry {
     /// It is empty if an earlier release wrote the `extensions`.
     pub(crate) fn read(extensions: &Extensions) -> Self {
-        extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok()).unwrap_or_default()
+        let known = extensions.0.get(&EXTENSION).and_then(|it| protocol::decode(it).ok());
+        let paused_in = Self::pauses_in(extensions).unwrap_or_default();
+        Self { paused_in, ..known.unwrap_or_default() }
+    }
+
+    /// `None` if the release that wrote the `extensions` cannot pause.
+    pub(crate) fn pauses_in(extensions: &Extensions) -> Option<BTreeSet<u64>> {
+        protocol::decode(extensions.0.get(&PAUSES_EXTENSION)?).ok()
     }
 
     pub(crate) fn added_to(&self, mut extensions: Extensions) -> Extensions {
         extensions.0.insert(EXTENSION, protocol::encode(self));
+        extensions.0.insert(PAUSES_EXTENSION, protocol::encode(&self.paused_in));
         extensions
     }
 
@@ -109,12 +122,13 @@ impl Rivalry {
             known.given_up.into_iter().for_each(|it| self.give_up(it));
             self.has_served |= known.has_served;
             self.lately_replaced.extend(known.lately_replaced);
+            self.paused_in.extend(known.paused_in);
         }
     }
 
     /// Undoes [`Self::copy_choices`], for an empty replica that will follow another ledger after all.
     pub(crate) fn forget_choices(&mut self) {
-        (self.given_up, self.has_served, self.lately_replaced) = Default::default();
+        (self.given_up, self.has_served, self.lately_replaced, self.paused_in) = Default::default();
     }
 
     /// Notes who votes in `other`, if that is a rival which was founded to replace `log`.

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone, has_answered};
 use crate::ancestry::LogSummary;
+use crate::commits::Commits;
 use crate::founding::precedence::Rivalry;
 use crate::membership::rollbacks::has_lost;
 use crate::rpc::messages::Order;
@@ -39,6 +40,13 @@ pub struct Choice {
     /// Where anchors of the other ledgers have answered whose numbers are taken in the one that is kept.
     /// They cannot join it, so they exit.
     pub displaced: Vec<Address>,
+}
+
+impl Choice {
+    /// The anchors that hold what is given up, and where each has answered.
+    fn losers(&self) -> impl Iterator<Item = (AnchorId, &Address)> {
+        self.given_up.iter().flat_map(|side| side.anchors.iter().copied().zip(&side.addresses))
+    }
 }
 
 /// A ledger that would be given up.
@@ -147,6 +155,76 @@ fn whole_log_of(keeper: AnchorId, answers: &[Answer]) -> Result<(LedgerId, &Answ
     Ok((ledger.ok_or(Refusal::NothingToKeep(keeper))?, answer))
 }
 
+/// Has the ledgers that are given up serve no client from now on, and the one that is kept none until it has recorded
+/// the operator's acceptance. After `wait`, fails with the last reason why that is not so.
+///
+/// If the ledger that is kept is the only one that serves, it is left to do so, since its clients have had it all along.
+pub async fn pause(
+    links: &Links,
+    addresses: &[Address],
+    agreed: &Choice,
+    wait: Duration,
+) -> Result<(), Refusal> {
+    let started = Instant::now();
+    loop {
+        match try_to_pause(links, addresses, agreed).await {
+            Err(Refusal::Missing(_) | Refusal::NoAnswer(..)) if started.elapsed() < wait => {}
+            outcome => return outcome,
+        }
+        sleep(BETWEEN_ATTEMPTS).await;
+    }
+}
+
+async fn try_to_pause(
+    links: &Links,
+    addresses: &[Address],
+    agreed: &Choice,
+) -> Result<(), Refusal> {
+    let answers = ask_all_sides(links, addresses, agreed).await?;
+    let (_, keeper) = whole_log_of(agreed.keeper, &answers)?;
+    let is_missing =
+        |(_, address): &(_, &Address)| answers.iter().all(|it| it.address != **address);
+    let missing = Vec::from_iter(agreed.losers().filter(is_missing).map(|(id, _)| id));
+    if !missing.is_empty() {
+        return Err(Refusal::Missing(missing));
+    }
+    let has_lost = |it: &Answer| agreed.losers().any(|(_, address)| *address == it.address);
+    let goes_on =
+        keeper.report.serving && !answers.iter().any(|it| it.report.serving && has_lost(it));
+    // Without a rival, only gateways keep clients away, and they do so until the acceptance.
+    if agreed.given_up.is_empty() && (goes_on || agreed.unheard.is_empty()) {
+        return Ok(());
+    }
+    let is_of_cluster = |it: &&Answer| {
+        it.report.held().ledger().is_none_or(|its| its.cluster == agreed.kept.cluster)
+    };
+    let (able, old): (Vec<_>, Vec<_>) = (answers.iter().filter(is_of_cluster))
+        .filter(|it| !goes_on || has_lost(it))
+        .partition(|it| Rivalry::pauses_in(&it.report.extensions).is_some());
+    if !goes_on && !old.is_empty() {
+        return Err(Refusal::CannotPause(old.iter().map(|it| it.report.id).collect()));
+    }
+    // One that lags may be in a timeline that an earlier acceptance has followed, so each is told of them all.
+    let commits = able.iter().filter_map(|it| Commits::read(&it.report.extensions));
+    let timelines = BTreeSet::from_iter(commits.map(|it| it.history.timeline()));
+    let tell = async |it: &&Answer| {
+        (!it.order(links, Order::Pause(timelines.clone())).await).then_some(it.report.id)
+    };
+    let missing = Vec::from_iter(join_all(able.iter().map(tell)).await.into_iter().flatten());
+    if missing.is_empty() { Ok(()) } else { Err(Refusal::Missing(missing)) }
+}
+
+async fn ask_all_sides(
+    links: &Links,
+    addresses: &[Address],
+    agreed: &Choice,
+) -> Result<Vec<Answer>, Refusal> {
+    // Once some have left a ledger, no anchor may list the rest any more.
+    let losers = agreed.losers().map(|(_, address)| address);
+    let all = [&agreed.address].into_iter().chain(losers).chain(addresses);
+    ask_everyone(links, &Vec::from_iter(all.cloned())).await
+}
+
 /// Carries out a choice, and returns once the ledger that is kept serves, and the anchors of the others
 /// have copied it. After `wait`, fails with the last reason why that is not so.
 pub async fn choose(
@@ -175,17 +253,14 @@ async fn try_to_choose(
     agreed: &Choice,
     awaited: &mut Vec<Address>,
 ) -> Result<(), Refusal> {
-    // Once some have left a ledger, no anchor may list the rest any more.
-    let losers = Vec::from_iter(agreed.given_up.iter().flat_map(|side| side.addresses.clone()));
-    let addresses = [std::slice::from_ref(&agreed.address), &losers, addresses].concat();
-    let answers = ask_everyone(links, &addresses).await?;
+    let answers = ask_all_sides(links, addresses, agreed).await?;
     let (kept, keeper) = whole_log_of(agreed.keeper, &answers)?;
     let is_agreed = keeper.report.summary.ancestry.iter().any(|it| it.continues(agreed.kept));
     if keeper.address != agreed.address || !is_agreed {
         return Err(Refusal::Changed(agreed.keeper));
     }
     let order = || Order::Choose(kept, keeper.report.address().clone());
-    let has_lost = |it: &&Answer| losers.contains(&it.address);
+    let has_lost = |it: &&Answer| agreed.losers().any(|(_, address)| *address == it.address);
     let is_kept = |it: &&Answer| it.report.held().ledger() == Some(kept);
     let uninformed = answers.iter().filter(has_lost).filter(|it| {
         !is_kept(it) && it.report.summary.ledger() != Some(kept) && it.report.chosen != Some(kept)
@@ -197,10 +272,10 @@ async fn try_to_choose(
     awaited.retain(|address| informed.iter().flatten().all(|it| it != address));
     let answer_at = |address: &Address| answers.iter().find(|it| it.address == *address);
     let is_displaced = |address: &Address| agreed.displaced.contains(address);
-    let all = agreed.given_up.iter().flat_map(|side| side.anchors.iter().zip(&side.addresses));
     let may_exit = |address: &Address| is_displaced(address) && !awaited.contains(address);
-    let missing = all.filter(|(_, address)| answer_at(address).is_none() && !may_exit(address));
-    let missing = Vec::from_iter(missing.map(|(id, _)| *id));
+    let missing =
+        agreed.losers().filter(|(_, address)| answer_at(address).is_none() && !may_exit(address));
+    let missing = Vec::from_iter(missing.map(|(id, _)| id));
     if !missing.is_empty() {
         return Err(Refusal::Missing(missing));
     }

@@ -73,6 +73,13 @@ pub enum Refusal {
     /// The anchor whose ledger was to be kept now holds another.
     #[error("{0} no longer holds the ledger that was to be kept; run this again")]
     Changed(AnchorId),
+    /// These anchors run a release that would serve clients in the middle of a choice.
+    #[error(
+        "nothing was changed, since {} would serve erased replies during this choice; upgrade those \
+         anchors, and run this again",
+        names(.0)
+    )]
+    CannotPause(Vec<AnchorId>),
     /// The anchors have a ledger, and none serves yet.
     #[error("the anchors have a ledger and do not serve yet; `draftmesh status` says why")]
     NotServing,

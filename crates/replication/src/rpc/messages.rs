@@ -247,6 +247,8 @@ pub(crate) enum Order {
     /// From an operator, who keeps the ledger that the replica at this address holds, and gives up any
     /// other.
     Choose(LedgerId, Address),
+    /// From that operator, beforehand: see [`pause`](crate::founding::pause). Release 0.4 does not know it.
+    Pause(BTreeSet<u64>),
 }
 
 /// A ledger that is about to be founded.

@@ -152,18 +152,19 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
     let Order { links, anchors, secrets, yes, wait, .. } = order;
     let mut plan = operator::plan_recovery(links, anchors).await?;
     println!("{}", describe(&plan));
-    let (mut agreed, mut kept) = select_withdrawals(&mut order, &plan).await?;
+    let (found, mut kept) = list_withdrawals(&order, &plan).await?;
+    let mut agreed = order.select(found.clone(), &kept.export.keys)?;
     let (mut import, notice) = imports::read_for(&plan, links, secrets).await?;
     println!("{notice}");
-    order.take_up(plan.ledger.cluster, &mut agreed)?;
     // Like the erasures below, these must be in force before the new ledger serves.
     import.keys.absorb(&agreed.revoked);
     // No survivor can tell that its disk is an old copy, so any recovery may lose erasures. Reading a large
     // ledger lengthens the outage, and is not needed if the operator keeps the replies and none is to be erased.
-    if kept.is_none() && (order.replies != Some(Replies::Keep) || !agreed.erased.is_empty()) {
-        kept = Some(order.read_logs(&plan.addresses[..1]).await?);
+    if kept.replies.is_empty()
+        && (order.replies != Some(Replies::Keep) || !agreed.erased.is_empty())
+    {
+        kept = order.read_logs(&plan.addresses[..1]).await?;
     }
-    let kept = kept.unwrap_or_default();
     let erasure = match replies::settle(&order, &kept, true, &mut agreed)? {
         true => Some(Erasure::All),
         false => replies::to_erase_first(&kept, &agreed)?,
@@ -186,7 +187,7 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
     });
     let answers = Answers { yes, never_a_cell };
     plan.is_in_service = confirm_recovery(links, &plan.addresses, secrets, answers).await?;
-    order.store(plan.ledger.cluster, &agreed)?;
+    order.store(plan.ledger.cluster, &found)?;
     let outcome = operator::recover(links, anchors, &plan, wait).await;
     // The source founds the new ledger as soon as every other survivor has answered it.
     let is_unfounded = async || {
@@ -210,29 +211,26 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
     Ok(())
 }
 
-/// Lists the revocations and erasures that neither the source's log nor a survivor's secrets folder has, and
-/// returns those that are to be repeated. Running gateways may know of some, and so may logs of other ledgers.
-/// Also returns what the source holds, if that had to be read.
-async fn select_withdrawals(
-    order: &mut Order<'_>,
-    plan: &Recovery,
-) -> Result<(Withdrawals, Option<Holdings>)> {
+/// Lists and returns the revocations and erasures that neither the source's log nor a survivor's secrets folder has.
+/// Running gateways may know of some, and so may logs of other ledgers. Also returns as much of what the source holds
+/// as had to be read.
+async fn list_withdrawals(order: &Order<'_>, plan: &Recovery) -> Result<(Withdrawals, Holdings)> {
     let mut other = order.read_copies(&plan.other_ledgers).await?;
     other.export.keys.merge(Vec::from(order.read_gateways(&plan.addresses).await.export.keys));
     let imported = Export::of(order.read_folders(&plan.addresses).await?);
     let mut kept = Holdings { export: imported.clone(), ..Holdings::default() };
     // Reading a large ledger would lengthen the outage, so it is done only if there is something to compare.
-    let is_read = only_in(&other, &kept) != Withdrawals::default();
-    if is_read {
+    if only_in(&other, &kept) != Withdrawals::default() {
         kept = order.read_logs(&plan.addresses[..1]).await?;
         kept.export.keys.merge(Vec::from(imported.keys));
     }
-    let found = only_in(&other, &kept);
+    let mut found = only_in(&other, &kept);
     if found != Withdrawals::default() {
         println!("Other copies have these revocations and erasures, which would be repeated:");
         withdrawals::print("elsewhere", &found);
     }
-    Ok((order.select(found, &kept.export.keys)?, is_read.then_some(kept)))
+    order.take_up(plan.ledger.cluster, &mut found)?;
+    Ok((found, kept))
 }
 
 fn describe(plan: &Recovery) -> String {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::slice::from_ref;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use protocol::cluster::names;
 use protocol::holdings::{Fate, Holdings, Withdrawals, lost_chats};
 use protocol::{AnchorId, StreamId};
@@ -31,36 +31,34 @@ const CHATS_IN_DOUBT: &str = "\
 Records of private chats may be lost. Unless the rest of a service of cells has them, no peer would
 draft a chat's later turns for a day.";
 
+const PAUSED: &str =
+    "the choice is unfinished, and clients may not be served until you run this again";
+
 /// Says what only the other ledgers hold, asks, and has their anchors copy that of `keeper`.
 pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()> {
     let choice = plan(&order, keeper).await?;
     println!("Ledger {}, which {keeper} at {} holds, would be kept.", choice.kept, choice.address);
     let kept = order.read_logs(from_ref(&choice.address)).await?;
-    let (found, known_elsewhere) = list_differences(&order, &choice, &kept).await?;
+    let (mut found, known_elsewhere) = list_differences(&order, &choice, &kept).await?;
     let mut agreed = order.select(found.clone(), &kept.export.keys)?;
+    let repeats_erasures = agreed.erased.len() == found.erased.len();
     agreed.confirmed = list_rolled_back(&order, &choice, &kept).await?;
     if may_miss_commits(&choice) {
         println!("{CHATS_IN_DOUBT}");
         agreed.private_chats.extend(lost_chats());
     }
-    let repeats_erasures = agreed.erased.len() >= found.erased.len();
     let lost_erasures = may_have_lost_erasures(&choice, &kept, &known_elsewhere);
     replies::settle(&order, &kept, lost_erasures, &mut agreed)?;
     confirm("give that up", order.yes)?;
 
-    // A ledger that serves has gone on while the operator read the list.
-    for side in choice.given_up.iter().filter(|side| side.is_serving) {
-        let mut late = only_in(&order.read_logs(&side.addresses).await?, &kept);
-        anyhow::ensure!(
-            late.revoked.iter().all(|grant| found.revoked.covers(grant)),
-            "nothing was changed, since ledger {} has just revoked another key; run this again",
-            side.ledger
-        );
-        if repeats_erasures {
-            agreed.erased.append(&mut late.erased);
-        }
+    operator::pause(order.links, order.anchors, &choice, order.wait).await?;
+    let mut late = read_again(&order, &choice, &kept, &found).await.context(PAUSED)?;
+    withdrawals::add(&mut found, late.clone());
+    order.store(choice.kept.cluster, &found).context(PAUSED)?;
+    if !repeats_erasures {
+        late.erased.clear();
     }
-    order.save(choice.kept.cluster, &mut agreed)?;
+    withdrawals::add(&mut agreed, late);
     // If the ledger serves already, no gateway then moves to it before it has these. Otherwise this fails.
     // The keeper itself may be waiting for what only its folder has.
     for holder in &choice.holders {
@@ -68,7 +66,7 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
             break;
         }
     }
-    operator::choose(order.links, order.anchors, &choice, order.wait).await?;
+    operator::choose(order.links, order.anchors, &choice, order.wait).await.context(PAUSED)?;
     order.finish(choice.kept.cluster, &choice.address, &agreed).await?;
     println!("The cluster is serving.");
     if choice.given_up.is_empty() {
@@ -77,6 +75,29 @@ pub(super) async fn choose(mut order: Order<'_>, keeper: AnchorId) -> Result<()>
         println!("{UNDO_ORDERS}");
     }
     Ok(())
+}
+
+/// What the ledgers that are given up have added to `found` while the operator read the list. They have been paused,
+/// so they will confirm nothing more.
+async fn read_again(
+    order: &Order<'_>,
+    choice: &Choice,
+    kept: &Holdings,
+    found: &Withdrawals,
+) -> Result<Withdrawals> {
+    let losers = Vec::from_iter(choice.given_up.iter().flat_map(|side| side.addresses.clone()));
+    let mut late = only_in(&order.read_logs(&losers).await?, kept);
+    late.revoked = late.revoked.not_in(&found.revoked).into();
+    late.erased.retain(|id, _| !found.erased.contains_key(id));
+    withdrawals::print(
+        "there meanwhile",
+        &Withdrawals { private_chats: [].into(), ..late.clone() },
+    );
+    ensure!(
+        late.revoked.revision() == 0 || order.repeats_every_revocation(&kept.export.keys)?,
+        "another key has just been revoked, and you must say whether to repeat that"
+    );
+    Ok(late)
 }
 
 /// Gives silent anchors a while to answer, since each restarts when it meets another ledger. Whatever only
@@ -178,6 +199,7 @@ async fn list_differences(
     elsewhere.revoked = Vec::from_iter(elsewhere.revoked.iter().filter(is_news).cloned()).into();
     withdrawals::print("according to a gateway or a secrets folder", &elsewhere);
     withdrawals::add(&mut found, elsewhere);
+    order.take_up(choice.kept.cluster, &mut found)?;
     if found.revoked.revision() > 0 || !found.erased.is_empty() {
         println!("Those revocations and erasures would be repeated in the ledger that is kept.");
     }

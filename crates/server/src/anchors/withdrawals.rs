@@ -56,9 +56,7 @@ impl Order<'_> {
             // An anchor restarts when it meets another ledger.
             let read = async || Ok(read_holdings(self.links, address).await?);
             let held = patiently(Instant::now() + self.wait.min(LONGEST_SILENCE), read).await;
-            let held = held.context(
-                "cannot read an anchor's revocations and erasures, so nothing was changed",
-            )?;
+            let held = held.context("cannot read an anchor's revocations and erasures")?;
             all.export = Export::combine([all.export, held.export]);
             add_chats(&mut all.private_chats, held.private_chats);
             for (id, fate) in held.replies {
@@ -100,10 +98,8 @@ impl Order<'_> {
     /// A thief whose key is revoked there may have used it on an old copy to revoke the honest keys. Neither
     /// ledger records who revoked what, so only the operator can tell.
     pub(super) fn select(&mut self, found: Withdrawals, kept: &Grants) -> Result<Withdrawals> {
-        let has_revoked = kept.iter().any(|it| it.kind == Kind::OperatorKey && !it.is_in_force());
-        let doubts_erasures = self.secrets.generation()?.oldest_valid > 0;
-        let is_in_doubt = (doubts_erasures && !found.erased.is_empty())
-            || ((has_revoked || doubts_erasures) && found.revoked.revision() > 0);
+        let is_in_doubt = (self.doubts_erasures()? && !found.erased.is_empty())
+            || (self.doubts_revocations(kept)? && found.revoked.revision() > 0);
         if is_in_doubt && self.repeat.is_empty() {
             let doubt = "an operator key or a certificate that has since been revoked could have made \
                 those revocations or erasures";
@@ -120,33 +116,42 @@ impl Order<'_> {
         narrow(found, &self.repeat)
     }
 
-    /// Adds those that an interrupted command has left to `withdrawals`, and saves them all. The ledger that
-    /// they come from may be deleted before the one that is kept can commit anything.
-    pub(super) fn save(&self, cluster: ClusterId, withdrawals: &mut Withdrawals) -> Result<()> {
-        self.take_up(cluster, withdrawals)?;
-        self.store(cluster, withdrawals)
+    /// Whether the operator's answer also covers revocations that were not on the list.
+    pub(super) fn repeats_every_revocation(&self, kept: &Grants) -> Result<bool> {
+        Ok(self.repeat == ["all"] || (self.repeat.is_empty() && !self.doubts_revocations(kept)?))
     }
 
-    /// The first half of [`save`](Self::save), which changes nothing on the disk.
-    pub(super) fn take_up(&self, cluster: ClusterId, withdrawals: &mut Withdrawals) -> Result<()> {
-        let path = self.path_for(cluster);
-        match std::fs::read(&path) {
-            Ok(bytes) => {
-                let left = serde_json::from_slice(&bytes);
-                add(withdrawals, left.with_context(|| format!("{} is damaged", path.display()))?);
-                println!("What an interrupted command had agreed to repeat is repeated too.");
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => bail!("cannot read {}: {error}", path.display()),
+    fn doubts_erasures(&self) -> Result<bool> {
+        Ok(self.secrets.generation()?.oldest_valid > 0)
+    }
+
+    fn doubts_revocations(&self, kept: &Grants) -> Result<bool> {
+        let has_revoked = kept.iter().any(|it| it.kind == Kind::OperatorKey && !it.is_in_force());
+        Ok(has_revoked || self.doubts_erasures()?)
+    }
+
+    /// Saves what was `found` in other copies, which may be deleted before the ledger that is kept has committed it.
+    /// The operator's answers are left out, since they bind only the order for which they were given.
+    pub(super) fn store(&self, cluster: ClusterId, found: &Withdrawals) -> Result<()> {
+        if *found != Withdrawals::default() {
+            write_private(&self.path_for(cluster), &serde_json::to_string(found)?)?;
         }
         Ok(())
     }
 
-    /// The second half.
-    pub(super) fn store(&self, cluster: ClusterId, withdrawals: &Withdrawals) -> Result<()> {
-        if *withdrawals != Withdrawals::default() {
-            write_private(&self.path_for(cluster), &serde_json::to_string(withdrawals)?)?;
-        }
+    /// Lists what an interrupted command has stored, and adds it to `found`.
+    pub(super) fn take_up(&self, cluster: ClusterId, found: &mut Withdrawals) -> Result<()> {
+        let path = self.path_for(cluster);
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        // Release 0.4 stored its answers too.
+        let Withdrawals { revoked, erased, private_chats, .. } = serde_json::from_slice(&bytes)
+            .with_context(|| format!("{} is damaged", path.display()))?;
+        let left = Withdrawals { revoked, erased, private_chats, ..Withdrawals::default() };
+        print("according to an interrupted command", &left);
+        add(found, left);
         Ok(())
     }
 
@@ -164,7 +169,7 @@ impl Order<'_> {
              refuse it; finish with `draftmesh anchors choose` and the number of one of its anchors",
         )?;
         match std::fs::remove_file(self.path_for(cluster)) {
-            Err(error) if *withdrawals != Withdrawals::default() => Err(error.into()),
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
             _ if behind.is_empty() => Ok(()),
             _ => self.await_cells(keeper, &withdrawals.revoked, deadline).await,
         }
@@ -318,7 +323,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn what_an_interrupted_command_had_agreed_to_is_taken_up_by_the_next_for_that_cluster() {
+    async fn what_an_interrupted_command_has_found_is_taken_up_by_the_next_for_that_cluster() {
         let path = tempfile::tempdir().unwrap();
         let order = Order {
             links: &Links::new(Arc::new(Tcp), Identity::unchecked()),
@@ -331,7 +336,8 @@ mod tests {
             wait: Duration::ZERO,
         };
         let save = |cluster, mut agreed| {
-            order.save(ClusterId(cluster), &mut agreed).map(|()| agreed).unwrap()
+            order.take_up(ClusterId(cluster), &mut agreed).unwrap();
+            order.store(ClusterId(cluster), &agreed).map(|()| agreed).unwrap()
         };
         save(1, withdrawals(&["ann"], &[u128::MAX]));
         assert_eq!(save(2, Withdrawals::default()), Withdrawals::default());

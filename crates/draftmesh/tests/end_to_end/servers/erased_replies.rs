@@ -1,5 +1,9 @@
 //! A reply whose erasure a rollback has lost comes back only if the operator says so.
 
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
 use super::choices::{fetch, recorded_writes, store, while_anchors_are_off};
 use super::restored_pilots::{WHOLE, serving};
 use super::rig::{Server, cluster, copy, pilot, sum, until};
@@ -78,6 +82,29 @@ async fn a_recovered_ledger_has_no_reply_although_the_command_ends_before_that_l
     let order = format!("{RECOVER} --replies erase --wait 0s");
     until(async || !servers[0].refusal(&order).await.contains("no ledger was founded")).await;
     assert_eq!(fetch(&servers[0], &path, &key).await, 404);
+}
+
+#[tokio::test]
+async fn a_recovery_that_has_failed_does_not_answer_for_the_next_one() {
+    let mut servers = cluster("--stand-in").await;
+    let key = servers[0].run("secrets add DIR api-key catalogue").await;
+    let path = store(&servers[0], &key).await;
+    futures::future::join_all(servers.iter_mut().map(Server::stop)).await;
+    servers[..2].iter_mut().for_each(Server::start);
+    until_reachable(&servers[..2]).await;
+
+    let mut first = servers[0].command("anchors recover --never-a-cell --replies erase --wait 0s");
+    let mut first = first.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut list = BufReader::new(first.stdout.take().unwrap()).lines();
+    while !list.next_line().await.unwrap().unwrap().contains("would be erased") {}
+    servers[1].stop().await;
+    first.stdin.take().unwrap().write_all(b"yes\n").await.unwrap();
+    assert!(!first.wait().await.unwrap().success());
+
+    servers[1].start();
+    until_reachable(&servers[..2]).await;
+    servers[0].run(&format!("{RECOVER} --replies keep")).await;
+    assert_eq!(fetch(&servers[0], &path, &key).await, 200);
 }
 
 #[tokio::test]
