@@ -105,6 +105,9 @@ async fn answer(
         Request::ReadModelSettings => Ok(Reply::ModelSettings(ledger.model_settings())),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
+        Request::ReadLedger { .. } | Request::ReadLedgerId { .. } if *ledger.paused().borrow() => {
+            Err(unavailable().into())
+        }
         Request::ReadLedger { .. } | Request::ReadLedgerId { .. } | Request::Change(_)
             if directory.is_some() && !ledger.is_directory_whole() =>
         {

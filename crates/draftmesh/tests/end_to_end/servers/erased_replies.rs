@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::choices::{fetch, recorded_writes, store, while_anchors_are_off};
 use super::restored_pilots::{WHOLE, serving};
@@ -95,8 +95,10 @@ async fn a_recovery_that_has_failed_does_not_answer_for_the_next_one() {
 
     let mut first = servers[0].command("anchors recover --never-a-cell --replies erase --wait 0s");
     let mut first = first.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    let mut list = BufReader::new(first.stdout.take().unwrap()).lines();
-    while !list.next_line().await.unwrap().unwrap().contains("would be erased") {}
+    let (mut output, mut said) = (first.stdout.take().unwrap(), Vec::new());
+    while !said.ends_with(b"Type yes to resume: ") {
+        said.push(output.read_u8().await.unwrap());
+    }
     servers[1].stop().await;
     first.stdin.take().unwrap().write_all(b"yes\n").await.unwrap();
     assert!(!first.wait().await.unwrap().success());

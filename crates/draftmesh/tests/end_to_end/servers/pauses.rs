@@ -9,6 +9,8 @@ use super::choices::{fetch, store, while_anchors_are_off};
 use super::restored_pilots::serving;
 use super::rig::{Server, cluster, signal, until};
 
+const ADVICE: &str = "if it was interrupted, run it again";
+
 /// A cluster with `count` stored responses, whose paths are returned with their key. Its first server has been
 /// recovered alone and serves, and the other two have stopped for it.
 async fn split(count: usize) -> ([Server; 3], Vec<String>, String) {
@@ -46,9 +48,12 @@ async fn an_interrupted_choice_serves_from_neither_ledger_until_it_is_finished()
     until(async || servers[0].refusal(&hasty).await.contains("do not serve yet")).await;
     for _ in 0..2 {
         for server in &servers {
-            server.until_status_says("if it was interrupted, run it again").await;
+            let health = async || server.http("GET /health", "", "").await.1.to_string();
+            until(async || health().await.contains(ADVICE)).await;
             assert_eq!(server.http(&format!("GET {}", paths[0]), &key, "").await.0, 503);
         }
+        let reasons = async || String::from_utf8(servers[0].try_run("anchors list").await.stderr);
+        until(async || reasons().await.unwrap().matches(ADVICE).count() == 3).await;
         while_anchors_are_off(&mut servers, |_, _| {}).await;
     }
     until(async || servers[0].try_run(order).await.status.success()).await;

@@ -69,14 +69,18 @@ impl AnchorRouter {
         self.review_losses();
     }
 
-    /// What to tell the operator if the anchors serve from such a ledger, and it lacks writes.
+    /// What to tell the operator if the anchors serve from such a ledger, and it lacks writes. Or else
+    /// if a choice is under way, which may put such a ledger in place.
     pub(super) fn loss_among_disowned(&self) -> Option<Awaited> {
         let lacks_writes = |it: &AnchorConnection| {
             let comparison = it.history.as_ref().map(|it| it.compare_with(&self.seen.history));
             it.disowned.as_ref().is_some_and(|status| serves(status, self.cluster))
                 && matches!(comparison, Some(Comparison::Lost | Comparison::Accepted))
         };
-        self.connections.iter().any(lacks_writes).then_some(Awaited::Loss)
+        let mut said =
+            self.connections.iter().filter_map(|it| it.disowned.as_ref()?.awaited.clone());
+        let pause = said.find(|it| *it == Awaited::Choice(Vec::new()));
+        self.connections.iter().any(lacks_writes).then_some(Awaited::Loss).or(pause)
     }
 }
 
