@@ -2,12 +2,14 @@
 //! same page.
 
 mod encoding;
+mod revisions;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::revisions::{EraMark, next_revision};
 use crate::CellId;
 use crate::changes::ChangeId;
 use crate::documents::Documents;
@@ -26,7 +28,7 @@ pub type Translated = BTreeMap<String, String>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Page {
-    /// Counts the changes so far.
+    /// Rises with each change. See [`next_revision`].
     pub revision: u64,
     /// The page's title.
     pub name: Translated,

@@ -8,7 +8,7 @@ use protocol::cells::{Claim, ClaimRequest, Layout, RouteRequest, Routing, Stage}
 use protocol::export::Export;
 use protocol::holdings::{LOST_CELL, LOST_CHATS};
 use protocol::integrity::Checked;
-use protocol::page::Page;
+use protocol::page::{EraMark, Page};
 use protocol::serving::Refusal;
 use protocol::terminals::ListChanges;
 use protocol::{AccountId, CellId, ChatTurn, Privacy, StreamId};
@@ -315,6 +315,15 @@ impl Parts {
         for chat in chats {
             self.settings.private_chats_mut().remember(chat, now, version);
         }
+    }
+
+    /// Marks the changes of the page that this ledger makes, if it may have lost some earlier ones.
+    pub(super) fn era_mark(&self) -> Option<EraMark> {
+        let id = match self.directory() {
+            Some(directory) => directory.replaces_another().then(|| directory.generation()),
+            None => self.history().acceptances().next_back(),
+        };
+        id.filter(|_| self.version() >= 23).map(EraMark::of)
     }
 
     /// A cell takes only a page with a higher revision than its own. So if a newcomer has had a page of

@@ -126,8 +126,10 @@ impl Parts {
             }
             Command::ChangeKeys(change) => self.settings.change_keys(change),
             Command::ChangeKeysAsServer(change) => self.settings.change_keys_as_server(change),
-            Command::ChangePage(change) => self.settings.change_page(change),
-            Command::ChangeDocument(change) => self.settings.change_document(change),
+            Command::ChangePage(change) => self.settings.change_page(change, self.era_mark()),
+            Command::ChangeDocument(change) => {
+                self.settings.change_document(change, self.era_mark())
+            }
             Command::Invite(address, taken) => {
                 Outcome::Invited(self.anchors.roster_mut().invite(address, &taken))
             }

@@ -13,7 +13,7 @@ use protocol::export::{Export, ServerChange};
 use protocol::holdings::LOST_CHATS;
 use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
-use protocol::page::{Page, PageChange, PageRefusal};
+use protocol::page::{EraMark, Page, PageChange, PageRefusal, next_revision};
 use protocol::serving::Refusal;
 use protocol::{AccountId, ChatTurn, Privacy};
 use serde::{Deserialize, Serialize};
@@ -128,12 +128,22 @@ impl Settings {
         })
     }
 
-    pub(super) fn change_page(&mut self, PageChange { id, replaces, page }: PageChange) -> Outcome {
-        self.edit_page(id, |current| replace_page(current, replaces, page))
+    pub(super) fn change_page(
+        &mut self,
+        PageChange { id, replaces, page }: PageChange,
+        mark: Option<EraMark>,
+    ) -> Outcome {
+        self.edit_page(id, |current| replace_page(current, replaces, page, mark))
     }
 
-    pub(super) fn change_document(&mut self, change: DocumentChange) -> Outcome {
-        self.edit_page(change.id, |current| set_document(current, change.name, change.document))
+    pub(super) fn change_document(
+        &mut self,
+        change: DocumentChange,
+        mark: Option<EraMark>,
+    ) -> Outcome {
+        self.edit_page(change.id, |current| {
+            set_document(current, change.name, change.document, mark)
+        })
     }
 
     fn edit_page(
@@ -163,11 +173,12 @@ fn replace_page(
     current: &mut Arc<Checked<Page>>,
     replaces: Option<u64>,
     page: Page,
+    mark: Option<EraMark>,
 ) -> Result<(), PageRefusal> {
     let revision = current.verified().revision;
     let replaces = replaces.unwrap_or(revision);
     let documents = current.documents.clone();
-    let page = Page { revision: replaces.saturating_add(1), documents, ..page };
+    let page = Page { revision: next_revision(replaces, mark), documents, ..page };
     // A client that heard no answer may send the latest change again, as a new request.
     if page != ***current {
         if replaces != revision {
@@ -183,6 +194,7 @@ fn set_document(
     current: &mut Arc<Checked<Page>>,
     name: String,
     document: Option<Document>,
+    mark: Option<EraMark>,
 ) -> Result<(), PageRefusal> {
     let mut page = current.verified().clone();
     if page.documents.get(&name) != document.as_ref() {
@@ -190,7 +202,8 @@ fn set_document(
         if !page.documents.are_valid() {
             return Err(PageRefusal::Full);
         }
-        *current = Arc::new(Checked::new(Page { revision: page.revision + 1, ..page }));
+        *current =
+            Arc::new(Checked::new(Page { revision: next_revision(page.revision, mark), ..page }));
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use protocol::cells::{
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::keys::{Grant, KeyLimits, Kind};
-use protocol::page::Page;
+use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::Limit;
 use protocol::usage::Day;
 use protocol::{CellId, ClusterId};
@@ -422,6 +422,33 @@ fn the_first_cells_page_becomes_the_services_and_outranks_a_later_cells() {
     }
     let page = directory.state.settings().page();
     assert_eq!((page.revision, page.system_prompt.as_str()), (6, "first"));
+}
+
+#[test]
+fn a_new_directory_gives_no_page_the_revision_of_one_that_was_lost_with_the_old() {
+    let operator = Grant::new("ann", Kind::OperatorKey, KeyLimits::default(), "ann");
+    let save = |directory: &mut Cluster, replaces, prompt: &str| {
+        directory.apply(Command::Import(Export::of([operator.clone()])));
+        let page = Page { system_prompt: prompt.into(), ..Page::default() };
+        let change = PageChange { id: directory.change_id("ann"), replaces, page };
+        directory.apply(Command::ChangePage(change))
+    };
+    let mut lost = Cluster::directory();
+    save(&mut lost, Some(0), "unconfirmed");
+    assert_eq!(lost.state.settings().page().revision, 1);
+
+    let (former, mut directory) = (lost.layout(), Cluster::new());
+    directory.begin(20);
+    let copy =
+        CopyStatus { cell: FIRST, generation: GENERATION, layout: former.revision, export: 0 };
+    let description = description(FIRST, "small");
+    directory.direct(DirectoryCommand::Add { description, enrolled: Some(copy) }).unwrap();
+    [FIRST, SECOND_CELL].into_iter().for_each(|cell| directory.import(cell, &[], &former));
+    assert_eq!(save(&mut directory, Some(0), "confirmed"), Outcome::PageChanged(Ok(())));
+    assert_eq!(
+        save(&mut directory, Some(1), "stale"),
+        Outcome::PageChanged(Err(PageRefusal::Stale))
+    );
 }
 
 #[test]

@@ -20,6 +20,11 @@ impl Directory {
         self.generation
     }
 
+    /// Every directory has generation 0 until it has begun.
+    pub(in crate::state) fn replaces_another(&self) -> bool {
+        self.ancestors.iter().any(|it| *it != 0)
+    }
+
     pub(crate) fn is_rolled_back(&self) -> bool {
         *self.is_rolled_back
     }
