@@ -22,3 +22,11 @@ The recovered cell serves nothing until the directory has reached it, and a scri
 
 ## Test
 `an_erasure_is_confirmed_only_once_it_can_reach_the_cell_that_has_the_reply` and `a_whole_image_from_before_the_service_is_recovered_only_as_a_cell`.
+
+## Images that need no recovery
+If most of a cell's servers started from whole images of before `cells init`, only a server that still had `layout.json` waited, and the others served on their own.
+A replica that has the file now says so in its reports. An anchor surveys the other voters whenever it starts, and if one says so, it too waits for the directory.
+It keeps that only in memory, so deleting a stray file and restarting frees an ordinary cluster. The test is `whole_images_from_before_the_service_wait_for_the_directory_if_one_server_knows_of_it`.
+
+A gateway's word is not taken. It faces the public, and an ordinary cluster has no directory that would ever end the wait, so one that was taken over could stop any cluster for good.
+What stands is images that hear no such member as they start. They hold and hear what the cluster did after a power cut on the day of the images.

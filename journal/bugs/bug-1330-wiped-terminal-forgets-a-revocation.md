@@ -30,3 +30,9 @@ Such a token is a few characters longer. The generation is a part of the secret,
 
 ## Test
 `a_wiped_terminal_refuses_the_certificates_that_were_revoked_before_its_token_was_made`.
+
+## Tokens that are left in force
+Nothing checked that the operator had taken that step. A revocation now lists the join tokens of its time at the top of `anchor.pem`, which reaches every server and backup, and later rotations carry the list on. `doctor` fails while one of them is in force.
+
+Revoking those tokens at once was rejected, since that would stop every terminal and protect none: by the argument above, a terminal with the old image believes the thief whatever the real anchors do.
+The test is `doctor_fails_while_a_join_token_is_older_than_a_revocation_of_certificates`.

@@ -86,3 +86,11 @@ In the rows as they now stand, the only sign of doubt is an empty voter beside a
 
 A sixth saw the test of two voters fail without that rule, and looked for clusters that it makes wait. It found none in 32 simulated runs: an empty learner while both voters restart, an empty voter beside a learner that returns,
 and recoveries with one or two empty anchors. It added `a_recovery_on_two_voters_of_which_one_must_copy_completes_beside_an_empty_learner`. The wait under Cost needs two empty disks at once, which is bug 145.
+
+## Gateways and commands that know better
+The argument above is about the retired anchors. A gateway or a command on a present server has more evidence: its folder records a later membership, and a gateway's also records later writes.
+Gateways and the commands for keys already refused such anchors by that. `anchors`, `model` and `secrets rotate` did not, and would confirm a drain or a removal that the real cluster never heard of.
+They now refuse an anchor in `--anchors` that serves an earlier membership of the folder's ledger. `recover` and `choose` are exempt, since they exist to accept an old copy.
+
+What stands is a gateway or a command whose folder is as old as those anchors. It has the same files and gets the same answers as before the retirement.
+The test is `no_command_gives_an_order_to_anchors_whose_members_have_been_replaced_since`.

@@ -19,3 +19,10 @@ over the old server's name avoids the bug, since names are looked up again.
 `a_gateway_finds_the_successor_of_all_its_anchors_in_its_servers_folder` covers the part that is fixed. An independent check found that this part had caused [bug 254](bug-254-gateway-follows-an-old-folder.md).
 `a_gateway_that_was_away_while_all_its_anchors_were_replaced_finds_the_new_one` is expected to fail. The simulation now keeps one anchor only in
 bursts that may pause a gateway.
+
+## The names in its certificate
+The gateway had one more lead: the names at which patrons reach the service, which an operator points at the present servers. While no anchor serves, it now dials those too, at the ports of the anchors that it knows.
+It does so only once it knows its cluster, since such a name may lead to another cell. It treats an anchor there as it does one from the folder's list, so a retired one is ignored.
+`a_gateway_finds_the_successor_of_all_its_anchors_by_a_name_in_its_certificate` shows that.
+
+What is left is a gateway none of whose names leads to an anchor, as when they all lead to a load balancer that passes only HTTPS. It then knows of no address at which any member listens, and no member can dial it.

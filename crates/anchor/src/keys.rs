@@ -10,7 +10,7 @@ use protocol::cells::operating::CellsError;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
 use protocol::keys::KeyAction;
-use protocol::server_requests::{Reply, Request};
+use protocol::server_requests::{OLD_COPY, Reply, Request};
 use secrets::Folder;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -120,9 +120,7 @@ async fn answer(
                 own.replaces(known.ledger) || own.ledger == known.ledger && !own.precedes(known)
             };
             if !known.as_ref().is_none_or(is_current) {
-                let reason = "its ledger is an old copy, or is not the one that this secrets folder \
-                    was used with; run this on another server";
-                return Err(reason.into());
+                return Err(OLD_COPY.into());
             }
             let export = match request {
                 Request::ReadLedger { .. } => ledger.export(),

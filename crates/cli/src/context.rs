@@ -14,7 +14,7 @@ const CONTEXT_STEP_TOKENS: usize = 4096;
 /// The longest context of `target` whose KV cache takes at most `mib`.
 ///
 /// Servers of different releases must agree on this, so the rule never changes.
-pub(crate) fn context_tokens(target: &Path, mib: u32) -> Result<usize> {
+pub fn context_tokens(target: &Path, mib: u32) -> Result<usize> {
     let read = Gguf::open(target).and_then(|mut file| Architecture::read(&mut file));
     // The message already includes its cause.
     let architecture = read.map_err(|error| anyhow!("{error}"))?;

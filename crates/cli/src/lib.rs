@@ -1,7 +1,7 @@
 //! Settings, logging, signals and the choice of model, for all three programs.
 
 mod config;
-mod context;
+pub mod context;
 pub mod defaults;
 pub mod drafters;
 pub mod log;

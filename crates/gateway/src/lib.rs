@@ -109,7 +109,7 @@ pub fn run<Stop: Future<Output = ()>>(
     async move {
         let listener = network.listen(&settings.listen).await?;
         tracing::info!(address = listener.address()?, "the gateway is listening");
-        let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
+        let tls = settings.certificate.clone().unwrap_or_else(|| identity.clients_acceptor());
         let links = Links::new(network, identity.clone());
         let (service, _connections) = connect(&settings, links, metrics.clone());
         let (gateway, mut tasks) = (Gateway::new(service, &settings, identity), JoinSet::new());
@@ -136,8 +136,9 @@ fn connect(
     links: Links,
     metrics: Arc<Metrics>,
 ) -> (Arc<Service>, JoinSet<()>) {
-    let Settings { anchors, anchor_list, cluster, last_membership, .. } = settings.clone();
-    let contacts = Contacts { anchors, anchor_list, cluster, last_membership };
+    let Settings { anchors, anchor_list, other_addresses, cluster, last_membership, .. } =
+        settings.clone();
+    let contacts = Contacts { anchors, anchor_list, other_addresses, cluster, last_membership };
     let Settings { layout, histories, keys, max_connections, .. } = settings.clone();
     let shared =
         Shared::new(layout, histories, keys, max_connections, links.delays().clone(), metrics);

@@ -27,6 +27,8 @@ pub struct Settings {
     pub anchors: Vec<Address>,
     /// The folder whose list those came from, if they did. It is read again while no anchor serves.
     pub anchor_list: Option<secrets::Folder>,
+    /// Where the cluster may be found if all the anchors that the gateway knows have been replaced.
+    pub other_addresses: Vec<Address>,
     /// The cluster that those anchors must belong to. If none is given, the gateway adopts the
     /// first cluster that serves it.
     pub cluster: Option<ClusterId>,
@@ -81,6 +83,7 @@ impl Settings {
             listen,
             anchors,
             anchor_list: None,
+            other_addresses: Vec::new(),
             cluster: None,
             last_membership: None,
             layout: watch::Sender::default(),

@@ -187,6 +187,7 @@ impl Settings {
             join: self.join.clone(),
             cluster: self.cluster,
             last_membership: self.last_membership.clone(),
+            is_in_service: self.recorded_layout.is_some(),
             found: self.found,
             founding_command: Some(founding_command(self.export.clone())),
             trust_disk: self.trust_disk,

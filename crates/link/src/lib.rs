@@ -37,7 +37,7 @@ pub use round_trips::RoundTrips;
 pub use simulation::Simulated;
 pub use tls::{
     ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, SERVER_NAME, ToAnchors,
-    certificate_in, earliest_date,
+    certificate_in, cluster_part, earliest_date, with_cluster_part,
 };
 
 /// Why a link could not be made, or is of no more use.

@@ -10,6 +10,10 @@ use crate::holdings::{Holdings, Withdrawals};
 use crate::keys::{Grants, KeyRefusal};
 use crate::{AccessChoice, Address, StreamId, usage};
 
+/// Why an anchor refuses a [`Request::ReadLedger`] that knows of a later membership. Commands recognise these words.
+pub const OLD_COPY: &str = "its ledger is an old copy, or is not the one that this secrets folder \
+    was used with; run this on another server";
+
 /// What a command that runs on a server asks of an anchor. Each is answered by a [`Reply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

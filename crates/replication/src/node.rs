@@ -15,6 +15,7 @@ use crate::elections::Elections;
 use crate::error::FatalError;
 use crate::founding::foundings::Foundings;
 use crate::membership::appointment::Appointments;
+use crate::membership::service_mark;
 use crate::membership::standing::Standing;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
@@ -59,6 +60,9 @@ impl Node {
         self.versions.add_to(&mut extensions);
         if self.raft.get().is_some() && self.standing.is_sound(self.log.last()) {
             extensions.0.insert(Report::SOUND, Vec::new());
+        }
+        if self.settings.is_in_service {
+            extensions.0.insert(service_mark::REPORTED, Vec::new());
         }
         Report {
             id: self.settings.id,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use link::{Delays, Link, Links, MAX_MESSAGE_BYTES};
 use openraft::LogIdOptionExt;
@@ -147,9 +148,10 @@ impl<M: Machine> Replica<M> {
         Some(MembershipId { ledger, term, index, replaced: self.replaced() })
     }
 
-    /// Whether the ledger's latest recovery has recorded that it belongs to a service of several cells.
-    pub fn was_recovered_in_service(&self) -> bool {
+    /// Whether the ledger's latest recovery, or another member, has said that it belongs to a service of several cells.
+    pub fn has_heard_of_service(&self) -> bool {
         service_mark::is_marked(self.node.applier.members().membership())
+            || self.node.standing.has_heard_of_service.load(Ordering::Relaxed)
     }
 
     /// Whether this replica is the only voter, and has no other to ask when it starts.

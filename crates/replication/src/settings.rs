@@ -27,6 +27,8 @@ pub struct Settings {
     /// What [`Replica::membership`](crate::Replica::membership) last gave, kept apart from the disk.
     /// No voter that hears of it resumes from a log that lacks that membership.
     pub last_membership: Option<MembershipId>,
+    /// This replica knows, apart from its disk, that its cluster belongs to a service of several cells.
+    pub is_in_service: bool,
     // A cluster then starts with no command, which has no gain to measure. It is off because
     // anchors that had lost their disks would found a second cluster. Turn it on only in tests. See
     // journal/founding.md.
@@ -65,6 +67,7 @@ impl Settings {
             replace_after: Duration::from_secs(10),
             cluster: None,
             last_membership: None,
+            is_in_service: false,
             found: false,
             founding_command: None,
             old_formats: None,

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use link::{ANCHOR_NAME, Generation};
+use link::{ANCHOR_NAME, Generation, with_cluster_part};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
 use rcgen::{
@@ -12,8 +12,10 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use crate::host::THIS_MACHINE;
-use crate::x509::{named, new_key};
-use crate::{Error, Servers, check_host};
+use crate::x509::{derived_key, named, new_key};
+use crate::{Error, Revocation, Servers, check_host};
+
+const CLUSTERS_AUTHORITY: &str = "draftmesh authority";
 
 /// The kinds of node that have a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,15 +103,7 @@ impl Authority {
         if hosts == self.hosts && !self.certificate.is_empty() {
             return Ok(());
         }
-        let names = hosts.iter().map(String::as_str).chain(THIS_MACHINE).chain([ANCHOR_NAME]);
-        let permitted_subtrees = names.map(subtree).collect();
-        let mut root = Self::parameters()?;
-        root.name_constraints =
-            Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
-        // Use a new serial number, since Firefox refuses a second certificate that has the issuer
-        // and the number of one that it knows.
-        root.serial_number = Some(rand::random::<u64>().into());
-        self.certificate = root.self_signed(&KeyPair::from_pem(&self.key)?)?.pem();
+        self.certificate = root(CLUSTERS_AUTHORITY, &KeyPair::from_pem(&self.key)?, &hosts)?;
         self.hosts = hosts;
         Ok(())
     }
@@ -122,28 +116,47 @@ impl Authority {
 
     /// New certificates, with new keys.
     pub fn issue(&self, generation: Generation) -> Result<Certificates, Error> {
-        self.issue_to(generation, Servers::new())
+        self.issue_to(generation, Servers::new(), &Revocation::default())
     }
 
-    /// The same for a revocation, whose `recipients` are then pinned wherever it is installed.
+    /// The same during a `revocation` or after one. Its `recipients` are pinned wherever it is installed.
     pub fn issue_to(
         &self,
         generation: Generation,
         recipients: Servers,
+        revocation: &Revocation,
     ) -> Result<Certificates, Error> {
-        let issuer = Issuer::new(Self::parameters()?, KeyPair::from_pem(&self.key)?);
+        let own_key = KeyPair::from_pem(&self.key)?;
+        let (mut authority, mut clients_issuer) = (self.certificate.clone(), None);
+        if revocation.has_clients_authority {
+            // Its key is derived, so that it lasts until the next revocation whichever copy of this file is used.
+            let secret =
+                [&own_key.serialize_der(), &generation.oldest_valid.to_le_bytes()[..]].concat();
+            let (name, key) =
+                (format!("draftmesh gateways {}", generation.oldest_valid), derived_key(&secret)?);
+            authority = with_cluster_part(&root(&name, &key, &self.hosts)?, &authority);
+            clients_issuer = Some(Issuer::new(root_parameters(&name)?, key));
+        }
+        let issuer = Issuer::new(root_parameters(CLUSTERS_AUTHORITY)?, own_key);
         // One certificate for each list of names, and then the key that they share.
         let sign = |role: &str, lists: Vec<Vec<String>>| -> Result<String, Error> {
-            let (key, mut pem) = (new_key()?, String::new());
-            for hosts in lists {
-                let mut node = named(role, hosts)?;
-                node.serial_number = Some(generation.serial_number(rand::random()).into());
-                node.use_authority_key_identifier_extension = true;
-                node.key_usages = vec![DigitalSignature];
-                node.extended_key_usages = vec![ServerAuth, ClientAuth];
-                pem += &node.signed_by(&key, &issuer)?.pem();
-            }
-            Ok(pem + &key.serialize_pem())
+            let key = new_key()?;
+            let by = |issuer| -> Result<String, Error> {
+                let signed = lists.iter().map(|hosts| {
+                    let mut node = named(role, hosts.clone())?;
+                    node.serial_number = Some(generation.serial_number(rand::random()).into());
+                    node.use_authority_key_identifier_extension = true;
+                    node.key_usages = vec![DigitalSignature];
+                    node.extended_key_usages = vec![ServerAuth, ClientAuth];
+                    Ok(node.signed_by(&key, issuer)?.pem())
+                });
+                signed.collect()
+            };
+            let certificates = match &clients_issuer {
+                Some(clients_issuer) => with_cluster_part(&by(clients_issuer)?, &by(&issuer)?),
+                None => by(&issuer)?,
+            };
+            Ok(certificates + &key.serialize_pem())
         };
         // A browser refuses a certificate if any name in it is outside its root's constraints. So each
         // name has its own, and adding one does not break the others for those who have the old root.
@@ -153,19 +166,33 @@ impl Authority {
         addresses.extend(THIS_MACHINE.map(String::from));
         let lists = [addresses].into_iter().chain(names.into_iter().map(|name| vec![name]));
         Ok(Certificates {
-            anchor: sign(&anchors_name(&recipients), vec![vec![ANCHOR_NAME.into()]])?,
+            anchor: revocation.heading()
+                + &sign(&anchors_name(&recipients), vec![vec![ANCHOR_NAME.into()]])?,
             gateway: sign("draftmesh gateway", lists.collect())?,
-            authority: self.certificate.clone(),
+            authority,
             recipients,
         })
     }
+}
 
-    fn parameters() -> Result<CertificateParams, Error> {
-        let mut authority = named("draftmesh authority", Vec::new())?;
-        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        authority.key_usages = vec![KeyCertSign];
-        Ok(authority)
-    }
+/// The certificate of an authority that can vouch only for `hosts`, this machine and the anchors.
+fn root(name: &str, key: &KeyPair, hosts: &[String]) -> Result<String, Error> {
+    let names = hosts.iter().map(String::as_str).chain(THIS_MACHINE).chain([ANCHOR_NAME]);
+    let permitted_subtrees = names.map(subtree).collect();
+    let mut root = root_parameters(name)?;
+    root.name_constraints =
+        Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+    // Use a new serial number, since Firefox refuses a second certificate that has the issuer
+    // and the number of one that it knows.
+    root.serial_number = Some(rand::random::<u64>().into());
+    Ok(root.self_signed(key)?.pem())
+}
+
+fn root_parameters(name: &str) -> Result<CertificateParams, Error> {
+    let mut authority = named(name, Vec::new())?;
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyCertSign];
+    Ok(authority)
 }
 
 /// The name constraint for a host: one IP address, or one name and its subdomains.

@@ -8,6 +8,7 @@ mod key_file;
 mod layout;
 mod pins;
 mod removals;
+mod restoring;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -25,10 +26,12 @@ use protocol::{Address, ClusterId};
 pub use self::contents::Contents;
 use self::key_file::KeyFiles;
 pub use self::pins::Pins;
+pub use self::restoring::Restored;
 pub use self::usage::SavedUsage;
 use crate::durable::{self, EVERYONE, OWNER_AND_GROUP, OWNER_ONLY, create_folder, write_private};
 use crate::{
-    Authority, Certificates, Error, Export, Kind, Role, hosts_in, new_secret, with_oldest_valid,
+    Authority, Certificates, Error, Export, Kind, Revocation, Role, hosts_in, new_secret,
+    with_oldest_valid,
 };
 
 const ANCHORS: &str = "anchors";
@@ -160,9 +163,13 @@ impl Folder {
     /// Those certificates in DER, without their key. There are none if the file is missing or damaged, which
     /// a rotation must be able to repair.
     pub fn gateway_certificates(&self) -> Vec<Vec<u8>> {
-        crate::host::certificates_in(
-            &self.read(certificate_file(Role::Gateway)).unwrap_or_default(),
-        )
+        let pem = self.read(certificate_file(Role::Gateway)).unwrap_or_default();
+        crate::host::certificates_in(&link::cluster_part(&pem))
+    }
+
+    /// What the latest revocation of its certificates has left in force.
+    pub fn revocation(&self) -> Result<Revocation, Error> {
+        Ok(Revocation::of(&self.read(certificate_file(Role::Anchor))?))
     }
 
     /// Takes new certificates, if they are this cluster's and follow those that it has.
@@ -178,7 +185,7 @@ impl Folder {
         for node in [anchor, gateway] {
             let new = identity.verify(node).map_err(|reason| Error::Refused(reason.to_string()))?;
             if !(new.follows(current) || is_repeat && new == current) {
-                return Err(Error::Refused("others that are as late are installed already".into()));
+                return Err(Error::Refused("others that are as late are installed already; if another rotation ran meanwhile, run this again".into()));
             }
         }
         // First, so that an interruption cannot leave a revocation without its pins.

@@ -10,6 +10,7 @@ mod folder;
 mod host;
 mod keyring;
 pub mod remote;
+mod revocation;
 mod secret;
 mod server_key;
 mod x509;
@@ -18,11 +19,12 @@ use std::path::PathBuf;
 
 pub use certificates::{Authority, Certificates, Role, is_later};
 pub use durable::{create_folder, write_private, write_public};
-pub use folder::{Contents, Folder, Pins, SavedUsage};
+pub use folder::{Contents, Folder, Pins, Restored, SavedUsage};
 pub use host::{check_host, hosts_in};
 pub use keyring::{Keyring, KnownKeys};
 pub use protocol::export::Export;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
+pub use revocation::Revocation;
 pub use secret::{authority_in, looks_like_key, new_secret, oldest_valid_in, with_oldest_valid};
 pub use server_key::{ServerFingerprint, ServerKey, Servers, load_server_key};
 

@@ -141,7 +141,7 @@ async fn run(flags: Flags) -> Result<()> {
     tokio::spawn(crate::upgrade::remove_old_keys(flags.secrets.clone()));
     flags.load_server_key(&settings.identity);
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
-    let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
+    let (tls, stop) = (settings.identity.clients_acceptor(), stop::signal()?);
 
     let mut registry = Registry::default();
     let models = flags.models(target, cost, &settings);
@@ -164,7 +164,7 @@ async fn run_voter(flags: Flags) -> Result<()> {
     };
     flags.load_server_key(&settings.identity);
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
-    let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
+    let (tls, stop) = (settings.identity.clients_acceptor(), stop::signal()?);
     let (disk, mut registry) = (Arc::new(Folder::new(&flags.data)), Registry::default());
     let voter = Voter::start(settings, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));

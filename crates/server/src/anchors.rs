@@ -127,6 +127,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         Verb::Resume { id } => AdminRequest::Resume(AnchorId(id)),
         Verb::Remove { id } => AdminRequest::Remove(AnchorId(id)),
     };
+    maintenance::ensure_not_retired(&flags.anchors, &flags.secrets).await?;
     let mut caller = Caller {
         links,
         anchors: anchors.clone(),

@@ -7,6 +7,7 @@ mod disk;
 mod findings;
 mod links;
 mod requests;
+mod revocations;
 mod sites;
 
 use std::net::TcpListener;
@@ -66,6 +67,7 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
     }
     disk::check(&flags.data, &mut findings);
     disk::check_secrets(&flags.secrets, &mut findings);
+    revocations::check(&flags.secrets, &sessions, &mut findings).await?;
     let running = own.map(|own| (own.model, own.vocabulary));
     let best = sessions.iter().map(|it| it.found.clone()).max_by_key(|found| found.serving);
     sessions.retain(|session| !session.found.is_witness);

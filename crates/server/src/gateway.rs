@@ -116,6 +116,14 @@ pub(crate) fn main(flags: Flags) -> Result<()> {
     ended
 }
 
+/// The names in the gateways' certificate, with the ports of `anchors`. Patrons' names lead to the present servers.
+fn at_own_names(secrets: &Folder, anchors: &[Address]) -> Vec<Address> {
+    let ports = BTreeSet::from_iter(anchors.iter().filter_map(|it| Some(it.rsplit_once(':')?.1)));
+    let hosts = secrets.hosts().unwrap_or_default().into_iter().filter(|it| !it.starts_with('*'));
+    let hosts = hosts.map(|host| if host.contains(':') { format!("[{host}]") } else { host });
+    hosts.flat_map(|host| ports.iter().map(move |port| format!("{host}:{port}"))).collect()
+}
+
 fn runtime(builder: &mut Builder, name: &str) -> io::Result<Runtime> {
     builder.thread_name(name).enable_all().build()
 }
@@ -138,7 +146,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
     tokio::spawn(record_layout(layouts, secrets.clone()));
     let settings = Settings {
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
-        certificate: flags.certificate(identity.acceptor())?,
+        certificate: flags.certificate(identity.clients_acceptor())?,
         page: flags.page.read()?,
         embeddings: flags.embeddings.start(),
         reranker: flags.embeddings.start_reranker(),
@@ -146,6 +154,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         trusted_proxies: flags.trusted_proxies,
         allowed_origins: flags.allow_origins,
         listen: flags.listen.to_string(),
+        other_addresses: at_own_names(&secrets, &anchors),
         anchors,
         anchor_list: flags.anchors.is_empty().then(|| secrets.clone()),
         cluster: secrets.cluster().context("cannot use --secrets")?,
@@ -162,7 +171,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         links_runtime: Some(links),
         new_secret: secrets::new_secret,
     };
-    let (tls, mut registry) = (identity.acceptor(), Registry::default());
+    let (tls, mut registry) = (identity.clients_acceptor(), Registry::default());
     let gateway = gateway::run(settings, Arc::new(Tcp), identity, &mut registry, stop::signal()?);
     if let Some(address) = flags.metrics_listen {
         let listener = scraping::listen(address).await?;

@@ -1,21 +1,25 @@
 //! A link on which a command makes [`protocol::maintenance`] requests of one anchor.
 
 use std::path::Path;
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use link::{Links, Purpose, Receiver, Sender, Tcp};
 use protocol::Address;
 use protocol::maintenance::{Inspection, Reply, Request};
+use protocol::server_requests::OLD_COPY;
+use secrets::remote::{Extent, Reading};
 use secrets::{Folder, Role};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long the anchors may fail to answer before a command gives up. It covers several elections.
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
+const TIME_TO_READ: Duration = Duration::from_secs(3);
 
 /// No anchor served at the moment at which each was asked.
 #[derive(Debug)]
@@ -59,6 +63,28 @@ pub(crate) fn links(secrets: &Path) -> Result<Links> {
     Ok(Links::new(Arc::new(Tcp), identity))
 }
 
+/// Fails if one of the `given` anchors serves an old copy of the ledger that `secrets` is used with. Retired anchors
+/// do so if they boot from their old disks, and would confirm orders that the cluster never hears of.
+pub(crate) async fn ensure_not_retired(given: &[Address], secrets: &Path) -> Result<()> {
+    let folder = Folder::at(secrets);
+    let Some(known) = folder.membership().filter(|_| !given.is_empty()) else { return Ok(()) };
+    let links = links(secrets)?;
+    let is_retired = async |address: &Address| {
+        let read = |known| Reading::open(&links, from_ref(address), known, Extent::LedgerId);
+        let is_refused = read(Some(&known)).await.is_err_and(|it| it.reason == OLD_COPY);
+        is_refused && read(None).await.is_ok_and(|it| it.export.ledger == Some(known.ledger))
+    };
+    // An anchor that serves answers at once, and the command itself waits for any other.
+    let answers = join_all(given.iter().map(|it| timeout(TIME_TO_READ, is_retired(it)))).await;
+    match given.iter().zip(answers).find(|(_, answer)| *answer == Ok(true)) {
+        Some((address, _)) => bail!(
+            "nothing was changed, since the anchor at {address} serves an old copy of this cluster, whose \
+             members have changed since; if it was retired, switch it off and erase its disk"
+        ),
+        None => Ok(()),
+    }
+}
+
 /// The anchors to ask first: those that the operator has `given`, or else those that `secrets` lists.
 pub(crate) fn known_anchors(given: &[Address], secrets: &Path) -> Result<Vec<Address>> {
     let anchors = if given.is_empty() { Folder::at(secrets).anchors() } else { given.into() };
@@ -70,6 +96,7 @@ pub(crate) struct Session {
     pub address: Address,
     /// How the anchor was when the link was made.
     pub found: Inspection,
+    pub link_version: u8,
     requests: Sender<Request>,
     replies: Receiver<Reply>,
 }
@@ -77,12 +104,12 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) async fn open(links: &Links, address: &Address) -> Result<Self> {
         let opening = async {
-            let (mut requests, mut replies) =
-                links.dial(address, Purpose::Maintenance).await?.split();
+            let link = links.dial(address, Purpose::Maintenance).await?;
+            let (link_version, (mut requests, mut replies)) = (link.version(), link.split());
             requests.send(&Request::Inspect).await?;
             let reply: Reply = replies.recv().await?;
             let found = reply.ok().flatten().context("it did not describe itself")?;
-            anyhow::Ok(Self { address: address.clone(), found, requests, replies })
+            anyhow::Ok(Self { address: address.clone(), found, link_version, requests, replies })
         };
         opening.await.with_context(|| format!("no answer from the anchor at {address}"))
     }

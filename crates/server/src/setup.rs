@@ -8,6 +8,7 @@ mod earlier_backup;
 mod environment;
 mod first_server;
 mod gateway_names;
+mod histories;
 mod installation;
 mod invitation;
 mod joining;

@@ -19,6 +19,7 @@ mod lost_parts;
 mod models;
 mod offers;
 mod outage_reasons;
+mod parted_histories;
 mod pauses;
 mod recoveries;
 mod replacing;

@@ -10,6 +10,7 @@ use secrets::Folder;
 pub(crate) struct Contacts {
     pub(crate) anchors: Vec<Address>,
     pub(crate) anchor_list: Option<Folder>,
+    pub(crate) other_addresses: Vec<Address>,
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) last_membership: Option<MembershipId>,
 }

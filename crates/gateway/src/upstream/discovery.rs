@@ -33,7 +33,7 @@ impl Upstream {
             tasks.spawn(maintain(upstream.clone(), id, links.clone(), address));
         }
         tasks.spawn(follow(upstream.clone(), links.clone()));
-        tasks.spawn(reread(upstream.clone(), contacts.anchor_list));
+        tasks.spawn(reread(upstream.clone(), contacts.anchor_list, contacts.other_addresses));
         let swept = upstream.clone();
         tasks.spawn(async move {
             loop {
@@ -45,9 +45,9 @@ impl Upstream {
     }
 }
 
-/// While no anchor serves, looks for others in the service's layout, and in the list that an anchor on this
-/// server keeps. Every anchor that this gateway knows may have been replaced while it was paused.
-async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>) {
+/// While no anchor serves, looks for others in the service's layout, in the list that an anchor on this
+/// server keeps, and at the `other_addresses`. Every anchor that this gateway knows may have been replaced while it was paused.
+async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>, other_addresses: Vec<Address>) {
     loop {
         sleep(REREAD_EVERY).await;
         if upstream.anchors_serving() == 0 {
@@ -56,6 +56,9 @@ async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>) {
                 addresses
                     .extend(spawn_blocking(move || folder.anchors()).await.unwrap_or_default());
             }
+            // Those may lead to another cell, which a gateway that knows no cluster yet would adopt.
+            addresses
+                .extend(other_addresses.iter().filter(|_| upstream.cluster().is_some()).cloned());
             // A recovery on a witness must learn of the revocations that this gateway knows.
             addresses.extend(upstream.router().witnesses.clone());
             upstream.router().set_recorded(addresses);

@@ -297,6 +297,20 @@ async fn an_anchor_from_the_folder_that_was_only_behind_is_used_once_another_lis
     assert_eq!(anchors_serving(&rig).await, 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_gateway_finds_the_successor_of_all_its_anchors_by_a_name_in_its_certificate() {
+    let rig = Rig::with(|settings| {
+        settings.anchors.truncate(2);
+        settings.other_addresses = vec!["anchor-2".into()];
+    })
+    .await;
+    serve_with(&rig, 0, &[0, 1], 5).await;
+    (0..2).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+    serve_with(&rig, 2, &[2], 9).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(rig.get("/health").await.status, 200);
+}
+
 /// Bug 167. Anchor 2 has replaced the others, which were switched off before the gateway heard of it.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the gateway never found the cluster")]

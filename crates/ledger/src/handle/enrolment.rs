@@ -112,7 +112,7 @@ impl Ledger {
     pub fn awaits_enrolment(&self) -> bool {
         let is_enrolled = self.local.layout.borrow().is_some();
         !is_enrolled
-            && (self.settings.recorded_layout.is_some() || self.replica.was_recovered_in_service())
+            && (self.settings.recorded_layout.is_some() || self.replica.has_heard_of_service())
     }
 
     /// The cell, with all that was committed before the call.

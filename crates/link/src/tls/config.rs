@@ -15,6 +15,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::two_parts::cluster_part;
 use crate::Generation;
 
 /// The name in every anchor's certificate, whatever its address. No gateway's has it.
@@ -54,8 +55,13 @@ pub enum BadCertificate {
     Authority(#[from] VerifierBuilderError),
 }
 
-/// The first certificate in `pem`, in DER.
+/// The first certificate in the [`cluster_part`] of `pem`, in DER.
 pub fn certificate_in(pem: &str) -> Result<Vec<u8>, BadCertificate> {
+    clients_certificate_in(&cluster_part(pem))
+}
+
+/// The first that any other program finds there.
+pub(super) fn clients_certificate_in(pem: &str) -> Result<Vec<u8>, BadCertificate> {
     Ok(CertificateDer::from_pem_slice(pem.as_bytes())?.to_vec())
 }
 

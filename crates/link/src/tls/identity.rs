@@ -18,6 +18,7 @@ use super::config::{
 };
 use super::public::Acceptor;
 use super::server_key::{OwnIfAsked, SERVER_NAME, ServerKey};
+use super::two_parts::cluster_part;
 use crate::revocation::Floor;
 use crate::{Generation, Io};
 
@@ -34,7 +35,8 @@ struct Member {
     server_key: ServerKey,
     /// For dialling other nodes, and for answering them.
     mutual: RwLock<(TlsConnector, TlsAcceptor)>,
-    public: Arc<RwLock<TlsAcceptor>>,
+    for_peers: Arc<RwLock<TlsAcceptor>>,
+    for_clients: Arc<RwLock<TlsAcceptor>>,
     /// When this node last took a new certificate.
     replaced: RwLock<Option<Instant>>,
 }
@@ -45,11 +47,18 @@ fn mutual(
     own: &ServerKey,
     clock: Clock,
 ) -> Result<(TlsConnector, TlsAcceptor), BadCertificate> {
+    let node = &cluster_part(node);
     let (mut chain, key) = chain_and_key(node)?;
     chain.truncate(1);
     let client = client(roots(authority.into())?, clock)?.with_client_auth_cert(chain, key)?;
     let certificates = OwnIfAsked { own: own.clone(), clusters: ByName::of_node(node)? };
     Ok((connector(client), acceptor(certificates, verifier(authority)?, clock)?))
+}
+
+/// What `node` shows to peers, and to clients.
+fn public(node: &str) -> Result<[TlsAcceptor; 2], BadCertificate> {
+    let acceptor = |pem| public_acceptor(ByName::of_node(pem)?);
+    Ok([acceptor(&cluster_part(node))?, acceptor(node)?])
 }
 
 fn verifier(authority: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, BadCertificate> {
@@ -71,11 +80,20 @@ impl Identity {
         let (authority, clock, floor) = (certificate_in(authority)?, Clock(now), Floor::default());
         let (server_key, dials) = (ServerKey::default(), anchor_name());
         let mutual = RwLock::new(mutual(&authority, node, &server_key, clock)?);
-        let public = Arc::new(RwLock::new(public_acceptor(ByName::of_node(node)?)?));
+        let [for_peers, for_clients] = public(node)?.map(|it| Arc::new(RwLock::new(it)));
         floor.raise(Generation::of(&certificate_in(node)?));
         let replaced = RwLock::default();
-        let member =
-            Member { authority, clock, floor, dials, server_key, mutual, public, replaced };
+        let member = Member {
+            authority,
+            clock,
+            floor,
+            dials,
+            server_key,
+            mutual,
+            for_peers,
+            for_clients,
+            replaced,
+        };
         Ok(Self(Some(Arc::new(member))))
     }
 
@@ -84,7 +102,7 @@ impl Identity {
         let certificate = certificate_in(node)?;
         self.verify_issuer(&certificate)?;
         if self.0.is_some() {
-            public_acceptor(ByName::of_node(node)?)?;
+            public(node)?;
         }
         Ok(Generation::of(&certificate))
     }
@@ -106,12 +124,11 @@ impl Identity {
     /// Connections to nodes whose certificates it revokes fail at their next read.
     pub fn replace(&self, node: &str) -> Result<(), BadCertificate> {
         let (Some(member), generation) = (&self.0, self.verify(node)?) else { return Ok(()) };
-        let (mutual, public) = (
-            mutual(&member.authority, node, &member.server_key, member.clock)?,
-            public_acceptor(ByName::of_node(node)?)?,
-        );
+        let mutual = mutual(&member.authority, node, &member.server_key, member.clock)?;
+        let [for_peers, for_clients] = public(node)?;
         *member.mutual.write().expect("no holder panics") = mutual;
-        *member.public.write().expect("no holder panics") = public;
+        *member.for_peers.write().expect("no holder panics") = for_peers;
+        *member.for_clients.write().expect("no holder panics") = for_clients;
         *member.replaced.write().expect("no holder panics") = Some(Instant::now());
         member.floor.raise(generation);
         Ok(())
@@ -143,9 +160,14 @@ impl Identity {
         Self(None)
     }
 
-    /// The TLS acceptor for peers and clients, who have no certificate of their own.
+    /// The TLS acceptor for peers and new servers, who have no certificate of their own.
     pub fn acceptor(&self) -> Acceptor {
-        Acceptor(self.0.as_ref().map(|member| member.public.clone()))
+        Acceptor(self.0.as_ref().map(|member| member.for_peers.clone()))
+    }
+
+    /// The same for browsers, API clients and Prometheus, who may trust [another authority](cluster_part).
+    pub fn clients_acceptor(&self) -> Acceptor {
+        Acceptor(self.0.as_ref().map(|member| member.for_clients.clone()))
     }
 
     /// Succeeds only if the other end is an anchor of this cluster, or the server that is pinned.
@@ -195,7 +217,8 @@ impl Identity {
             dials: SERVER_NAME.try_into().expect("it is a well-formed name"),
             server_key: member.server_key.clone(),
             mutual: RwLock::new((connector(client), acceptor)),
-            public: member.public.clone(),
+            for_peers: member.for_peers.clone(),
+            for_clients: member.for_clients.clone(),
             replaced: RwLock::default(),
         }))))
     }

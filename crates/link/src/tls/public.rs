@@ -14,8 +14,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::by_name::ByName;
 use super::config::{
-    BadCertificate, SYSTEM_CLOCK, anchor_name, certificate_in, client, connector, is_distrust,
-    public_acceptor, read, roots, shown,
+    BadCertificate, SYSTEM_CLOCK, anchor_name, client, clients_certificate_in, connector,
+    is_distrust, public_acceptor, read, roots, shown,
 };
 use crate::revocation::{Floor, Generation};
 use crate::{Io, Listener, Network};
@@ -95,7 +95,7 @@ impl Connector {
     /// Believes only the certificates of `authority`, which is in PEM.
     pub fn new(authority: &str) -> Result<Self, BadCertificate> {
         Ok(Self(Arc::new(
-            client(roots(certificate_in(authority)?)?, SYSTEM_CLOCK)?.with_no_client_auth(),
+            client(roots(clients_certificate_in(authority)?)?, SYSTEM_CLOCK)?.with_no_client_auth(),
         )))
     }
 

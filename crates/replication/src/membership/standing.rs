@@ -39,6 +39,8 @@ pub(crate) struct Standing {
     pub(crate) floor: Floor,
     needs_commit: AtomicBool,
     was_member: AtomicBool,
+    /// See [`service_mark`](super::service_mark).
+    pub(crate) has_heard_of_service: AtomicBool,
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(super) is_cut_back: watch::Sender<bool>,
     pub(super) served_elsewhere: watch::Sender<bool>,

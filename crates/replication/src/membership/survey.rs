@@ -2,6 +2,7 @@
 //! from them. `rejoin` explains why.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
@@ -241,6 +242,8 @@ impl<'a> Survey<'a> {
         self.serving = answers.iter().copied().filter(|it| it.serving).cloned().collect();
         self.is_served = self.serving.iter().any(|it| it.summary.ledger() == self.best.ledger());
         self.writes = Writes::of(&own, answers);
+        let is_in_service = super::service_mark::is_reported(&own, answers);
+        node.standing.has_heard_of_service.fetch_or(is_in_service, Ordering::Relaxed);
         let is_listed = self.best.members.get_node(&own.id).is_some();
         node.standing.served_elsewhere.send_replace(self.is_served && is_listed);
         node.log.change_rivalry(|rivalry| {

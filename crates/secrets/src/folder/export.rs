@@ -6,14 +6,11 @@
 use std::fs;
 use std::path::Path;
 
-use link::Identity;
 use protocol::keys::{KeyAction, check_name};
 
 use super::key_file::Stored;
-use super::{
-    ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
-};
-use crate::{Error, Export, Grant, KeyLimits, Kind, Role, durable, is_later};
+use super::{ANCHORS, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS};
+use crate::{Error, Export, Grant, KeyLimits, Kind, durable};
 
 impl Folder {
     /// The export as an anchor or a command last wrote it.
@@ -44,10 +41,10 @@ impl Folder {
         }
     }
 
-    /// All that can be saved from a folder which is about to be replaced: the export with all revocations,
+    /// All that can be saved from a folder which is about to be replaced: the [surviving export](Self::surviving_export),
     /// or only the gateway's revocations if the export cannot be read.
     pub fn salvaged_export(&self) -> Export {
-        self.export_with_all_revocations().unwrap_or_else(|_| self.gateway_export().revocations())
+        self.surviving_export().unwrap_or_else(|_| self.gateway_export().revocations())
     }
 
     /// Whether a cluster has been founded from this folder or has used it, as far as the folder shows.
@@ -107,12 +104,12 @@ impl Folder {
 
     /// Forgets the cluster that has used this folder, and keeps `export` for a new founding to import.
     pub fn reopen(&self, export: Export) -> Result<(), Error> {
-        self.reopen_with(export, false)
+        self.reopen_with(&Stored::of(Export { ledger: None, ..export }))
     }
 
-    fn reopen_with(&self, export: Export, is_restored: bool) -> Result<(), Error> {
-        let (_turn, export) = (self.lock()?, Export { ledger: None, ..export });
-        self.store(EXPORT, &Stored { is_restored, ..Stored::of(export) })?;
+    pub(super) fn reopen_with(&self, stored: &Stored) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        self.store(EXPORT, stored)?;
         for name in [GATEWAY_EXPORT, PINS, ANCHORS] {
             fs::remove_file(self.0.join(name)).ok();
         }
@@ -128,48 +125,19 @@ impl Folder {
         }
     }
 
-    /// Adds `export` to what a founding will import. This is for the command that is about to order it.
-    pub fn add_for_founding(&self, export: Export) -> Result<(), Error> {
-        let _turn = self.lock()?;
-        let stored = self.stored()?;
-        if stored.export.ledger.is_some() {
-            return Err(Error::Founded(self.0.clone()));
-        }
-        self.store(EXPORT, &Stored { export: Export::combine([stored.export, export]), ..stored })
-    }
-
     /// The text of this export, for a folder from which another cluster is to be founded.
     pub(super) fn reopened_export(&self) -> Result<String, Error> {
         let export = Export { ledger: None, ..self.export_with_all_revocations()? };
         Ok(Stored::of(export).text())
     }
 
-    /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
-    /// `export`. A folder that exists keeps its own certificates if they are the later ones.
-    pub fn restore(
-        &self,
-        authority: &str,
-        anchor: &str,
-        gateway: &str,
-        export: Export,
-    ) -> Result<(), Error> {
-        self.make()?;
-        self.reopen_with(export, true)?;
-        let offered = Identity::new(authority, anchor).and_then(|it| it.verify(anchor));
-        let offered = offered.map_err(|reason| Error::Refused(reason.to_string()))?;
-        if !self.exists() || !is_later(self.generation()?, offered) {
-            self.write(certificate_file(Role::Anchor), anchor)?;
-            self.write(certificate_file(Role::Gateway), gateway)?;
-            self.write(AUTHORITY, authority)?;
-        }
-        Ok(())
-    }
-
     /// Takes the export of another folder, which is `text`. If no ledger has imported that yet, it may
     /// come from an old backup, so whatever this folder knows is kept for the founding too.
     pub(super) fn adopt_export(&self, text: &str) -> Result<(), Error> {
         let mut stored = self.parse(EXPORT, text)?;
-        if stored.export.ledger.is_none() {
+        if let Some(overruled) = stored.overruled.take() {
+            stored = overruled.adopt(stored.export, self.salvaged_export());
+        } else if stored.export.ledger.is_none() {
             stored.export = Export::combine([stored.export, self.salvaged_export()]);
         }
         self.store(EXPORT, &stored)?;

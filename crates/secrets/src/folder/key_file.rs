@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use serde::{Deserialize, Serialize};
 
 use super::Folder;
+use super::restoring::Overruled;
 use crate::{Error, Export};
 
 /// Release 0.3 cannot read the further lines, and a server may go back to it until this version is in force.
@@ -27,6 +28,8 @@ pub(super) struct Stored {
     /// It comes from a backup, and no ledger has replaced it yet.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_restored: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) overruled: Option<Overruled>,
 }
 
 impl Stored {

@@ -113,7 +113,9 @@ mod tests {
         assert_eq!(folder.pins().unwrap().servers, first);
         assert_eq!(folder.pins().unwrap().changed.len(), 1);
 
-        folder.install(&authority.issue_to(REVOKING, second.clone()).unwrap()).unwrap();
+        folder
+            .install(&authority.issue_to(REVOKING, second.clone(), &Default::default()).unwrap())
+            .unwrap();
         folder.note_meetings(0, first).unwrap();
         assert_eq!(folder.pins().unwrap().servers, second);
         assert!(folder.pins().unwrap().changed.is_empty(), "it was met before the revocation");
@@ -127,7 +129,8 @@ mod tests {
             let folder = Folder::at(root.path());
             let authority = folder.create(&[]).unwrap();
             folder.pin(stolen.clone()).unwrap();
-            let mut certificates = authority.issue_to(REVOKING, honest.clone()).unwrap();
+            let mut certificates =
+                authority.issue_to(REVOKING, honest.clone(), &Default::default()).unwrap();
             certificates.recipients = claimed.clone();
             folder.install(&certificates).unwrap();
             assert_eq!(folder.pins().unwrap().servers, pinned);

@@ -30,6 +30,7 @@ pub(super) async fn turns(
     given: &[Address],
     secrets: &Path,
 ) -> Result<Vec<Turn>> {
+    crate::maintenance::ensure_not_retired(given, secrets).await?;
     let alone = || {
         Ok(vec![Turn {
             anchors: known_anchors(given, secrets)?,

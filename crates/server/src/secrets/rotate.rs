@@ -1,6 +1,7 @@
 //! `draftmesh secrets rotate`: new certificates for running nodes, from the same authority.
 //!
-//! Terminals know only the authority, so they need no change. In a service of several cells, every cell and
+//! Terminals know only the authority, so they need no change. Only clients get a new one, and only by a revocation.
+//! In a service of several cells, every cell and
 //! the directory get the same certificates.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,18 +9,21 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use link::Generation;
 use protocol::cells::{Layout, Part};
 use protocol::maintenance::Request;
-use protocol::{Address, AnchorId};
-use secrets::remote::read_hosts;
-use secrets::{Authority, Certificates, Folder, Role};
+use protocol::{Address, AnchorId, CallerId};
+use secrets::remote::{read_folders, read_hosts};
+use secrets::{Authority, Certificates, Export, Folder, Kind, Revocation, Role};
 use tokio::time::{Instant, sleep};
 
 use super::fingerprints::{Recipient, ensure_not_lone, open_unchanged};
 use super::keys::patiently;
 use super::{recipients, whole_service};
-use crate::maintenance::{LONGEST_SILENCE, Session, known_anchors, links, retrying};
+use crate::maintenance::{
+    LONGEST_SILENCE, Session, ensure_not_retired, known_anchors, links, retrying,
+};
 use crate::service;
 
 /// How long to wait for nodes to notice new certificates. They read their folders five times a
@@ -27,6 +31,17 @@ use crate::service;
 const TIME_TO_NOTICE: Duration = Duration::from_secs(1);
 /// How far the clocks of two machines on which this command is run may differ.
 const CLOCK_MARGIN: Duration = Duration::from_secs(24 * 3600);
+
+/// An anchor with an earlier link would refuse certificates that have an authority for clients.
+const FIRST_WITH_CLIENTS_AUTHORITY: u8 = 17;
+
+const NEW_AUTHORITY: &str = "\
+authority.pem has been replaced. Browsers, applications and Prometheus refuse the gateways until they have the new
+file, and trust the revoked certificates until the old one is removed.";
+
+const SAME_AUTHORITY: &str = "\
+Browsers and applications still trust the revoked certificates, since a server runs release 0.4. Upgrade every
+server, and run this again.";
 
 #[derive(clap::Args, Default)]
 pub(crate) struct Flags {
@@ -71,6 +86,7 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     let mut authority = Authority::load(&key_file)?;
     let hosts_in_file = authority.hosts().to_vec();
     authority.add_hosts(&flags.host)?;
+    ensure_not_retired(&flags.anchors, &flags.dir).await?;
     let layout = service::layout(&flags.dir).await?;
     flags.choose_recipients(layout.as_ref()).await?;
     let recipients = flags.open_recipients(layout.as_ref()).await?;
@@ -93,17 +109,28 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     for Session { address, found, .. } in &recipients {
         println!("Sending new certificates to {} at {address}.", found.id);
     }
-    flags.install(&authority, renewed, &recipients).await?;
+    let are_upgraded = recipients.iter().all(|it| it.link_version >= FIRST_WITH_CLIENTS_AUTHORITY);
+    let mut revocation = folder.revocation()?;
+    // This folder may have missed the last step of a revocation.
+    revocation.has_clients_authority |=
+        are_upgraded && renewed.oldest_valid > folder.generation()?.oldest_valid;
+    flags.install(&authority, (renewed, &revocation), &recipients).await?;
     if flags.revoke_old {
+        revocation.has_clients_authority |= are_upgraded;
+        revocation.outdated_tokens = join_tokens(&flags.dir, &recipients).await?;
         // Revoke the old certificates in a second step, so that no node refuses another that has
         // yet to get the new ones.
         sleep(TIME_TO_NOTICE).await;
         let revoking = Generation { number: renewed.number + 1, oldest_valid: renewed.number };
-        flags.install(&authority, revoking, &recipients).await?;
+        flags.install(&authority, (revoking, &revocation), &recipients).await?;
         sleep(TIME_TO_NOTICE).await;
         println!("Every earlier certificate is revoked.");
         println!(
             "A terminal that is wiped forgets this. Put a new join token in its image, and revoke the old token."
+        );
+        println!(
+            "{}",
+            if revocation.has_clients_authority { NEW_AUTHORITY } else { SAME_AUTHORITY }
         );
         for cluster in recipients::by_cluster(&recipients) {
             recipients::note_revocation(&links(&flags.dir)?, cluster).await;
@@ -133,6 +160,15 @@ async fn installed_hosts(secrets: &Path, recipients: &[Session]) -> Result<BTree
         hosts.extend(patiently(Instant::now() + LONGEST_SILENCE, read).await?);
     }
     Ok(hosts)
+}
+
+/// The join tokens in force, by the folder `secrets` and those of `recipients`. No fault of theirs delays a revocation.
+async fn join_tokens(secrets: &Path, recipients: &[Session]) -> Result<BTreeSet<CallerId>> {
+    let links = links(secrets)?;
+    let read = recipients.iter().map(|it| read_folders(&links, std::slice::from_ref(&it.address)));
+    let folders = join_all(read).await.into_iter().flatten().flatten();
+    let keys = Export::combine(folders.chain(Folder::at(secrets).export())).keys.in_force();
+    Ok(keys.iter().filter(|it| it.kind == Kind::JoinToken).map(|it| it.caller()).collect())
 }
 
 /// Anchors' numbers repeat from cell to cell, so advice to remove one must say where.
@@ -225,11 +261,11 @@ impl Flags {
     async fn install(
         &self,
         authority: &Authority,
-        generation: Generation,
+        (generation, revocation): (Generation, &Revocation),
         recipients: &[Session],
     ) -> Result<()> {
         let servers = self.recipients.iter().map(|it| (it.address.clone(), it.fingerprint.clone()));
-        let certificates = authority.issue_to(generation, servers.collect())?;
+        let certificates = authority.issue_to(generation, servers.collect(), revocation)?;
         // Write this folder first, so that the anchors still accept it once they have revoked the
         // old certificates.
         Folder::at(&self.dir).install(&certificates)?;

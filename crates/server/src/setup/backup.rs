@@ -11,6 +11,7 @@ use secrets::remote::{read_embedding_models, read_model_settings, with_other_mem
 use secrets::{Folder, SavedUsage};
 
 use super::backup_file::{Backup, Certificates};
+use super::histories::Histories;
 use super::installation::{JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
 use super::named_files::{self, SavedFile};
 use super::{earlier_backup, environment, restrictions, saved_usage};
@@ -60,11 +61,23 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
     let links = links(&secrets)?;
     // In a service the directory has the record that counts, and the last answer for a name is kept.
     let keepers = [&given[..], &anchors, &layout.directory_nodes].concat();
-    let (everyone, embedding_models, model_settings) = tokio::join!(
+    // A directory has no model, so a backup on one of its machines takes that of a default cell.
+    let defaults = layout.cells.values().filter(|cell| cell.is_default);
+    let with_models = Vec::from_iter(defaults.flat_map(|cell| cell.description.anchors.clone()));
+    let (own, with_models) =
+        ([&given[..], &anchors].concat(), [&keepers[..], &with_models].concat());
+    let clusters = Vec::from_iter(layout.parts().map(|(_, members)| members).chain([&own[..]]));
+    let (everyone, embedding_models, model_settings, histories) = tokio::join!(
         with_other_members(&links, &listed),
         read_embedding_models(&links, &keepers),
-        read_model_settings(&links, &keepers),
+        read_model_settings(&links, &with_models),
+        Histories::read(&links, &clusters),
     );
+    if model_settings.is_none() {
+        eprintln!(
+            "Warning: no anchor has said how the model is loaded, so a restore may need --weights-format."
+        );
+    }
     let mut backup = Backup {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
@@ -74,6 +87,8 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
         terminals,
         embedding_models,
         model_settings,
+        has_old_model_settings: false,
+        histories,
         rest_of_service: everyone.into_iter().filter(|it| !anchors.contains(it)).collect(),
         anchors,
         former_members: BTreeSet::new(),

@@ -22,6 +22,7 @@ use secrets::{Export, SavedUsage};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use super::histories::Histories;
 use super::named_files::SavedFile;
 use super::saved_terminals::SavedTerminals;
 
@@ -51,6 +52,11 @@ pub(super) struct Backup {
     /// The settings with which the model was loaded, if any anchor could say.
     #[serde(default)]
     pub model_settings: Option<SettingValues>,
+    /// Whether those come from an earlier backup, so that a change of model may have replaced them.
+    #[serde(default)]
+    pub has_old_model_settings: bool,
+    #[serde(default)]
+    pub histories: Histories,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
     /// Where the members of any other cells and of the directory were.
@@ -176,6 +182,8 @@ pub(super) mod tests {
             terminals: SavedTerminals::default(),
             embedding_models: EmbeddingDigests::new(),
             model_settings: None,
+            has_old_model_settings: false,
+            histories: Histories::default(),
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
             former_members: BTreeSet::new(),

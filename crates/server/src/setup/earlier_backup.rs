@@ -21,12 +21,14 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
     let Backup {
         made_at_s: _,
         is_current: _,
-        export: export @ Export { ledger: _, keys: _, page },
+        export: Export { ledger, keys, page },
         peer_access,
         daily_totals: SavedUsage(totals),
         terminals,
         embedding_models,
         model_settings,
+        has_old_model_settings: _,
+        histories,
         anchors,
         rest_of_service,
         former_members,
@@ -45,9 +47,20 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
             && hosts_in(gateway).is_subset(&hosts_in(&new.certificates.gateway)),
         "it has certificates that this server lacks, so this one has missed a rotation or a revocation"
     );
+    // A revision orders only its own history, and only a ledger that had something can show that it was removed.
+    let is_same_ledger = new.export.ledger == *ledger;
+    let is_continued = |cluster| new.histories.continue_that_of(histories, cluster);
+    let own_page = &new.export.page;
+    let has_later_page = match ledger.and_then(|it| is_continued(it.cluster)) {
+        Some(is_continued) => is_continued && own_page.revision > page.revision,
+        None => own_page.follows(page),
+    };
+    let had_terminals = match histories.0.is_empty() {
+        true => is_same_ledger,
+        false => histories.0.keys().all(|it| is_continued(*it) == Some(true)),
+    };
     ensure!(
-        new.export.covers(export)
-            && (new.export.page.revision > page.revision || new.export.page == *page),
+        new.export.keys.covers_all(keys) && (has_later_page || own_page.includes(page)),
         "it has keys, revocations or page settings that this server lacks. If the server was restored \
          from an old copy, look in `draftmesh secrets list` for revoked keys that work again"
     );
@@ -80,8 +93,12 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         latest_copies(new.daily_totals.0.into_iter().chain(totals.iter().cloned()));
     new.embedding_models =
         embedding_models.clone().into_iter().chain(new.embedding_models).collect();
+    new.has_old_model_settings = new.model_settings.is_none() && model_settings.is_some();
     new.model_settings = new.model_settings.or(model_settings.clone());
-    new.terminals.carry_over(terminals);
+    new.terminals.carry_over(terminals, had_terminals);
+    if new.histories.0.is_empty() {
+        new.histories = histories.clone();
+    }
     let members = anchors.iter().chain(rest_of_service).chain(former_members);
     let former =
         members.filter(|it| !new.anchors.contains(it) && !new.rest_of_service.contains(it));

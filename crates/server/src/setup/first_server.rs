@@ -51,7 +51,7 @@ pub(super) struct FirstServer {
     #[arg(long, required_unless_present = "stand_in", value_name = "MODEL")]
     pub model: Option<PathBuf>,
     /// The format to which --model's safetensors are converted. A GGUF file keeps its own [default: by the
-    /// model's size; for `restore`, what the backup's cluster began with]
+    /// model's size; for `restore`, what the backup records]
     #[arg(long, value_name = "FORMAT", value_enum)]
     pub weights_format: Option<WeightsFormat>,
     // No model's file is needed with this. It is off because the answers are nonsense. Turn it on

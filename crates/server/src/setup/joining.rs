@@ -203,7 +203,8 @@ fn check_keys(here: &Installation, offered: &Contents) -> Result<()> {
             None => {}
         }
     }
-    if !is_same_cluster && own.page.revision > offered.export.page.revision {
+    let page = &offered.export.page;
+    if !(is_same_cluster || page.follows(&own.page) || page.includes(&own.page)) {
         lost.push("the chat page's settings");
     }
     let folder = here.secrets_path();

@@ -5,7 +5,9 @@
 
 mod guards;
 mod kept_keys;
+mod kept_page;
 mod only_usage;
+mod recorded_model;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -14,12 +16,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cli::models::WeightsFormat;
 use jiff::Timestamp;
 use link::{Links, Tcp};
 use protocol::usage::{Day, latest_copies};
 use secrets::remote::{Reading, close_folders, pool_access_choices, read_gateways};
-use secrets::{Export, Folder, Grants, SavedUsage, is_later, write_private};
+use secrets::{Export, Folder, Grants, Restored, SavedUsage, is_later, write_private};
 use tokio::time::{Instant, sleep};
 use toml::Table;
 
@@ -27,6 +28,7 @@ use self::guards::{
     Unfinished, check_cluster_is_lost, check_no_ledger, holds_ledger, latest_identity,
 };
 use self::kept_keys::KeptKeys;
+use self::kept_page::KeptPage;
 use super::backup_file::{Backup, Certificates};
 use super::first_server::FirstServer;
 use super::installation::{
@@ -48,6 +50,15 @@ pub(crate) struct Restore {
     file: PathBuf,
     #[command(flatten)]
     keys: KeptKeys,
+    /// Which chat page to keep, if a surviving secrets folder has one that has parted from the backup's
+    /// [default: it asks]
+    #[arg(long, value_enum, value_name = "WHOSE")]
+    page: Option<KeptPage>,
+    // A cluster can then be restored although its template is lost. It is off because replies would change, and
+    // hidden because the refusal names it. There is no gain to measure.
+    /// Use the model's own chat template, although the lost cluster had another
+    #[arg(long, hide = true)]
+    without_chat_template: bool,
     // A script can then restore. It is off because a person should first read the backup's age and its keys.
     // There is no gain to measure. See journal/backups.md.
     /// Do not ask for confirmation. A script also needs --keep or --revoke
@@ -73,10 +84,10 @@ pub(crate) struct Restore {
 pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
     let backup = Backup::load(&flags.file);
     let backup = backup.with_context(|| format!("cannot restore {}", flags.file.display()))?;
-    flags.cluster.weights_format.get_or_insert(match &backup.model_settings {
-        Some(recorded) => WeightsFormat::in_settings(recorded)?,
-        None => saved_format(backup.text_of(SETTINGS))?,
-    });
+    if flags.cluster.weights_format.is_none() {
+        let format = recorded_model::weights_format(&backup, flags.cluster.model.as_deref())?;
+        flags.cluster.weights_format = Some(format);
+    }
     flags.cluster.resolve_models()?;
     match &flags.secrets {
         Some(path) if flags.only_usage => {
@@ -85,14 +96,6 @@ pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
         Some(path) => flags.restore_folder(&backup, path).await,
         None => flags.restore_cluster(&backup).await,
     }
-}
-
-/// The format that `init` wrote in a server's `settings`, for a backup that no anchor could give the ledger's record.
-/// A cluster that names none has 8 bits, whatever its model's size.
-fn saved_format(settings: &str) -> Result<WeightsFormat> {
-    let settings: Table = settings.parse().unwrap_or_default();
-    let name = settings.get("anchor").and_then(|anchor| anchor.get("weights-format")?.as_str());
-    name.map_or(Ok(WeightsFormat::EightBit), str::parse)
 }
 
 impl Restore {
@@ -125,9 +128,8 @@ impl Restore {
 
     async fn restore_cluster(&self, backup: &Backup) -> Result<()> {
         let (cluster, here) = (&self.cluster, &self.cluster.inviting.installation);
-        let settings =
-            installation::inherited_settings(&saved_settings(backup, here)?, &cluster.servers);
         cluster.check()?;
+        let settings = self.settings(backup)?;
         let machines = addresses(&cluster.machines(), LINK_PORT);
         let is_repeat = Unfinished::read(here).name == Some(self.name(backup))
             && here.secrets().anchors().iter().all(|anchor| machines.contains(anchor));
@@ -138,22 +140,37 @@ impl Restore {
                 here.start()?;
             }
             await_anchor(&links, &machines[0], |found| found.serving).await?;
-            (links, self.with_revocations(backup.export.clone()))
+            (links, None)
         } else {
             let listed = self.set_up(backup, &settings, is_repeat).await?;
             cluster.start(&settings).await?;
             let links = waiting::links(&here.secrets())?;
-            let agreed = self.add_other_folders(&links, listed).await?;
-            (links, agreed)
+            let agreed = self.add_other_folders(&links, backup, listed).await?;
+            (links, Some(agreed))
         };
         let id = cluster.found(&links).await?;
-        self.check_outcome(&links, &agreed).await?;
+        let restored = self.check_outcome(&links, backup, agreed).await?;
         let announce = || {
             fs::remove_file(here.file(UNFINISHED_RESTORE))?;
-            println!("{}", self.afterword(backup, &agreed));
+            println!("{}", self.afterword(backup, &restored));
             Ok(())
         };
         cluster.finish(&links, id, announce).await
+    }
+
+    fn settings(&self, backup: &Backup) -> Result<Table> {
+        let (cluster, here) = (&self.cluster, &self.cluster.inviting.installation);
+        let mut settings =
+            installation::inherited_settings(&saved_settings(backup, here)?, &cluster.servers);
+        if let Some((model, anchor)) = cluster.model.as_ref().zip(settings["anchor"].as_table_mut())
+        {
+            recorded_model::apply_context(backup, model, anchor)?;
+            match self.without_chat_template {
+                true => _ = anchor.remove("chat-template"),
+                false => recorded_model::apply_template(backup, here, anchor)?,
+            }
+        }
+        Ok(settings)
     }
 
     /// Two runs have the same name only if they would make the same cluster.
@@ -168,7 +185,7 @@ impl Restore {
     }
 
     /// Writes all but the settings, if the cluster is lost and the operator agrees. Returns what was listed.
-    async fn set_up(&self, backup: &Backup, settings: &Table, is_repeat: bool) -> Result<Export> {
+    async fn set_up(&self, backup: &Backup, settings: &Table, is_repeat: bool) -> Result<Restored> {
         let (cluster, here) = (&self.cluster, &self.cluster.inviting.installation);
         let (folder, mut unfinished) = (keys::open(&here.secrets_path())?, Unfinished::read(here));
         // Once a restore has put its secrets in place, the folder and the settings list only its own machines.
@@ -193,7 +210,7 @@ impl Restore {
         let time = if cluster.no_standby { LONGEST_SILENCE } else { old_cluster::CALLING_TIME };
         let reported = old_cluster::ask_and_listen(&identity, &[own].into(), time, &check).await?;
         named_files::report_differences(here, &backup.files, "the backup's");
-        let export = self.agree(backup, &folder, reported)?;
+        let agreed = self.agree(backup, &folder, reported)?;
         cluster.prepare()?;
         // The question and the copying of the models may have taken minutes.
         check().await?;
@@ -201,9 +218,9 @@ impl Restore {
         if !(is_repeat && is_in_place) {
             unfinished.name.take_if(|_| !is_in_place);
             unfinished.write(here)?;
-            self.write_secrets(backup, &folder, export.clone())?;
-        } else if !folder.export()?.covers(&export) {
-            folder.add_for_founding(export.clone())?;
+            self.write_secrets(backup, &folder, agreed.clone())?;
+        } else {
+            folder.set_for_founding(agreed.clone())?;
         }
         // The settings come later, since they may start the services.
         named_files::write_missing(
@@ -212,12 +229,12 @@ impl Restore {
             settings,
         )?;
         Unfinished { name: Some(self.name(backup)), ..unfinished }.write(here)?;
-        Ok(export)
+        Ok(agreed)
     }
 
-    fn write_secrets(&self, backup: &Backup, folder: &Folder, export: Export) -> Result<()> {
+    fn write_secrets(&self, backup: &Backup, folder: &Folder, agreed: Restored) -> Result<()> {
         let Certificates { authority, anchor, gateway } = &backup.certificates;
-        folder.restore(authority, anchor, gateway, export)?;
+        folder.restore(authority, anchor, gateway, agreed)?;
         let mut choice = folder.saved_access()?.choice.and(backup.peer_access);
         choice.weights.take_if(|_| self.cluster.share_model.is_some());
         folder.set_founding_access(choice)?;
@@ -239,13 +256,15 @@ impl Restore {
 
     /// Says what would be restored, and returns that once the operator has agreed. `reported` are the gateways'
     /// revocations.
-    fn agree(&self, backup: &Backup, folder: &Folder, mut reported: Grants) -> Result<Export> {
-        let mut export = backup.export.clone();
+    fn agree(&self, backup: &Backup, folder: &Folder, mut reported: Grants) -> Result<Restored> {
+        let (mut export, mut surviving) = (backup.export.clone(), Export::default());
         println!("{}", describe_age(backup, Timestamp::now()));
         if folder.exists() {
-            let surviving = folder.export_with_all_revocations()?;
+            surviving = folder.surviving_export()?;
             let (own, saved) = (folder.generation()?, backup.generation()?);
-            if !export.covers(&surviving) || is_later(own, saved) {
+            let has_later_page =
+                surviving.page.follows(&export.page) && !export.page.follows(&surviving.page);
+            if !export.keys.covers_all(&surviving.keys) || has_later_page || is_later(own, saved) {
                 println!("This server's secrets folder has later changes, which will be kept.");
             }
             if is_later(saved, own) {
@@ -253,25 +272,29 @@ impl Restore {
                     "The backup has later certificates than this server, and will replace those."
                 );
             }
-            export = Export::combine([export, surviving]);
+            export.keys.absorb(&surviving.keys);
             reported.merge(Vec::from(folder.gateway_keys().carried));
         }
         add_reported(&mut export, reported);
         self.keys.check_names(&export.keys)?;
-        self.keys.settle(&mut export.keys, self.yes).map(|()| export)
-    }
-
-    fn with_revocations(&self, mut export: Export) -> Export {
-        self.keys.revoke_named(&mut export.keys);
-        export
+        let own_page = (surviving.page.clone(), "this server");
+        let page = kept_page::settle(export.page, own_page, self.page, self.yes)?;
+        export.page = kept_page::in_new_era(page, surviving.page.revision);
+        let mut agreed = Restored::new(export, surviving.page);
+        agreed.answer(|keys| self.keys.settle(keys, self.yes)).map(|()| agreed)
     }
 
     /// Gathers in this server's folder all that has survived in the other machines', a witness's included.
-    /// If that changes the keys that were `listed`, the operator is asked again. Returns what will be imported.
-    async fn add_other_folders(&self, links: &Links, listed: Export) -> Result<Export> {
+    /// If that changes the keys that were `agreed`, the operator is asked again. Returns what will be imported.
+    async fn add_other_folders(
+        &self,
+        links: &Links,
+        backup: &Backup,
+        mut agreed: Restored,
+    ) -> Result<Restored> {
         let machines = addresses(&self.cluster.machines(), LINK_PORT);
         if machines.len() == 1 {
-            return Ok(listed);
+            return Ok(agreed);
         }
         for machine in &machines {
             old_cluster::check_has_no_ledger(
@@ -285,38 +308,68 @@ impl Restore {
         };
         let folders = patiently(Instant::now() + LONGEST_SILENCE, closing).await;
         let folders = folders.context("cannot read a secrets folder; run this again")?;
-        let mut export =
-            self.with_revocations(Export::combine([listed.clone()].into_iter().chain(folders)));
-        // Before the question, so that another run can be given --revoke for a key that has just turned up.
+        let listed = agreed.export.keys.in_force();
+        // Revisions are compared as the lost cluster gave them.
         let own = self.cluster.inviting.installation.secrets();
-        own.add_for_founding(export.clone())?;
+        let own_page = own.surviving_export()?.page;
+        let known = [own_page.clone(), backup.export.page.clone()];
+        let page = known.into_iter().filter(|it| it.has_settings_of(&agreed.export.page));
+        let mut page = page.max_by_key(|it| it.revision).unwrap_or_default();
+        let latest = folders.iter().map(|it| it.page.revision).max().unwrap_or_default();
+        let mut compared = vec![own_page];
+        for (number, (folder, machine)) in folders.into_iter().zip(&machines).enumerate() {
+            agreed.export.keys.absorb(&folder.keys);
+            if number > 0 && !compared.contains(&folder.page) {
+                compared.push(folder.page.clone());
+                page = kept_page::settle(page, (folder.page, machine), self.page, self.yes)?;
+            }
+        }
+        agreed.export.page = kept_page::in_new_era(page, latest);
+        agreed.answer(|keys| self.keys.revoke_named(keys));
+        // Before the question, so that another run can be given --revoke for a key that has just turned up.
+        own.set_for_founding(agreed.clone())?;
         // A gateway may know only the address of the machine that has started last.
         println!("Listening for gateways that know of later revocations.");
         sleep(LONGEST_SILENCE).await;
-        add_reported(&mut export, read_gateways(links, &machines).await);
-        if export.keys.in_force() != listed.keys.in_force() {
+        add_reported(&mut agreed.export, read_gateways(links, &machines).await);
+        if agreed.export.keys.in_force() != listed {
             println!("Another machine has later changes, so this replaces the list above.");
-            self.keys.settle(&mut export.keys, self.yes).context("no cluster was founded")?;
+            let settled = agreed.answer(|keys| self.keys.settle(keys, self.yes));
+            settled.context("no cluster was founded")?;
         }
         // After the question, since a gateway faces the public, and only an operator may act on its word.
-        own.add_for_founding(export.clone())?;
-        Ok(export)
+        own.set_for_founding(agreed.clone())?;
+        Ok(agreed)
     }
 
-    /// An anchor that an earlier run started, and that was not restarted, may have founded another cluster.
-    async fn check_outcome(&self, links: &Links, agreed: &Export) -> Result<()> {
+    /// Returns the new cluster's export. An anchor that an earlier run started, and that was not restarted, may
+    /// have founded another cluster than this run has `agreed` on.
+    async fn check_outcome(
+        &self,
+        links: &Links,
+        backup: &Backup,
+        agreed: Option<Restored>,
+    ) -> Result<Export> {
         let anchors = addresses(&self.cluster.servers, LINK_PORT);
         let members = Session::find_serving(links, &anchors).await?.anchors;
         let reading = async || Ok(Reading::of_first(links, &anchors, None).await?);
         let reading = patiently(Instant::now() + LONGEST_SILENCE, reading).await;
-        let keys = reading.context("cannot read the new cluster's keys; run this again")?.export;
+        let found = reading.context("cannot read the new cluster's keys; run this again")?.export;
+        let mut least = backup.export.keys.clone();
+        self.keys.revoke_named(&mut least);
+        let is_agreed = |Restored { export, .. }| {
+            found.keys.covers_all(&export.keys)
+                && export.keys.in_force().iter().all(|it| !found.keys.covers(&it.revoked()))
+                && found.page.has_settings_of(&export.page)
+        };
         ensure!(
-            keys.covers(agreed)
+            found.keys.covers_all(&least)
+                && agreed.is_none_or(is_agreed)
                 && anchors.iter().all(|it| members.values().any(|member| member == it)),
             "the cluster that serves is that of an earlier restore, with other servers or keys. Stop the \
              services, move the data folder away, and run this again"
         );
-        Ok(())
+        Ok(found)
     }
 
     fn afterword(&self, backup: &Backup, restored: &Export) -> String {
@@ -388,17 +441,4 @@ fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
     let in_force = here.secrets().saved_access()?.choice.and(backup.peer_access);
     Restrictions::from(in_force).impose(&mut settings, "", "the lost cluster")?;
     Ok(settings)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_restored_cluster_has_the_format_of_weights_that_its_settings_name_or_else_eight_bits() {
-        let with = |line: &str| saved_format(&format!("[anchor]\n{line}")).ok();
-        assert_eq!(with("weights-format = '4-bit'"), Some(WeightsFormat::FourBit));
-        assert_eq!(with("id = 0"), Some(WeightsFormat::EightBit));
-        assert_eq!(with("weights-format = '3-bit'"), None);
-    }
 }

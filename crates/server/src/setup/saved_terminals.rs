@@ -1,6 +1,6 @@
 //! Carries the list of terminals from every cell into a backup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use futures::future::select_ok;
@@ -25,6 +25,9 @@ pub(super) struct SavedTerminals {
     rows: Vec<(TerminalId, Terminal)>,
     /// Whether every cell answered.
     is_whole: bool,
+    /// The rows that have more than the ledgers do, since the ledger that counted it has been lost.
+    #[serde(default)]
+    only_saved: BTreeSet<TerminalId>,
 }
 
 impl SavedTerminals {
@@ -45,18 +48,20 @@ impl SavedTerminals {
             let inherited = std::mem::take(&mut terminal.inherited_tokens).into_values();
             terminal.tokens = inherited.fold(terminal.tokens, u64::saturating_add);
         }
-        Self { rows: merged.into_iter().collect(), is_whole }
+        Self { rows: merged.into_iter().collect(), is_whole, only_saved: BTreeSet::new() }
     }
 
-    /// Adds what only an `earlier` backup has. A terminal that a whole list lacks was forgotten, or has expired.
-    pub(super) fn carry_over(&mut self, earlier: &Self) {
-        if self.is_whole {
-            return;
-        }
+    /// Adds what only an `earlier` backup has. A terminal that a whole list lacks was forgotten or has expired, but
+    /// only if the ledgers once `had` that backup's rows.
+    pub(super) fn carry_over(&mut self, earlier: &Self, had: bool) {
         let mut rows = BTreeMap::from_iter(std::mem::take(&mut self.rows));
         for (id, old) in &earlier.rows {
-            let row = rows.entry(*id).or_insert(old.clone());
-            row.tokens = row.tokens.max(old.tokens);
+            let is_lost = earlier.only_saved.contains(id) || (!had && self.is_whole);
+            let has_more = rows.get(id).is_none_or(|row| row.tokens < old.tokens);
+            if has_more && (is_lost || !self.is_whole) {
+                rows.entry(*id).or_insert(old.clone()).tokens = old.tokens;
+                self.only_saved.extend(is_lost.then_some(*id));
+            }
         }
         self.rows = rows.into_iter().collect();
     }
@@ -134,8 +139,20 @@ mod tests {
         for (is_whole, expected) in [(true, [("desk", 2)].into()), (false, totals(&earlier))] {
             let mut new =
                 SavedTerminals::of([(Some(CellId(0)), vec![row("desk", 2, &[])])].into(), is_whole);
-            new.carry_over(&earlier);
+            new.carry_over(&earlier, true);
             assert_eq!(totals(&new), expected);
+        }
+    }
+
+    #[test]
+    fn rows_that_were_lost_with_their_ledger_stay_in_every_later_backup() {
+        let list = |rows| SavedTerminals::of([(None, rows)].into(), true);
+        let mut saved = list(vec![row("desk", 20, &[]), row("kiosk", 5, &[])]);
+        for had in [false, true, true] {
+            let mut new = list(vec![row("desk", 2, &[])]);
+            new.carry_over(&saved, had);
+            assert_eq!(totals(&new), [("desk", 20), ("kiosk", 5)].into());
+            saved = new;
         }
     }
 }

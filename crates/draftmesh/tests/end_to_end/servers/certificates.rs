@@ -2,12 +2,12 @@
 
 use std::fs;
 
-use link::{Network, Tcp};
+use link::{Connector, Network, Tcp};
 use secrets::Role;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
-use super::rig::{Server, cluster, until};
+use super::rig::{Server, cluster, pilot, until};
 use super::stolen::revoke_for;
 
 #[tokio::test]
@@ -23,6 +23,59 @@ async fn join_says_nothing_to_another_holder_of_the_anchors_certificate() {
     let (overheard, _) = tokio::join!(overhear, second.refusal(&diverted));
     assert!(overheard.is_err(), "it sent its invitation to the thief");
     second.run(&join).await;
+}
+
+/// Whether a client that trusts the `authority` would send its key to whoever has the gateway's certificate in `copy`.
+async fn is_trusted(copy: &Server, authority: &str) -> bool {
+    let tls = copy.secrets().identity(Role::Gateway).unwrap().clients_acceptor();
+    let (near, far) = tokio::io::duplex(1 << 16);
+    let client = Connector::new(authority).unwrap();
+    tokio::join!(client.connect("localhost", near), tls.accept(far)).0.is_ok()
+}
+
+#[tokio::test]
+async fn each_revocation_gives_clients_an_authority_that_has_signed_no_revoked_certificate() {
+    let server = pilot().await;
+    let (key, token) = (server.read("operator-key"), server.read("join-token"));
+    for _ in 0..2 {
+        let (thief, earlier) = (server.copy_of_secrets(), server.read("secrets/authority.pem"));
+        server.run("secrets rotate DIR").await;
+        assert!(is_trusted(&server, &earlier).await && is_trusted(&thief, &earlier).await);
+
+        server.run(&revoke_for(&[&server]).await).await;
+        let authority = server.read("secrets/authority.pem");
+        assert!(is_trusted(&server, &authority).await && !is_trusted(&thief, &authority).await);
+        until(async || server.http("GET /operator/keys", &key, "").await.0 == 200).await;
+    }
+    let _terminal = server.terminal(&token, "");
+    until(async || server.metric("draftmesh_peers").await > 0.0).await;
+}
+
+#[tokio::test]
+async fn doctor_fails_while_a_join_token_is_older_than_a_revocation_of_certificates() {
+    let server = pilot().await;
+    let findings = async || String::from_utf8(server.try_run("doctor").await.stdout).unwrap();
+    server.run(&revoke_for(&[&server]).await).await;
+    server.run("secrets rotate DIR").await;
+    server.run("secrets add DIR join-token later").await;
+    assert!(findings().await.contains("one of these join tokens: terminals\n"));
+    server.run("secrets revoke DIR terminals").await;
+    assert!(!findings().await.contains("one of these join tokens"));
+}
+
+#[tokio::test]
+async fn no_command_gives_an_order_to_anchors_whose_members_have_been_replaced_since() {
+    let servers = cluster("--stand-in").await;
+    until(async || servers[0].secrets().membership().is_some()).await;
+    // To a folder that records a later membership, these are retired anchors that have booted again.
+    let (successor, mut later) =
+        (servers[0].copy_of_secrets(), servers[0].secrets().membership().unwrap());
+    later.term += 1000;
+    successor.secrets().set_membership(later).unwrap();
+    let order = format!("anchors drain 1 --secrets DIR --anchors {}", servers[0].address());
+    let refusal = successor.refusal(&order).await;
+    assert!(refusal.contains("serves an old copy of this cluster"), "{refusal}");
+    servers[0].run(&order).await;
 }
 
 #[tokio::test]

@@ -187,6 +187,37 @@ async fn a_whole_image_from_before_the_service_is_recovered_only_as_a_cell() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn whole_images_from_before_the_service_wait_for_the_directory_if_one_server_knows_of_it() {
+    let mut first = cluster("--stand-in").await;
+    let key = first[0].run("secrets add DIR api-key app").await;
+    let images = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    stop(&mut first).await;
+    for (server, image) in first.iter_mut().zip(&images) {
+        copy(&FOLDERS, &server.path("/"), image.path());
+        server.start();
+    }
+    until(async || first[0].answers(&key).await == 200).await;
+    let mut directory = set_up(&mut first[0], "cells init", [""; 3]).await;
+    until(async || first[0].path(LAYOUT).exists()).await;
+    stop(&mut directory).await;
+    stop(&mut first).await;
+    let layout = fs::read(first[0].path(LAYOUT)).unwrap();
+    for (server, image) in first.iter().zip(&images) {
+        copy(&FOLDERS, image.path(), &server.path("/"));
+    }
+    fs::write(first[0].path(LAYOUT), layout).unwrap();
+    first.iter_mut().for_each(Server::start);
+    for server in &first {
+        until(async || server.metric("draftmesh_serving").await == 1.0).await;
+    }
+    for server in &first {
+        assert_eq!(server.answers(&key).await, 503);
+    }
+    directory.iter_mut().for_each(Server::start);
+    until(async || first[1].answers(&key).await == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_whole_image_that_rejoins_a_recovered_cell_serves_only_once_the_cell_is_enrolled() {
     let mut first = cluster("--stand-in").await;
     let key = first[0].run("secrets add DIR api-key app").await;

@@ -19,6 +19,10 @@ impl Safe {
         Self(folder)
     }
 
+    pub(crate) fn file(&self) -> String {
+        format!("{}/backup", self.0.path().display())
+    }
+
     pub(crate) fn restore(&self, server: &Server, flags: &str) -> SettingUp {
         self.begin_restoring(server, &format!("{flags} --stand-in"))
     }

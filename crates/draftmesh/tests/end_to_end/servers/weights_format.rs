@@ -113,3 +113,29 @@ async fn a_format_that_a_change_of_model_gave_outlasts_the_next_change_and_a_res
     safe.restore_as_pilot_with(&mut server, &format!("--model {model}")).await;
     assert!(has_four_bits(&server));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_takes_the_context_and_the_template_from_the_ledgers_record() {
+    let (folder, mut server) = (tempfile::tempdir().unwrap(), Server::bare());
+    write_checkpoint(folder.path());
+    let (model, name) = (folder.path().display(), server.name.clone());
+    server.invite(&format!("init {name} --model {model} --no-standby"), &mut []).await;
+    until(async || server.http("GET /health", "", "").await.0 == 200).await;
+    let settings = server.path("/etc/draftmesh/draftmesh.toml");
+    let unedited = fs::read(&settings).unwrap();
+    server.add_setting("anchor", "context-tokens = 512");
+    server.run(&format!("model {model}")).await;
+
+    // These settings have missed that change, as a witness's do, and have an edit that never came into force.
+    fs::write(&settings, unedited).unwrap();
+    fs::write(server.path("/etc/draftmesh/unused.jinja"), "Unused").unwrap();
+    server.add_setting("anchor", "chat-template = \"/etc/draftmesh/unused.jinja\"");
+    let safe = Safe::of(&server).await;
+    server.erase().await;
+    safe.restore_as_pilot_with(&mut server, &format!("--model {model}")).await;
+    let restored = server.read("draftmesh.toml");
+    assert!(
+        restored.contains("context-tokens = 512") && !restored.contains("unused"),
+        "{restored}"
+    );
+}

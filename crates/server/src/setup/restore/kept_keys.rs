@@ -89,6 +89,10 @@ fn keep_only(answers: &[String], keys: &mut Grants) -> Result<()> {
     }
     for name in &names {
         ensure!(has_name(keys, name), "no key or token is named {name:?}; nothing was changed");
+        ensure!(
+            keys.iter().any(|grant| grant.name == *name && grant.is_in_force()),
+            "{name:?} has been revoked, so it cannot be kept; leave it out, and add a new key afterwards"
+        );
     }
     for grant in keys.in_force().iter().filter(|grant| !names.contains(&&*grant.name)) {
         println!("This is not kept, and will be revoked: {}", describe(grant));
@@ -112,7 +116,7 @@ mod tests {
             ("none", Some("")),
             ("shop, ann", Some("ann; shop")),
             ("east, west", Some("east, west")),
-            ("leaked", Some("")),
+            ("leaked", None),
             ("yes", None),
             ("all,shop", None),
         ] {
