@@ -15,11 +15,18 @@ use crate::gateways::{MAX_UNANSWERED, SEND_TIMEOUT, next_result};
 
 /// Serves one gateway until its link ends.
 pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory, link: Link) {
-    let version = link.version();
+    tokio::select! {
+        biased;
+        () = ledger.until_gateway_is_outdated(link.version()) => {}
+        () = exchange(anchor, &ledger, directory, link) => {}
+    }
+}
+
+async fn exchange(anchor: AnchorId, ledger: &Ledger, directory: Directory, link: Link) {
     let (mut sender, mut requests) = link.split();
     let mut announcements =
-        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() }, version);
-    let (mut answers, pause) = (JoinSet::new(), Pause::of(&ledger));
+        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() });
+    let (mut answers, pause) = (JoinSet::new(), Pause::of(ledger));
     loop {
         let mut messages = Vec::new();
         tokio::select! {
@@ -38,7 +45,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
                 Ok(FromGateway::Revocations(revoked)) => announcements.note_revocations(revoked),
                 Ok(request) if !pause.admits(&request) => {}
                 Ok(request) => {
-                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), version, request));
+                    answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request));
                 }
                 Err(_) => return,
             }
@@ -55,7 +62,6 @@ async fn answer(
     anchor: AnchorId,
     ledger: Ledger,
     directory: Directory,
-    link_version: u8,
     request: FromGateway,
 ) -> Option<ToGateway> {
     // Until it has read every cell, a recovered directory may lack a key or its revocation.
@@ -108,7 +114,7 @@ async fn answer(
             ToGateway::KeysChanged { request_id, outcome }
         }
         FromGateway::ChangePage { request_id, change } => {
-            let outcome = confirmed(ledger.change_page(change, link_version).await).await;
+            let outcome = confirmed(ledger.change_page(change).await).await;
             ToGateway::PageChanged { request_id, outcome }
         }
         FromGateway::ChangeDocument { request_id, change } => {
