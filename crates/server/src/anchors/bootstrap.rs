@@ -8,7 +8,6 @@ use ledger::Erasure;
 use link::Links;
 use protocol::Address;
 use protocol::cluster::names;
-use protocol::documents;
 use protocol::holdings::{Holdings, Withdrawals};
 use replication::operator::{self, Recovery, Refusal};
 use secrets::{Export, Folder};
@@ -169,20 +168,8 @@ pub(super) async fn recover(mut order: Order<'_>, never_a_cell: bool) -> Result<
         true => Some(Erasure::All),
         false => replies::to_erase_first(&kept, &agreed)?,
     };
-    // A secrets folder may have documents or terms although the log is from before the upgrade.
-    if import.page.has_additions() {
-        ensure!(
-            plan.newest_version >= documents::LEDGER_VERSION,
-            "nothing was changed, since a survivor's release cannot hold the chat page's documents or \
-             terms; upgrade every survivor and run this again"
-        );
-        plan.version = plan.version.max(documents::LEDGER_VERSION);
-    }
     plan.command = Some(match erasure {
-        Some(erasure) => {
-            plan.version = replies::version_for_erasing(plan.version, plan.newest_version)?;
-            ledger::erasing_command(import, erasure)
-        }
+        Some(erasure) => ledger::erasing_command(import, erasure),
         None => ledger::founding_command(import),
     });
     let answers = Answers { yes, never_a_cell };

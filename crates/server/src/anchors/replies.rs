@@ -56,20 +56,6 @@ pub(super) fn to_erase_first(kept: &Holdings, agreed: &Withdrawals) -> Result<Op
     Ok((!held.is_empty()).then_some(Erasure::Of(held)))
 }
 
-/// The version at which a ledger must begin if its first command erases replies. The source's log is at `version`,
-/// and every survivor can run `newest`.
-pub(super) fn version_for_erasing(version: u32, newest: u32) -> Result<u32> {
-    ensure!(
-        newest >= Erasure::FIRST_VERSION,
-        "nothing was changed, since a survivor's release cannot erase replies before it serves them; \
-         upgrade every survivor and run this again"
-    );
-    if version < Erasure::FIRST_VERSION {
-        println!("Erasing them completes the upgrade, so only upgraded anchors could rejoin.");
-    }
-    Ok(version.max(Erasure::FIRST_VERSION))
-}
-
 fn ask_about(count: usize, has_agreed: bool) -> Result<Replies> {
     let doubt = format!(
         "any reply in this ledger (it has {count}) may have been erased since, and would then come back"
@@ -109,11 +95,5 @@ mod tests {
         assert!(
             erased_first(0..many, 0..many).unwrap_err().to_string().contains("--replies erase")
         );
-    }
-
-    #[test]
-    fn a_recovery_that_erases_replies_completes_the_upgrade_or_is_refused() {
-        assert_eq!(version_for_erasing(21, 22).unwrap(), 22);
-        assert!(version_for_erasing(21, 21).unwrap_err().to_string().contains("upgrade every"));
     }
 }

@@ -12,7 +12,7 @@ use secrets::{Folder, SavedUsage};
 
 use super::backup_file::{Backup, Certificates};
 use super::histories::Histories;
-use super::installation::{JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
+use super::installation::{JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, SETTINGS, own_name};
 use super::named_files::{self, SavedFile};
 use super::{earlier_backup, environment, restrictions, saved_usage};
 use crate::doctor::is_doctors_key;
@@ -78,6 +78,7 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
             "Warning: no anchor has said how the model is loaded, so a restore may need --weights-format."
         );
     }
+    let files = files_beside(&secrets)?;
     let mut backup = Backup {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
@@ -89,12 +90,13 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
         model_settings,
         has_old_model_settings: false,
         histories,
+        server: fingerprint(&folder, &files),
         rest_of_service: everyone.into_iter().filter(|it| !anchors.contains(it)).collect(),
         anchors,
         former_members: BTreeSet::new(),
         certificates,
         authority_key: SavedFile::read(&folder.authority_path())?.map(|file| file.text),
-        files: files_beside(&secrets)?,
+        files,
     };
     backup.check().context("the backup could not be restored, so it was not written")?;
     if is_piped {
@@ -118,6 +120,12 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
         eprintln!("It also holds the authority's key, which is still on this server.");
     }
     Ok(())
+}
+
+/// That of the server whose settings are among `files`, as its folder has pinned it.
+fn fingerprint(folder: &Folder, files: &BTreeMap<String, SavedFile>) -> Option<String> {
+    let name = own_name(&files.get(SETTINGS)?.text.parse().ok()?)?;
+    Some(folder.pins().ok()?.servers.get(&format!("{name}:{LINK_PORT}"))?.to_string())
 }
 
 fn certificates(folder: &Folder) -> Result<Certificates> {

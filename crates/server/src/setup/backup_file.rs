@@ -57,6 +57,9 @@ pub(super) struct Backup {
     pub has_old_model_settings: bool,
     #[serde(default)]
     pub histories: Histories,
+    /// The fingerprint of the server that made it, which a replacement under the same name does not have.
+    #[serde(default)]
+    pub server: Option<String>,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
     /// Where the members of any other cells and of the directory were.
@@ -183,6 +186,7 @@ pub(super) mod tests {
             model_settings: None,
             has_old_model_settings: false,
             histories: Histories::default(),
+            server: None,
             anchors: vec!["mesh0:7400".into()],
             rest_of_service: Vec::new(),
             former_members: BTreeSet::new(),

@@ -29,6 +29,7 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
         model_settings,
         has_old_model_settings: _,
         histories,
+        server,
         anchors,
         rest_of_service,
         former_members,
@@ -77,7 +78,10 @@ pub(super) fn succeed(earlier: &Backup, mut new: Backup) -> Result<Backup> {
     {
         bail!("it has `{name} = \"{value}\"`, which no longer binds the service");
     }
-    if installation::own_name(&settings(earlier)?) != installation::own_name(&settings(&new)?) {
+    let is_replaced = server.as_ref().zip(new.server.as_ref()).is_some_and(|(old, new)| old != new);
+    if is_replaced
+        || installation::own_name(&settings(earlier)?) != installation::own_name(&settings(&new)?)
+    {
         check_other_servers_files(earlier, &new)?;
     }
 
@@ -222,6 +226,19 @@ mod tests {
         let with_template = |id, text| with_file(of_server(&base, id, ""), "chat.jinja", text);
         assert!(succeed(&with_template(0, "old"), with_template(0, "new")).is_ok());
         assert!(succeed(&with_template(0, "old"), with_template(1, "new")).is_err());
+    }
+
+    #[test]
+    fn a_replacement_under_a_servers_name_is_another_server() {
+        let base = backup();
+        let made_by = |server: &str, more| Backup {
+            server: Some(server.into()),
+            ..of_server(&base, 0, more)
+        };
+        let earlier = made_by("lost", "max-peers = 7");
+        assert!(succeed(&earlier, made_by("lost", "")).is_ok());
+        assert!(succeed(&earlier, made_by("new", "max-peers = 7")).is_ok());
+        assert!(succeed(&earlier, made_by("new", "")).is_err());
     }
 
     #[test]

@@ -114,6 +114,9 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     }
     bundle.server_key.save(&here.data())?;
     replace_settings(here, &settings)?;
+    if old_cluster::is_erased(&here.data())? {
+        std::fs::remove_file(here.data().join(old_cluster::REMOVED))?;
+    }
     here.start()?;
     io.write_u8(0).await?;
     Ok(io.shutdown().await?)
@@ -254,7 +257,8 @@ async fn check_ledger(
             false => "It is from before this server was removed, or the cluster was replaced",
         };
         ensure!(
-            !old_cluster::holds_ledger(&here.data(), &here.secrets_path())?
+            old_cluster::is_erased(&here.data())?
+                || !old_cluster::holds_ledger(&here.data(), &here.secrets_path())?
                 || runs_with_none().await,
             "{} may hold a ledger, so nothing was changed. {advice}. To join, stop the services, move \
              that folder away, and run this again",

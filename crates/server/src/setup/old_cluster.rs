@@ -200,15 +200,30 @@ pub(super) fn check_met_no_revocation(identity: &Identity, oldest_valid: u32) ->
     Ok(())
 }
 
+/// The file in a data folder that keeps a removed anchor from starting.
+pub(super) const REMOVED: &str = "removed";
+
 /// Even a ledger that cannot be read may be the only copy, so any file counts that is not known to
 /// be something else.
 pub(super) fn may_hold_ledger(data: &Path) -> Result<bool> {
+    has_other_files(data, |_| false)
+}
+
+/// Whether a removed anchor has erased its ledger in `data`. It leaves a mark, and may leave the settings that it had.
+pub(super) fn is_erased(data: &Path) -> Result<bool> {
+    let is_left = |name: &str| name == REMOVED || name.starts_with("dropped-");
+    Ok(data.join(REMOVED).exists() && !has_other_files(data, is_left)?)
+}
+
+fn has_other_files(data: &Path, is_expected: impl Fn(&str) -> bool) -> Result<bool> {
     if !data.exists() {
         return Ok(false);
     }
     let mut entries = data.read_dir().with_context(|| format!("cannot read {}", data.display()))?;
-    let harmless = ["server.pem", anchor::COUNTS_FILE, "lost+found"].map(Into::into);
-    Ok(entries.any(|entry| !entry.is_ok_and(|it| harmless.contains(&it.file_name()))))
+    let is_harmless = |name: &str| {
+        ["server.pem", anchor::COUNTS_FILE, "lost+found"].contains(&name) || is_expected(name)
+    };
+    Ok(entries.any(|entry| !entry.is_ok_and(|it| is_harmless(&it.file_name().to_string_lossy()))))
 }
 
 /// Whether a ledger has been begun in `data`, where an anchor may also have left only the files with which

@@ -279,6 +279,20 @@ async fn a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does
 }
 
 #[tokio::test]
+async fn doctor_names_a_key_that_only_a_gateway_which_missed_the_restore_knows_to_be_revoked() {
+    let lost = pilot().await;
+    let saved = Saved::from(&lost).await;
+    let machine = gateway_that_saw_a_revocation(&lost).await;
+    let gateway = machine.gateway.as_ref().unwrap();
+    signal(gateway, Signal::SIGSTOP);
+    let mut new = replacement(lost).await;
+    new.invite(&(saved.as_pilot(&new) + " --yes"), &mut []).await;
+    signal(gateway, Signal::SIGCONT);
+    let findings = async || String::from_utf8(new.try_run("doctor").await.stdout).unwrap();
+    until(async || findings().await.contains("a gateway has seen them revoked: catalogue")).await;
+}
+
+#[tokio::test]
 async fn a_restore_hears_a_gateway_that_dials_only_another_server() {
     let [first, second, third] = cluster("--stand-in").await;
     let saved = Saved::from(&first).await;

@@ -53,14 +53,24 @@ async fn an_invitation_that_is_unused_or_refused_leaves_a_working_server_trusted
 async fn a_removed_server_is_told_to_give_up_its_ledger_before_it_joins_again() {
     let [first, _second, mut third] = cluster("--stand-in").await;
     until(async || third.secrets().membership().is_some()).await;
-    first.run("anchors remove 2").await;
-    let has = |name: &str| third.path("/var/lib/draftmesh").join(name).exists();
-    until(async || has("removed") && !has("log")).await;
     third.stop().await;
+    first.run("anchors remove 2").await;
     let (inviting, join) = invite(&first, &third).await;
     let refusal = third.join(&join).await.unwrap_err();
     assert!(refusal.contains("before this server was removed"), "{refusal}");
     third.lose_data().await;
+    third.join(&join).await.unwrap();
+    inviting.outcome().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_server_that_has_erased_its_ledger_joins_again_as_it_is() {
+    let [first, _second, mut third] = cluster("--stand-in").await;
+    until(async || third.secrets().membership().is_some()).await;
+    first.run("anchors remove 2").await;
+    third.anchor.take().unwrap().wait().await.unwrap();
+    third.stop().await;
+    let (inviting, join) = invite(&first, &third).await;
     third.join(&join).await.unwrap();
     inviting.outcome().await.unwrap();
 }

@@ -10,7 +10,8 @@ async fn page(server: &Server) -> Value {
 }
 
 async fn save(server: &Server, page: Value) {
-    server.set_up("PUT /operator/page", &server.read("operator-key"), &page.to_string()).await;
+    let (key, page) = (server.read("operator-key"), page.to_string());
+    until(async || server.http("PUT /operator/page", &key, &page).await.0 == 204).await;
 }
 
 async fn lose_ledger(server: &mut Server) {
