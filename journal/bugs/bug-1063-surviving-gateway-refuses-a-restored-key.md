@@ -35,3 +35,17 @@ A restore takes 10 s longer.
 ## Test
 `a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does_not_list_that_key`, `a_restore_hears_a_gateway_that_dials_only_another_server`, `a_restore_hears_a_gateway_that_stalls_for_some_seconds`,
 `a_gateway_that_survives_a_restore_says_why_it_refuses_a_restored_key` and `a_revoked_key_stays_refused_at_a_gateway_that_a_restore_could_not_hear`.
+
+## Once the gateway returns (open)
+The argument above covers only the time for which the gateway is silent. Afterwards it reports the revocation to every anchor, and only its own log said so. `doctor` now fails and names the key, until the operator revokes it again or declines.
+`doctor_names_a_key_that_only_a_gateway_which_missed_the_restore_knows_to_be_revoked` shows that. It is no cure, since the key works meanwhile.
+
+| cure | verdict |
+|---|---|
+| Anchors refuse a key for as long as any gateway reports it, and commit nothing. | Rejected. Whoever took over one gateway could shut out every key at every other. |
+| Anchors sign the whole set of revocations once, and the gateway keeps that. | Rejected. The restored ledger has other revocations, so the gateway would have to keep and send every set, and the set's hash is not made to resist forgery. |
+| Anchors give gateways a receipt for each revocation, keyed by the anchors' own key, and a restored ledger commits a report that has one. | **Sound, and not yet built.** |
+
+A stolen gateway could only replay real receipts. A stolen server could forge them, but until its certificate is revoked it can revoke keys directly, and after that its receipts no longer verify.
+The ledger would still have to leave the decision to the operator if an operator key has been revoked, as `choose` does. The cure needs two messages, a file of receipts on each gateway, and new receipts after each rotation. It does not help if the certificates were rotated after the backup.
+`a_restored_cluster_refuses_a_key_once_a_gateway_that_saw_its_revocation_has_returned` is expected to fail.

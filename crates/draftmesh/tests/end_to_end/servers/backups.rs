@@ -278,8 +278,9 @@ async fn a_restore_keeps_a_revocation_that_only_a_running_gateway_holds_and_does
     assert!(keys.contains("east") && !keys.contains("catalogue"), "{keys}");
 }
 
-#[tokio::test]
-async fn doctor_names_a_key_that_only_a_gateway_which_missed_the_restore_knows_to_be_revoked() {
+/// Restores a pilot while the one gateway that has seen `catalogue` revoked is stalled. Returns the pilot, that key
+/// and the gateway's machine, once the gateway has resumed and `doctor` names the key.
+async fn restore_that_misses_a_gateway() -> (Server, String, Server) {
     let lost = pilot().await;
     let saved = Saved::from(&lost).await;
     let machine = gateway_that_saw_a_revocation(&lost).await;
@@ -290,6 +291,22 @@ async fn doctor_names_a_key_that_only_a_gateway_which_missed_the_restore_knows_t
     signal(gateway, Signal::SIGCONT);
     let findings = async || String::from_utf8(new.try_run("doctor").await.stdout).unwrap();
     until(async || findings().await.contains("a gateway has seen them revoked: catalogue")).await;
+    (new, saved.key, machine)
+}
+
+#[tokio::test]
+async fn doctor_names_a_key_that_only_a_gateway_which_missed_the_restore_knows_to_be_revoked() {
+    let (server, _, _gateway) = restore_that_misses_a_gateway().await;
+    server.run("secrets revoke DIR catalogue").await;
+    let findings = String::from_utf8(server.try_run("doctor").await.stdout).unwrap();
+    assert!(!findings.contains("a gateway has seen them revoked"), "{findings}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the revoked key still works")]
+async fn a_restored_cluster_refuses_a_key_once_a_gateway_that_saw_its_revocation_has_returned() {
+    let (server, key, _gateway) = restore_that_misses_a_gateway().await;
+    assert_eq!(server.answers(&key).await, 401, "the revoked key still works");
 }
 
 #[tokio::test]

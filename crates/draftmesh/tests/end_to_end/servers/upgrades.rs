@@ -290,8 +290,14 @@ async fn backups_of_earlier_releases_restore_the_keys_the_revocations_and_the_pa
         };
         let saved = Vec::from_iter(site.record["told"].as_array().unwrap().iter().filter(is_saved));
         assert!(saved.len() >= 5);
-        for told in saved {
-            assert_is_repeated(&new, told).await;
+        for mut told in saved.into_iter().cloned() {
+            // A restore begins a later era of revisions.
+            let revision = told["answer"].get_mut("revision").map(Value::take);
+            assert_is_repeated(&new, &told).await;
+            if let Some(revision) = revision {
+                let (_, restored) = ask(&new, &told["request"]).await;
+                assert!(restored["revision"].as_u64() > revision.as_u64(), "{restored}");
+            }
         }
     };
     join_all(

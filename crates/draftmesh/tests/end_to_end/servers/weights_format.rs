@@ -121,13 +121,14 @@ async fn a_restore_takes_the_context_and_the_template_from_the_ledgers_record() 
     let (model, name) = (folder.path().display(), server.name.clone());
     server.invite(&format!("init {name} --model {model} --no-standby"), &mut []).await;
     until(async || server.http("GET /health", "", "").await.0 == 200).await;
-    let settings = server.path("/etc/draftmesh/draftmesh.toml");
-    let unedited = fs::read(&settings).unwrap();
-    server.add_setting("anchor", "context-tokens = 512");
+    let running = server.path("/here.toml");
+    let edited = fs::read_to_string(&running)
+        .unwrap()
+        .replace("[anchor]\n", "[anchor]\ncontext-tokens = 512\n");
+    fs::write(running, edited).unwrap();
     server.run(&format!("model {model}")).await;
 
-    // These settings have missed that change, as a witness's do, and have an edit that never came into force.
-    fs::write(&settings, unedited).unwrap();
+    // The settings that are saved have missed that change, as a witness's do, and have an edit that never came into force.
     fs::write(server.path("/etc/draftmesh/unused.jinja"), "Unused").unwrap();
     server.add_setting("anchor", "chat-template = \"/etc/draftmesh/unused.jinja\"");
     let safe = Safe::of(&server).await;
