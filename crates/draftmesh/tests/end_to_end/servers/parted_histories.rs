@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use super::restored_pilots::serving;
 use super::restores::{Safe, complete, other_two};
 use super::rig::{Server, pilot, until};
 
@@ -57,7 +58,8 @@ async fn a_restore_asks_about_a_page_that_has_parted_on_another_server() {
     let flags = format!("{} --page folder", other_two(&servers));
     let said = complete(nightly.restore(&servers[0], &flags), &mut servers).await;
     assert!(said.contains("have parted"), "{said}");
-    assert_eq!(page(&servers[0]).await["system_prompt"], "One.");
+    until(async || serving(&servers[1]).await == Some(3)).await;
+    assert_eq!(page(&servers[1]).await["system_prompt"], "One.");
 }
 
 #[tokio::test]
