@@ -3,8 +3,9 @@
 use crate::request::noise_key;
 use crate::truncation::FittedPrompt;
 use crate::{
-    Chat, Extras, LogitProcessors, Overflow, PromptForm, PromptOptions, PromptVersion, ReplyFormat,
-    Request, Sampling, Token, Tokenizer, ToolChoice, TrialError, Unservable, Vocabulary,
+    Chat, Extras, Json, LogitProcessors, Overflow, PromptForm, PromptOptions, PromptVersion,
+    ReplyFormat, Request, Sampling, Token, Tokenizer, ToolChoice, TrialError, Unservable,
+    Vocabulary,
 };
 
 impl Chat {
@@ -20,8 +21,8 @@ impl Chat {
         Ok(request)
     }
 
-    /// [`Self::prepare`], for a server that queues each [`Request::try_grammar`] itself. It also says how
-    /// many messages were [dropped](Self::truncates).
+    /// [`Self::prepare`], for a server that queues each [`Request::try_grammar`] itself. The request has no
+    /// grammar until then. This also says how many messages were [dropped](Self::truncates).
     pub fn prepare_untried(
         &self,
         tokenizer: &dyn Tokenizer,
@@ -42,23 +43,23 @@ impl Chat {
             top_p: self.top_p,
             banned: self.ignore_eos.then(|| tokenizer.end_of_reply()),
         };
-        let grammar =
-            tokenizer.grammars().for_reply(self.json_schema.as_deref(), &self.tools, &format)?;
-        let processors = LogitProcessors { grammar, ..self.processors.clone() };
+        let processors = LogitProcessors { grammar: None, ..self.processors.clone() };
         let (stop, logprobs) = (self.stop.clone(), self.logprobs);
+        let version = self.settings.prompt_version;
+        let scores_unmerged = version >= PromptVersion::V3 && logprobs.is_some();
         let mut request = Request {
             prompt,
             seed,
             sampling,
             processors,
             logprobs,
-            extras: Extras { origins: self.origins, echo: self.echo },
+            extras: Extras { origins: self.origins, echo: self.echo, scores_unmerged },
             format,
             max_tokens,
             stop,
         };
-        if self.settings.prompt_version >= PromptVersion::V2 {
-            request.apply_to_special_tokens(tokenizer);
+        if version >= PromptVersion::V2 {
+            request.apply_to_special_tokens(self, tokenizer);
         }
         Ok((request, dropped_messages))
     }
@@ -106,7 +107,7 @@ impl Chat {
             tools: &self.tools.offered,
             must_call: self.tools.choice != ToolChoice::Auto,
             json: self.json_schema.is_some(),
-            reasoning_effort: self.reasoning_effort.as_deref(),
+            reasoning_effort: self.effort(),
             arguments: self.arguments(version)?,
             date: self.date,
             must_be_quick: self.must_be_quick,
@@ -119,7 +120,9 @@ impl Chat {
             unnamed.iter_mut().filter(|it| it.role == role).for_each(|it| it.name = None);
             Ok(tokenizer.encode_prompt(&unnamed, &options)?.0 != prompt)
         })?;
-        format.json |= options.must_call && format.calls.is_some();
+        let is_json = format.json != Json::No || options.must_call && format.calls.is_some();
+        format.json =
+            if is_json && version >= PromptVersion::V3 { Json::Whole } else { is_json.into() };
         Ok((prompt, format))
     }
 
@@ -163,13 +166,21 @@ impl Chat {
 }
 
 impl Request {
-    /// False if the request has no grammar, or one that has passed a trial in this cache `scope`.
-    pub fn needs_trial(&self, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
-        let source = self.processors.grammar.as_ref();
-        source.is_some_and(|source| !vocabulary.grammars().has_passed(source, scope, vocabulary))
+    /// Whether a request that was made from `chat` needs a grammar, and has none yet.
+    pub fn needs_trial(&self, chat: &Chat) -> bool {
+        let is_constrained = chat.json_schema.is_some() || self.format.calls.is_some();
+        is_constrained && self.processors.grammar.is_none()
     }
 
-    /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
+    /// Gives the request its grammar, if that has already passed a trial in this cache `scope`.
+    pub fn take_known_grammar(&mut self, chat: &Chat, scope: u128, vocabulary: &dyn Vocabulary) {
+        if self.needs_trial(chat) {
+            self.processors.grammar =
+                vocabulary.grammars().known(chat, &self.format, scope, vocabulary);
+        }
+    }
+
+    /// Writes and tries the grammar, if it needs one, of a request that was made from `chat`. This blocks, and
     /// each trial that runs at the same time takes a process, whose memory is charged to `account`.
     ///
     /// A tool that is not strict loses any keyword that proves to be unsupported, or to take too much
@@ -181,9 +192,11 @@ impl Request {
         scope: u128,
         vocabulary: &dyn Vocabulary,
     ) -> Result<(), TrialError> {
-        if self.processors.grammar.is_none() {
-            return Ok(());
+        if self.needs_trial(chat) {
+            let grammars = vocabulary.grammars();
+            self.processors.grammar =
+                Some(grammars.for_reply(chat, &self.format, account, scope, vocabulary)?);
         }
-        vocabulary.grammars().try_grammar(self, chat, account, scope, vocabulary)
+        Ok(())
     }
 }
