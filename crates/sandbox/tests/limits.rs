@@ -5,13 +5,16 @@
 use std::hint::black_box;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
-use std::sync::LazyLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Barrier, LazyLock};
 use std::time::{Duration, Instant};
 
 use draftmesh_sandbox::{Entry, Limits, Pool, Service, Stopped, Worker};
 use rustix::process::{
     DumpableBehavior, Pid, Signal, dumpable_behavior, getpriority_process, kill_process,
 };
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 const LIMITS: Limits = Limits::new(Duration::from_millis(200), 8 << 20);
@@ -346,6 +349,36 @@ fn once_two_workers_have_hung_no_call_waits_for_those_that_were_started_with_the
 fn a_long_call_is_not_taken_for_a_hang() {
     let limits = Limits::new(Duration::MAX, LIMITS.heap_bytes);
     worker().call(Order::Crawl(Duration::from_secs(12)), limits).unwrap();
+}
+
+/// Bugs 1634 and 1108. The worker shares one core with busy threads, as every core is shared on a crowded machine.
+#[test]
+#[should_panic(expected = "it was taken for hung")]
+fn a_costly_call_that_waits_for_an_idle_core_is_not_taken_for_a_hang() {
+    const BUSY_THREADS: usize = 16;
+    let mut worker = pool(usize::MAX).take(0).unwrap();
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu());
+    sched_setaffinity(Pid::from_raw(process_of(&mut worker)), &core).unwrap();
+    let (silence, timeout) = (Duration::from_millis(500), Some(Duration::from_secs(600)));
+    let limits = Limits { priority_time: Duration::ZERO, silence, timeout, ..LIMITS };
+    let (all_busy, is_over) = (Barrier::new(BUSY_THREADS + 1), AtomicBool::new(false));
+    let keep_busy = || {
+        let pinned = sched_setaffinity(None, &core);
+        all_busy.wait();
+        let end = Instant::now() + Limits::SILENCE;
+        while !is_over.load(Relaxed) && Instant::now() < end {}
+        pinned.unwrap();
+    };
+    let outcome = std::thread::scope(|scope| {
+        (0..BUSY_THREADS).for_each(|_| _ = scope.spawn(keep_busy));
+        all_busy.wait();
+        let outcome = worker.call(Order::SpinFor(LIMITS.cpu_time / 2), limits);
+        is_over.store(true, Relaxed);
+        outcome
+    });
+    assert!(!matches!(outcome, Err(Stopped::Unavailable(_))), "it was taken for hung: {outcome:?}");
+    outcome.unwrap();
 }
 
 #[test]

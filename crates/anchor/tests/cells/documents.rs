@@ -1,6 +1,9 @@
 //! The chat page's documents reach every cell through the directory.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::client::*;
 use crate::service::*;
@@ -65,4 +68,42 @@ fn documents_and_terms_reach_a_cell_whose_upgrade_is_unfinished() {
     service.cut_power(nodes(DIRECTORY));
     start_gateway(&mut service, 7, 1);
     assert_eq!(service.run(sources_at(7)), json!(["a.txt"]));
+}
+
+/// The cells have a.txt. The directory is lost when only it and the gateways have heard of a change to `name`.
+/// Returns the status of a question that comes 10 s later, and the documents that it is given.
+fn answer_after_an_interrupted_upload(name: &'static str) -> (u16, Value) {
+    let mut service = with_gateways(Service::apart_with(with_operator));
+    service.run(async move {
+        assert_eq!(save("a.txt", "maps").await, 204);
+        assert_eq!(sources_at(0).await, json!(["a.txt"]));
+        for (node, anchor) in paths(DIRECTORY, 0).chain(paths(DIRECTORY, 1)) {
+            turmoil::hold(node, anchor);
+        }
+        tokio::spawn(save(name, "films"));
+        // A gateway hears of it within this time, but looks for new texts only once a second.
+        sleep(Duration::from_millis(50)).await;
+    });
+    service.cut_power(nodes(DIRECTORY));
+    service.run(async {
+        sleep(Duration::from_secs(10)).await;
+        let question = Request::chat(0).with_header("x-draftmesh-assistant", 1);
+        match question.send(0).await.status {
+            200 => (200, sources_at(0).await),
+            status => (status, Value::Null),
+        }
+    })
+}
+
+/// Bug 1785.
+#[test]
+#[should_panic(expected = "it did not answer from what the cells have")]
+fn patrons_are_answered_from_the_cells_documents_if_the_directory_is_lost_while_one_is_replaced() {
+    let answer = answer_after_an_interrupted_upload("a.txt");
+    assert_eq!(answer, (200, json!(["a.txt"])), "it did not answer from what the cells have");
+}
+
+#[test]
+fn patrons_are_answered_from_the_cells_documents_if_the_directory_is_lost_while_one_is_added() {
+    assert_eq!(answer_after_an_interrupted_upload("b.txt"), (200, json!(["a.txt"])));
 }

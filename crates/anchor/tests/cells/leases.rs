@@ -264,3 +264,52 @@ fn a_key_whose_only_place_is_in_a_lost_cell_is_told_so_until_that_is_forgotten()
         assert_eq!(ask_with_one_place().await.0, 200);
     });
 }
+
+/// Bug 1633. The lost cell runs none of the key's streams.
+#[test]
+#[should_panic(expected = "the key was refused within its limit")]
+fn a_key_can_use_all_its_places_while_a_cell_is_lost() {
+    let mut service = Service::joined();
+    service.run(async { sleep(Duration::from_secs(2)).await });
+    service.cut_power(nodes(1));
+    service.run(async {
+        sleep(Duration::from_secs(20)).await;
+        let outcomes = join_all((0..6).map(|stream| start(0, 6, stream))).await;
+        assert!(outcomes.contains(&Ok(())), "the other cell serves: {outcomes:?}");
+        assert_eq!(outcomes, vec![Ok(()); 6], "the key was refused within its limit");
+    });
+}
+
+/// Whether a stream of the key with one place gets a token in the next second.
+async fn is_running(cell: u16, stream: u128) -> bool {
+    let (stream, action, caller) = (StreamId(stream), StreamAction::Find, key().caller());
+    let request =
+        FromGateway::Act { request_id: 0, stream, action, caller, seal: None, routing: None };
+    let answer = |it| if let ToGateway::Answer { outcome, .. } = it { Some(outcome) } else { None };
+    let length = async || ask(cell, request.clone(), answer).await.unwrap().committed;
+    let before = length().await;
+    sleep(Duration::from_secs(1)).await;
+    length().await > before
+}
+
+/// Bug 1656.
+#[test]
+#[should_panic(expected = "the key has two streams running")]
+fn a_cell_that_is_recovered_from_an_old_disk_runs_no_stream_whose_place_has_moved() {
+    let mut service = Service::joined();
+    service.run(async {
+        start(1, 1, 1).await.unwrap();
+        assert!(is_running(1, 1).await);
+    });
+    let old = service.disks[nodes(1).start as usize].copy();
+    service.run(async {
+        cancel(1, 1).await;
+        start(0, 1, 2).await.unwrap();
+    });
+    service.recover(1, &old);
+    service.run(async {
+        sleep(Duration::from_secs(5)).await;
+        assert!(is_running(0, 2).await, "the stream that has the place goes on");
+        assert!(!is_running(1, 1).await, "the key has two streams running");
+    });
+}

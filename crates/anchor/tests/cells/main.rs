@@ -3,6 +3,7 @@
 mod client;
 mod cut_off;
 mod declines;
+mod departed_cells;
 mod documents;
 #[path = "../gateways/earlier_release.rs"]
 mod earlier_release;

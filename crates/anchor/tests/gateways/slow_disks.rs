@@ -3,12 +3,15 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use link::{Identity, Links, Purpose, Simulated};
 use model::Chat;
-use protocol::serving::OpenStream;
+use protocol::serving::{FromGateway, OpenStream, ToGateway};
+use tokio::time::Instant;
 
-use crate::cluster::{Cluster, Gateway, host, opening};
+use crate::cluster::{Cluster, Gateway, address, host, opening};
 
 /// The longest pause that a failure of one anchor may cause.
 const PROMISED: Duration = Duration::from_secs(5);
@@ -131,4 +134,31 @@ fn an_anchor_offers_to_take_requests_again_as_soon_as_one_stall_of_the_disks_is_
     assert_eq!(cluster.are_full(), [true; 3], "during the stall");
     cluster.run_on_slow_disks(end - cluster.sim.elapsed(), &fast);
     assert_eq!(cluster.are_full(), [false; 3], "after the stall");
+}
+
+/// Bug 1782. A gateway sends a request to a further anchor after 250 ms without news of it, and each
+/// anchor proposes its own copy. A full link slows a commit as these disks do.
+#[test]
+#[should_panic(expected = "the request would be sent to another anchor")]
+fn an_anchor_says_that_it_is_working_on_a_large_request_until_that_is_committed() {
+    let mut cluster = Cluster::start();
+    cluster.disks.iter().for_each(|disk| disk.set_delay(Duration::from_millis(300)));
+    let longest_silence = cluster.run(async {
+        let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+        let link = links.dial(&address(0), Purpose::Gateway).await.unwrap();
+        let (mut sender, mut receiver) = link.split();
+        let opening = OpenStream { label: vec![b'a'; 400_000].into(), ..opening(0) };
+        sender.send(&FromGateway::Open { request_id: 0, opening }).await.unwrap();
+        let (mut heard, mut longest) = (Instant::now(), Duration::ZERO);
+        loop {
+            let news = receiver.recv().await.unwrap();
+            longest = longest.max(heard.elapsed());
+            match news {
+                ToGateway::Working(_) => heard = Instant::now(),
+                ToGateway::Opened { outcome, .. } => break outcome.map(|_| longest).unwrap(),
+                _ => {}
+            }
+        }
+    });
+    assert!(longest_silence < SECOND / 4, "the request would be sent to another anchor");
 }

@@ -1,10 +1,12 @@
 //! The Rerank API, with a model whose worker the tests play.
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use draftmesh_gateway::{EmbeddingJob, RerankQueue, Settings};
 use model::Embedding;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::embeddings::MINI;
 use crate::rig::{Response, Rig};
@@ -89,4 +91,28 @@ async fn a_gateway_says_why_it_cannot_rerank() {
         assert_eq!(answer.status, status);
         assert!(answer.json().await.to_string().contains(reason));
     }
+}
+
+/// Bug 1635. One pair of the long query takes ten times as long as all of the other key's together.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the long query took a turn for each of them")]
+async fn keys_share_a_reranker_by_its_time_however_long_their_queries_are() {
+    let (queue, mut jobs) = RerankQueue::new("ranker", NonZeroUsize::MIN);
+    queue.model.set_loaded(Some(MINI));
+    let rig = Rig::with(|settings| settings.reranker = Some(queue)).await;
+    for (key, query, count) in [("key", "long ".repeat(20_000), 100), ("other-key", "a".into(), 10)] {
+        let body = json!({"query": query, "documents": vec!["b"; count]}).to_string();
+        rig.send("POST /v1/rerank", &[("authorization", &format!("Bearer {key}"))], body.into());
+        sleep(Duration::from_secs(1)).await;
+    }
+    let (mut short, mut long) = (0, 0);
+    while short < 10 {
+        let EmbeddingJob { text: (query, _), answer } = jobs.recv().await.unwrap();
+        let (count, ms) = if query == "a" { (&mut short, 10) } else { (&mut long, 1_000) };
+        *count += 1;
+        sleep(Duration::from_millis(ms)).await;
+        answer.send(Embedding { vector: vec![0.0], tokens: 5, truncated: false }).unwrap();
+    }
+    // One had begun, and the next may have been queued before its cost was known.
+    assert!(long <= 2, "the long query took a turn for each of them: {long}");
 }

@@ -35,6 +35,7 @@ mod restored_pilots;
 mod returning_voters;
 mod rollbacks;
 mod sites;
+mod slow_links;
 mod snapshots;
 mod sockets;
 mod splits;
