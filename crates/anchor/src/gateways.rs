@@ -4,6 +4,7 @@ pub(crate) mod announcements;
 mod chat_levels;
 mod connection;
 mod fair_queue;
+mod history_relay;
 mod key_news;
 mod request_tokenizer;
 mod window;
@@ -18,6 +19,7 @@ use protocol::serving::Refusal;
 use tokio::task::JoinSet;
 
 pub use self::connection::serve;
+pub use self::history_relay::HistoryRelay;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use crate::main_loop::StatusClient;
 use crate::terminals::Terminals;
@@ -53,6 +55,8 @@ pub struct GatewayService {
     pub status_client: StatusClient,
     /// The terminals that it has heard from.
     pub terminals: Arc<Terminals>,
+    /// Passes each gateway's news of open histories to the others.
+    pub histories: HistoryRelay,
 }
 
 impl GatewayService {

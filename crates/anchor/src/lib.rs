@@ -236,6 +236,7 @@ impl Anchor {
             tokenizer,
             status_client,
             terminals: terminals.clone(),
+            histories: Default::default(),
         };
         let terminal_limits = Arc::new(TerminalLimits::new(borrower));
         let other_cells = Arc::<OtherCells>::default();

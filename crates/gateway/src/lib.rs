@@ -31,6 +31,7 @@
 //! | `service` | sends each request to its cell, or to the one cluster, and finds out how private its chat is; knows nothing of HTTP |
 //! | `routing` | decides which cell that is; does no I/O |
 //! | `upstream` | opens and follows one cluster's streams across failovers; knows nothing of HTTP |
+//! | `history` | the digests by which a chat's history is recognised; does no I/O |
 //! | `metrics`, `spreadsheet` | what the gateway counts; writes CSV |
 
 mod admin;
@@ -42,6 +43,7 @@ mod embedding_model;
 mod embedding_queue;
 mod erasing;
 mod health;
+mod history;
 mod http;
 mod keep_alive;
 mod limits;

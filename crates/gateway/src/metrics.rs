@@ -24,6 +24,8 @@ pub(crate) struct Metrics {
     /// took a piece of a large body. It is not exported.
     pub(crate) other_progress: Counter,
     pub(crate) moves: Counter,
+    pub(crate) known_histories: Counter,
+    pub(crate) unknown_histories: Counter,
     pub(crate) connections: Gauge,
     pub(crate) followed: Gauge,
     pub(crate) anchors_serving: Gauge,
@@ -57,6 +59,12 @@ impl Metrics {
             tokens: add(ours, "tokens", "Tokens passed to clients"),
             other_progress: Counter::default(),
             moves: add(ours, "moves", "Times a follow changed anchor"),
+            known_histories: add(ours, "known_histories", "Turns whose history peers could read"),
+            unknown_histories: add(
+                ours,
+                "unknown_histories",
+                "Turns made private by their history",
+            ),
             connections: add(ours, "connections", "Clients connected"),
             followed: add(ours, "followed_streams", "Streams being followed"),
             anchors_serving: add(ours, "anchors_serving", "Anchors that can take requests"),

@@ -11,6 +11,7 @@ use protocol::{Position, Privacy};
 
 use self::memory_estimate::{ReplySize, pay_for};
 use crate::auth::Caller;
+use crate::history::{Asked, History};
 use crate::http::error::ApiError;
 use crate::http::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
 use crate::http::sse::Framing;
@@ -114,7 +115,9 @@ pub(crate) fn opening(
         privacy,
         earlier_privacy,
         cache_salt,
-        first_turn_as_sent,
+        messages_as_sent,
+        has_stored_history,
+        has_unknown_flag,
         objection,
         reused_sources,
         ..
@@ -141,15 +144,28 @@ pub(crate) fn opening(
         grounding: reused_sources.filter(|_| caller.page.is_some()).map(|it| it.grounding()),
         ..OpenStream::new(stream.id, caller.id, chat)
     };
-    if let Some(sent) = first_turn_as_sent {
-        request.identify_by(&sent);
+    if let Some(sent) = &messages_as_sent {
+        request.identify_by(sent);
     }
+    // The chat page vouches for every turn, so no digest of its chats would ever be looked for.
+    let is_from_page = caller.repeats_privacy && account.is_patrons();
+    let has_use_for_digests = request.chat.form == PromptForm::Templated
+        && request.privacy < Privacy::Private
+        && !is_from_page;
+    let sent = messages_as_sent.as_deref().unwrap_or(request.callers_messages());
+    let asked = has_use_for_digests.then(|| Asked::of(request.cache_scope(), sent));
+    let is_vouched_for = caller.repeats_privacy || has_stored_history;
+    let history = match &asked {
+        _ if has_unknown_flag => History::Unknown,
+        Some(asked) if !is_vouched_for => asked.history,
+        _ => History::None,
+    };
     let extra_privacy = match privacy > caller.privacy && !caller.repeats_privacy {
         true => ExtraPrivacy::ToBeRecorded,
         false if request.privacy > caller.privacy => ExtraPrivacy::ForEveryTurn,
         false => ExtraPrivacy::None,
     };
-    let opening = Opening { request, name: stream, extra_privacy };
+    let opening = Opening { request, name: stream, extra_privacy, history, asked };
     Ok((opening, Objection(objection)))
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod arguments;
 pub(crate) mod attachments;
 pub(crate) mod body;
+mod end_user;
 pub(crate) mod json;
 pub(crate) mod message;
 pub(crate) mod privacy_requests;
@@ -93,7 +94,8 @@ pub(crate) struct CommonParams {
     /// Which peers may read this chat: any (`open`), those that the operator trusts (`trusted`), or
     /// none (`private`). The strictest of the request, its key, the cluster and earlier turns wins.
     privacy: Option<String>,
-    /// Share the prefix cache only with this key's other requests that have the same salt.
+    /// Share the prefix cache only with this key's other requests that have the same salt. With no salt, they
+    /// must have the same `user`, `safety_identifier`, `prompt_cache_key` and `metadata.user_id`.
     cache_salt: Option<String>,
     /// With `auto`, a chat that leaves too little room for a reply loses its oldest messages. With any other
     /// value the model reads all of it, or it is refused.
@@ -133,13 +135,17 @@ pub(crate) struct ChatRequest {
     /// The model that the request names. A gateway requires it, but `draftmesh generate` does not.
     pub(crate) model: Option<String>,
     pub(crate) chat: Chat,
-    /// The messages by which the chat is known, if its API may have joined them to later ones.
-    pub(crate) first_turn_as_sent: Option<Vec<Message>>,
+    /// The messages as they were sent, if its API has joined some of them.
+    pub(crate) messages_as_sent: Option<Vec<Message>>,
+    /// All but its new question comes from a stored response, whose level is in `earlier_privacy`.
+    pub(crate) has_stored_history: bool,
     pub(crate) names: FieldNames,
     pub(crate) privacy: Privacy,
     /// The strictest level at which the responses that it continues have run.
     pub(crate) earlier_privacy: Privacy,
     pub(crate) cache_salt: Option<String>,
+    /// It sets a flag that may be a request for privacy.
+    pub(crate) has_unknown_flag: bool,
     /// The passages and the date of an earlier reply, which it asks for in place of a new search.
     pub(crate) reused_sources: Option<crate::documents::Sources>,
     pub(crate) streamed: bool,
@@ -198,9 +204,11 @@ impl ChatRequest {
             names,
             privacy,
             reused_sources: None,
-            first_turn_as_sent: None,
+            messages_as_sent: None,
+            has_stored_history: false,
             earlier_privacy: Privacy::Open,
-            cache_salt: params.cache_salt,
+            cache_salt: params.cache_salt.or_else(|| end_user::salt(body)),
+            has_unknown_flag: privacy_requests::has_unknown_flag(body),
             streamed: params.stream,
             choices: 1,
             objection: refuse(body, IN_A_NEW_REQUEST).err().or(unread_privacy),

@@ -10,16 +10,15 @@ mod changes;
 mod chat_levels;
 mod claims;
 mod documents;
+mod histories;
 mod holder;
 mod locating;
-mod missed_turns;
 mod models;
 mod opening;
 mod randomness;
 mod turn;
 mod twins;
 mod unreported;
-mod untold_turns;
 mod usage;
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -41,7 +40,6 @@ use self::catch_up_queues::{CatchUps, Need};
 use self::cells::Linker;
 pub(crate) use self::randomness::Randomness;
 use self::unreported::Unreported;
-use self::untold_turns::MissedTurns;
 use crate::metrics::Metrics;
 use crate::routing::candidates::Budget;
 use crate::upstream::{Contacts, KnownPage, LiveChats, Shared, Upstream};
@@ -62,7 +60,6 @@ pub(crate) struct Service {
     openings: TaskTracker,
     detours: Budget,
     live_chats: LiveChats,
-    missed_turns: MissedTurns,
     unreported: Unreported,
 }
 
@@ -87,14 +84,14 @@ impl Service {
             openings: TaskTracker::new(),
             detours: Budget::default(),
             live_chats: LiveChats::default(),
-            missed_turns: MissedTurns::default(),
             unreported: Unreported::default(),
         });
         for need in [Need::WhatAllCellsHave, Need::Everything] {
             tasks.spawn(service.clone().serve_catch_ups(need));
         }
         tasks.spawn(service.clone().follow_layout());
-        tasks.spawn(service.clone().keep_telling_missed_turns());
+        let shared = service.shared.clone();
+        tasks.spawn(async move { shared.known_histories.keep_forgetting().await });
         (service, tasks)
     }
 

@@ -15,6 +15,7 @@ mod echo;
 pub(crate) mod fixtures;
 mod follows;
 mod key_lists;
+mod known_histories;
 mod live_chats;
 mod opening;
 mod page;

@@ -163,6 +163,10 @@ impl Client {
         if let Some(after) = options.after {
             request = request.header("last-event-id", after);
         }
+        // With its history vouched for, only the chat's record can keep such a turn private.
+        if chat.private_in.is_some() {
+            request = request.header("x-draftmesh-repeats-privacy", 1);
+        }
         Ok(match options.delete {
             true => request.method(Method::DELETE).body(String::new()),
             false => request.body(options.other_body.as_ref().unwrap_or(&chat.body).to_string()),

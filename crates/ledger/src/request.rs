@@ -133,6 +133,9 @@ pub struct StreamRequest {
     /// Its chat has had an earlier turn. Only the anchor that submits it knows that.
     #[serde(skip)]
     pub(crate) is_later_turn: bool,
+    /// Its gateway does not know its history to be open. This too is not logged.
+    #[serde(skip)]
+    pub(crate) has_unknown_history: bool,
 }
 
 impl StreamRequest {
@@ -149,6 +152,9 @@ impl StreamRequest {
         let label = opening.recorded_label();
         let ChatTurn { chat, former_chat, privacy } = opening.turn();
         let privacy = privacy.max(routing.and_then(|it| it.chat_privacy).unwrap_or_default());
+        let has_unknown_history = opening.has_unknown_history();
+        let privacy =
+            if has_unknown_history { privacy } else { privacy.max(opening.history_privacy) };
         let most_bytes = most_bytes(label, &generation);
         Self {
             stream,
@@ -158,7 +164,7 @@ impl StreamRequest {
             body: BodyDigest::of(opening, &callers_chat(opening)),
             chat,
             former_chat,
-            cache_scope: CacheScope { id: Self::scope_of(opening), common_tokens },
+            cache_scope: CacheScope { id: opening.cache_scope(), common_tokens },
             privacy,
             resuming,
             seal,
@@ -174,6 +180,7 @@ impl StreamRequest {
             twin: None,
             third_chat: opening.turn_with_third_id().map(|it| it.former_chat),
             is_later_turn: !opening.is_first_turn(),
+            has_unknown_history,
         }
     }
 
@@ -232,11 +239,6 @@ impl StreamRequest {
                 }
             }
         })
-    }
-
-    /// The id of a request's [`CacheScope`].
-    pub fn scope_of(opening: &OpenStream) -> u128 {
-        u128::from_le_bytes(digest("draftmesh cache scope", &(opening.caller, &opening.cache_salt)))
     }
 
     pub(crate) fn prompt_tokens(&self) -> u64 {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use self::peers::PeerPorts;
-pub use self::routing::{Claim, ClaimRequest, LostClaims, RouteRequest, Routing};
+pub use self::routing::{ChatLevel, Claim, ClaimRequest, LostClaims, RouteRequest, Routing};
 use crate::cluster::LedgerId;
 use crate::{Address, CellId, ClusterId, Site};
 

@@ -8,6 +8,7 @@ mod chat_identity;
 mod delivery;
 mod documents;
 mod from_gateway;
+mod histories;
 mod limit;
 mod refusal;
 mod stream;
@@ -21,6 +22,7 @@ pub use self::delivery::{
     Delivery, DraftCounts, DraftSource, End, Origin, Piece, PieceLogprobs, Prefill, Summary,
 };
 pub use self::from_gateway::FromGateway;
+pub use self::histories::{HistoryDigest, HistoryNews};
 pub use self::limit::Limit;
 pub use self::refusal::Refusal;
 pub use self::stream::{OpenStream, Opened, SealKey, StreamAction};

@@ -9,14 +9,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use ledger::{Committed, Follower, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
-use protocol::StreamId;
 use protocol::report::{PeersGain, Report, Supplement};
-use protocol::serving::{FromGateway, Prefill, Refusal, Status, ToGateway};
+use protocol::serving::{FromGateway, HistoryNews, Prefill, Refusal, Status, ToGateway};
+use protocol::{Privacy, StreamId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::announcements::Announcements;
 use super::chat_levels::ChatLevels;
+use super::history_relay::RelayLink;
 use super::window::Window;
 use super::{GatewayService, SEND_TIMEOUT, next_result};
 
@@ -47,6 +48,9 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
     let announcements = Announcements::new(service.ledger.clone(), status, version);
     let mut connection = Connection {
+        histories: service.histories.join(),
+        takes_history_news: version >= HistoryNews::LINK_VERSION,
+        history_privacy: Privacy::Open,
         service,
         sender,
         announcements,
@@ -93,6 +97,10 @@ struct Connection {
     details: Option<model::ChatDetails>,
     /// The same for its grounding.
     grounding: Option<Box<protocol::documents::Grounding>>,
+    /// The same for the level that its history allows.
+    history_privacy: Privacy,
+    histories: RelayLink,
+    takes_history_news: bool,
 }
 
 impl Connection {
@@ -156,6 +164,9 @@ impl Connection {
                 Ok(()) = prefills.changed(), if self.link_version >= Prefill::LINK_VERSION => {
                     let latest = prefills.borrow_and_update().clone();
                     self.send_prefills(latest).await?;
+                }
+                news = self.histories.next(), if self.takes_history_news => {
+                    self.send(ToGateway::HistoryNews(news)).await?;
                 }
                 () = sleep_until(deadline), if !is_open => {
                     next_probe.ok_or(CloseReason::NotReading)?;

@@ -99,7 +99,7 @@ impl RequestTokenizer {
         opening.chat.date = PromptDate::today();
         let opening = Arc::new(opening);
         let (mut request, common_tokens, dropped_messages) = self.tokenize(opening.clone()).await?;
-        let scope = StreamRequest::scope_of(&opening);
+        let scope = opening.cache_scope();
         let is_untried = match self.tokenizing {
             Tokenizing::OnThreads => request.needs_trial(scope, &*self.tokenizer),
             // Simulations in one process share the cache of verdicts, so their order of events must
@@ -174,7 +174,7 @@ impl RequestTokenizer {
         deadline: Instant,
     ) -> Result<Request, Refusal> {
         let (account, tokenizer) = (opening.account, self.tokenizer.clone());
-        let scope = StreamRequest::scope_of(&opening);
+        let scope = opening.cache_scope();
         let trial = move || {
             Ok(request.try_grammar(&opening.chat, account.0, scope, &*tokenizer).map(|()| request))
         };

@@ -118,6 +118,11 @@ impl Request {
         self.with_header("idempotency-key", key)
     }
 
+    /// Vouches for a history that the test has made up, so that only the chat's record can make it private.
+    pub(crate) fn vouching(self) -> Self {
+        self.with_header("x-draftmesh-repeats-privacy", 1)
+    }
+
     pub(crate) fn with_header(self, name: &str, value: impl std::fmt::Display) -> Self {
         Self { head: format!("{}{name}: {value}\r\n", self.head), ..self }
     }

@@ -125,7 +125,7 @@ fn a_private_greeting_keeps_its_chat_private_whichever_turn_misses_the_directory
     for missed in [1, 2] {
         let (mut service, greeting) = (serving(), turn(0).with(json!({"private": true})));
         service.run(async move { greeting.send(0).await.cell() });
-        for (number, request) in (1..4).map(|number| (number, turn(number))) {
+        for (number, request) in (1..4).map(|number| (number, turn(number).vouching())) {
             if number == missed {
                 service.cut_power(nodes(DIRECTORY));
             }

@@ -15,7 +15,7 @@ use crate::service::*;
 fn turn(is_first: bool) -> Request {
     let roles = ["user", "assistant", "user"].into_iter().take(if is_first { 1 } else { 3 });
     let messages = roles.map(|role| json!({"role": role, "content": "When do you close?"}));
-    Request::chat(0).with(json!({"messages": Vec::from_iter(messages)}))
+    Request::chat(0).with(json!({"messages": Vec::from_iter(messages)})).vouching()
 }
 
 async fn privacy_of(request: Request) -> String {

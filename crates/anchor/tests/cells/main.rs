@@ -8,6 +8,7 @@ mod documents;
 mod earlier_release;
 mod events;
 mod forgetting;
+mod histories;
 mod leases;
 mod lost_changes;
 mod lost_chats;

@@ -29,7 +29,7 @@ pub(crate) fn slow_the_directory(service: &mut Service, round_trip: Duration) {
 fn later_turn(chat: usize) -> Request {
     let question = json!({"role": "user", "content": format!("Where is shelf {chat}?")});
     let messages = json!([question, {"role": "assistant", "content": "Upstairs."}, question]);
-    Request::chat(chat).with(json!({"messages": messages}))
+    Request::chat(chat).with(json!({"messages": messages})).vouching()
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub(crate) fn second_turn(chat: usize) -> Request {
     let first = format!("Where is shelf {chat}?");
     let turns = [("user", &*first), ("assistant", "Upstairs."), ("user", "Is there a lift?")];
     let messages = turns.map(|(role, content)| json!({"role": role, "content": content}));
-    Request::chat(chat).with(json!({"messages": messages}))
+    Request::chat(chat).with(json!({"messages": messages})).vouching()
 }
 
 /// A service whose second cell has answered [`private_turn`].

@@ -479,6 +479,7 @@ impl Gateway {
             | ToGateway::Declined(_) => {}
             ToGateway::LedgerVersion(version) => self.ledger_version = version,
             ToGateway::Prefills(all) => self.prefills.extend(all.into_iter().map(|it| it.1)),
+            ToGateway::HistoryNews(_) => {}
             ToGateway::Summaries(summaries) => {
                 for (stream, summary) in summaries {
                     self.replies.get_mut(&stream.0).unwrap().summary = Some(summary);

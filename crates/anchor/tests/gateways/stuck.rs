@@ -35,6 +35,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     let (status_client, _) = StatusClient::new(Default::default());
     let service = GatewayService {
         terminals: Default::default(),
+        histories: Default::default(),
         borrower: directory::Borrower::new(ledger.clone(), links.clone(), &mut Default::default())
             .0,
         cache_tokens: 400_000,

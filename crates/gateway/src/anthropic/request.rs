@@ -1,7 +1,6 @@
 //! The body of a request to the Messages API.
 
 use model::{LastTurn, Role};
-use protocol::serving::first_turn;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use utoipa::ToSchema;
@@ -142,9 +141,9 @@ pub(super) fn read(
     let names = FieldNames { messages: "messages", max_tokens: "max_tokens", format: format_field };
     names.require_some(&params.messages)?;
     let sent = turns::read(params.system, params.messages)?;
-    let first_turn_as_sent = Some(first_turn(&sent).to_vec());
+    let messages_as_sent = sent.windows(2).any(|it| it[0].role == it[1].role).then(|| sent.clone());
     let mut request =
-        ChatRequest { first_turn_as_sent, ..ChatRequest::new(&body, turns::join(sent), names)? };
+        ChatRequest { messages_as_sent, ..ChatRequest::new(&body, turns::join(sent), names)? };
     request.start_only_if(refuse(&body, WITHOUT_CHOICES));
     let chat = &mut request.chat;
     if chat.messages.last().is_some_and(|last| last.role == Role::Assistant) {

@@ -85,12 +85,11 @@ pub(crate) fn stream_headers(
     let always = [
         ("x-draftmesh-seed", opened.seed.to_string()),
         ("x-draftmesh-anchor", opened.owner.0.to_string()),
+        (PRIVACY, opened.privacy.applied().to_string()),
         (REPLY_TAG, reply_tag(opened)),
         ("cache-control", "no-store".to_owned()),
     ];
-    let in_a_service = |cell: CellId| {
-        [(CELL, cell.0.to_string()), (PRIVACY, opened.privacy.applied().to_string())]
-    };
+    let in_a_service = |cell: CellId| [(CELL, cell.0.to_string())];
     let dropped = Some(opened.dropped_messages()).filter(|&count| count > 0);
     (always, cell.map(in_a_service), dropped.map(|count| [(DROPPED_MESSAGES, count)]))
 }

@@ -1,7 +1,8 @@
 //! Requests for privacy that are not spelt as draftmesh reads them.
 //!
 //! Unknown names are otherwise ignored. A client that sent `"is_private": true` would then believe that its
-//! chat was private, while peers read it.
+//! chat was private, while peers read it. A name that plainly asks for privacy is refused. No list can hold every
+//! such name, so a request that sets any other unknown flag is served as private.
 
 use axum::extract::Query;
 use axum::http::StatusCode;
@@ -18,6 +19,23 @@ const STEMS: [&str; 7] =
 const DECLINING: [&str; 9] = ["", "false", "0", "no", "off", "none", "open", "public", "allow"];
 /// The values with which a header asks for something, whatever follows the stem in its name.
 const ASKING: [&str; 6] = ["true", "1", "yes", "on", "private", "trusted"];
+
+/// The flags that draftmesh reads or accepts, and then other servers' flags that have nothing to do with privacy.
+const KNOWN_FLAGS: &str = "private privacy stream ignore_eos logprobs echo store background truncation \
+    parallel_tool_calls return_token_ids return_token_origins add_generation_prompt continue_final_message \
+    do_sample skip_special_tokens include_reasoning separate_reasoning add_special_tokens add_special \
+    add_bos_token parse_special \
+    cache_prompt timings_per_token return_progress stream_reasoning spaces_between_special_tokens \
+    include_usage detokenize trim_stop temperature_last penalize_nl";
+/// The texts that set a flag.
+const SETTING: [&str; 6] = ["true", "private", "trusted", "confidential", "sensitive", "secret"];
+
+/// Whether the top level of `body` sets a flag whose meaning draftmesh does not know.
+pub(crate) fn has_unknown_flag(body: &Value) -> bool {
+    let is_set = |it: &Value| *it == true || it.as_str().is_some_and(|it| is_among(&SETTING, it));
+    let mut members = body.as_object().into_iter().flatten();
+    members.any(|(name, value)| is_set(value) && !KNOWN_FLAGS.split(' ').any(|it| it == name))
+}
 
 /// Refuses a body that asks for privacy at any depth, other than by its own `private` and `privacy`.
 pub(crate) fn check_body(body: &Value) -> Result<(), ApiError> {

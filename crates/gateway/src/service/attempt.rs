@@ -5,6 +5,7 @@ use tokio::time::Instant;
 
 use super::holder::Holder;
 use super::turn::{ExtraPrivacy, Turn};
+use crate::history::{Asked, History};
 use crate::routing::candidates::Candidates;
 use crate::routing::names::StreamName;
 use crate::upstream::{LiveTurn, Reading};
@@ -14,6 +15,10 @@ pub(crate) struct Opening {
     pub(crate) request: OpenStream,
     pub(crate) name: StreamName,
     pub(crate) extra_privacy: ExtraPrivacy,
+    /// The part of its history for which no one has vouched.
+    pub(crate) history: History,
+    /// Set if its replies may be looked for in later turns' histories.
+    pub(crate) asked: Option<Asked>,
 }
 
 /// An opening on its way from cell to cell.

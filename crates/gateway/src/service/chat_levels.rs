@@ -1,12 +1,13 @@
 //! Finding out from the directory how private a turn's chat is.
 //!
-//! Most turns start while the directory is being asked, with their level [pending](Routing::pending). Whatever goes
-//! wrong, the outcome is a routing with no level, and a cell runs such a stream as private.
+//! Most turns start while the directory is being asked, with their level [pending](ChatLevel::Pending). Whatever goes
+//! wrong, the level is [unanswered](ChatLevel::Unanswered). A cell runs such a stream as private, and keeps a note of
+//! it for the directory.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use protocol::cells::Routing;
+use protocol::cells::{ChatLevel, Routing};
 use protocol::holdings::LOST_CHATS;
 use protocol::serving::Refusal;
 use protocol::{ChatTurn, Privacy};
@@ -15,7 +16,6 @@ use tokio::sync::watch;
 use super::Service;
 use super::locating::Route;
 use super::turn::{ExtraPrivacy, Turn};
-use crate::upstream::BRIEF_TIMEOUT;
 
 /// A directory that answers no one for this long is not slow but down, and its loss must not delay a first token
 /// by a second.
@@ -27,14 +27,16 @@ impl Service {
         &self,
         turn: Turn,
     ) -> Result<watch::Sender<Routing>, Refusal> {
-        let cells = self.cells_now();
+        // An answer that settles a pending level would open a turn whose history is unknown.
         let may_start_now = turn.extra_privacy == ExtraPrivacy::None
-            && self.directory().is_some_and(|it| it.anchors_serving() > 0)
-            && cells.serving().all(|cell| cell.upstream.allows_pending_levels());
-        Ok(watch::Sender::new(match may_start_now {
-            true => Routing::pending(cells.layout.directory.generation),
-            false => self.ask_for_level(turn, BRIEF_TIMEOUT).await?,
-        }))
+            && !turn.has_unknown_history
+            && self.directory().is_some_and(|it| it.anchors_serving() > 0);
+        let generation = self.cells_now().layout.directory.generation;
+        let level = match may_start_now {
+            true => ChatLevel::Pending { generation },
+            false => self.ask_for_level(turn).await?,
+        };
+        Ok(watch::Sender::new(level.for_cell()))
     }
 
     /// Replaces a pending `routing` by the directory's answer. It asks again whenever the layout has another
@@ -45,83 +47,108 @@ impl Service {
         turn: Turn,
     ) -> Infallible {
         let mut layouts = self.shared.layout.subscribe();
-        if routing.borrow().is_pending() {
-            let directory = self.cells_now().directory.clone();
-            routing.send_replace(tokio::select! {
-                biased;
-                answer = self.ask_for_level(turn, Routing::LEVEL_TIMEOUT) => answer.unwrap_or_default(),
-                () = directory.until_silent_for(LONGEST_SILENCE) => Routing::default(),
-            });
-        }
         loop {
-            let given_by = routing.borrow().generation;
-            if given_by.is_some_and(|it| it != self.cells_now().layout.directory.generation)
-                && let Ok(renewed) = self.ask_for_level(turn, BRIEF_TIMEOUT).await
+            let (sent, generation) =
+                (*routing.borrow(), self.cells_now().layout.directory.generation);
+            if (sent.is_pending() || sent.generation.is_some_and(|it| it != generation))
+                && let Ok(level) = self.ask_for_level(turn).await
             {
-                routing.send_replace(renewed);
+                routing.send_replace(level.for_cell());
+                if sent.is_pending() {
+                    continue;
+                }
             }
             layouts.changed().await.expect("the service holds the sender");
         }
     }
 
-    /// Reads the chat's privacy, and records the turn's. Only a level that has yet to be recorded is waited for
-    /// beyond the `timeout`. The outcome is never pending.
-    async fn ask_for_level(&self, turn: Turn, timeout: Duration) -> Result<Routing, Refusal> {
-        let is_whole = self.merge_third_id(turn, timeout).await;
-        let question = turn.question(turn.of_chat);
-        let routing = match turn.extra_privacy {
-            ExtraPrivacy::ToBeRecorded => match self.route(question).await? {
-                Route::Directed(routing) => routing,
-                Route::Traced(_) => Routing::default(),
-            },
-            _ => self.route_within(timeout, question).await?.unwrap_or_default(),
+    /// Reads the chat's privacy, and records the turn's. The outcome is never pending. Only a turn that asks for
+    /// more privacy than its key has can be refused.
+    async fn ask_for_level(&self, turn: Turn) -> Result<ChatLevel, Refusal> {
+        let asking = async {
+            let is_whole = self.merge_third_id(turn).await;
+            let level = match turn.extra_privacy {
+                ExtraPrivacy::ToBeRecorded => self.record_level(turn, turn.of_chat).await?,
+                _ if is_whole => self.read_level(turn, turn.of_chat).await?,
+                _ => ChatLevel::Unanswered,
+            };
+            self.complete_level(level, turn, is_whole).await
         };
-        let routing = self.with_level(routing, turn, is_whole).await?;
-        Ok(if routing.chat_privacy.is_some() { routing } else { Routing::default() })
+        match turn.extra_privacy {
+            ExtraPrivacy::ToBeRecorded => asking.await,
+            ExtraPrivacy::ForEveryTurn => self.await_level(asking).await,
+            ExtraPrivacy::None => self.await_level(asking).await.or(Ok(ChatLevel::Unanswered)),
+        }
+    }
+
+    /// The outcome of `asking`, unless the directory is too slow or has fallen silent. This alone decides how long
+    /// a turn waits for a level that it can do without.
+    async fn await_level(
+        &self,
+        asking: impl Future<Output = Result<ChatLevel, Refusal>>,
+    ) -> Result<ChatLevel, Refusal> {
+        let directory = self.cells_now().directory.clone();
+        tokio::select! {
+            biased;
+            level = self.shared.delays.timeout(Routing::LEVEL_TIMEOUT, asking) => {
+                level.unwrap_or(Ok(ChatLevel::Unanswered))
+            }
+            () = directory.until_silent_for(LONGEST_SILENCE) => Ok(ChatLevel::Unanswered),
+        }
+    }
+
+    /// Asks about `turn` under the ids of `named`, and does without an answer if need be.
+    async fn read_level(&self, turn: Turn, named: ChatTurn) -> Result<ChatLevel, Refusal> {
+        let answer = self.route_within(Routing::LEVEL_TIMEOUT, turn.question(named));
+        self.await_level(async { Ok(answer.await?.map_or(ChatLevel::Unanswered, ChatLevel::of)) })
+            .await
+    }
+
+    /// The same, but it fails unless the directory or some cell has the level on record.
+    async fn record_level(&self, turn: Turn, named: ChatTurn) -> Result<ChatLevel, Refusal> {
+        Ok(match self.route(turn.question(named)).await? {
+            Route::Directed(answer) => ChatLevel::of(answer),
+            Route::Traced(_) => ChatLevel::Unanswered,
+        })
     }
 
     /// A question names only two of a chat's ids. This one has the directory copy the level of a third to the
     /// chat's own. Returns false if it has not, so that its next answer may be too low.
-    pub(super) async fn merge_third_id(&self, turn: Turn, timeout: Duration) -> bool {
+    pub(super) async fn merge_third_id(&self, turn: Turn) -> bool {
         let Some(with_third_id) = turn.with_third_id else { return true };
-        matches!(self.route_within(timeout, turn.question(with_third_id)).await, Ok(Some(_)))
+        self.read_level(turn, with_third_id).await.is_ok_and(|it| it != ChatLevel::Unanswered)
     }
 
-    /// Completes a `routing` that has no level for the chat. If it still has none, the stream runs as private.
-    /// `is_whole` is what [`Self::merge_third_id`] returned.
-    pub(super) async fn with_level(
+    /// Turns the directory's first answer into one that is known or unanswered. `is_whole` is what
+    /// [`Self::merge_third_id`] returned.
+    pub(super) async fn complete_level(
         &self,
-        routing: Routing,
+        answer: ChatLevel,
         turn: Turn,
         is_whole: bool,
-    ) -> Result<Routing, Refusal> {
-        let answer = match routing {
-            Routing { generation: Some(_), chat_privacy: None, .. } if is_whole => {
-                self.ask_despite_loss(turn).await?.filter(|it| it.generation == routing.generation)
+    ) -> Result<ChatLevel, Refusal> {
+        Ok(match answer {
+            ChatLevel::Known { .. } if is_whole => answer,
+            ChatLevel::Lost { generation: first } if is_whole => {
+                match self.ask_despite_loss(turn).await? {
+                    level @ ChatLevel::Known { generation, .. } if generation == first => level,
+                    _ => ChatLevel::Unanswered,
+                }
             }
-            _ => is_whole.then_some(routing),
-        };
-        let chat_privacy = answer.and_then(|it| it.chat_privacy);
-        if chat_privacy.is_none() {
-            self.missed_turns.add(turn);
-        }
-        Ok(Routing { chat_privacy, ..routing })
+            _ => ChatLevel::Unanswered,
+        })
     }
 
-    /// A directory that may have lost the chat's record gives no level. Only some losses concern a chat that has
-    /// had no reply yet, so it is asked again about such a chat. Any other is recorded as private.
-    pub(super) async fn ask_despite_loss(&self, turn: Turn) -> Result<Option<Routing>, Refusal> {
+    /// Only some losses concern a chat that has had no reply yet, so the directory is asked again about such a
+    /// chat. Any other is recorded as private.
+    async fn ask_despite_loss(&self, turn: Turn) -> Result<ChatLevel, Refusal> {
         if turn.is_first {
-            let question = turn.question(ChatTurn { former_chat: LOST_CHATS, ..turn.of_chat });
-            let answer = self.route_briefly(question).await?;
-            if answer.is_none_or(|it| it.chat_privacy.is_some()) {
-                return Ok(answer);
+            let as_first = ChatTurn { former_chat: LOST_CHATS, ..turn.of_chat };
+            match self.read_level(turn, as_first).await? {
+                ChatLevel::Lost { .. } => {}
+                level => return Ok(level),
             }
         }
-        let question = turn.question(ChatTurn { privacy: Privacy::Private, ..turn.of_chat });
-        Ok(match self.route(question).await? {
-            Route::Directed(routing) => Some(routing),
-            Route::Traced(_) => None,
-        })
+        self.record_level(turn, ChatTurn { privacy: Privacy::Private, ..turn.of_chat }).await
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::AccountId;
-use protocol::cells::RouteRequest;
+use protocol::cells::{ChatLevel, RouteRequest, Routing};
 use protocol::serving::{OpenStream, Refusal, StreamAction};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -12,7 +12,6 @@ use super::Service;
 use super::attempt::{Attempt, Placed};
 use super::locating::Route;
 use crate::routing::claims::{ByClaim, Destination, Step};
-use crate::upstream::BRIEF_TIMEOUT;
 
 /// A directory that has been replaced can go on answering for about this long.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -20,7 +19,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 impl Service {
     pub(super) async fn place_by_claim(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
         let OpenStream { stream, caller, account, resuming, .. } = attempt.opening.request;
-        let is_whole = resuming || self.merge_third_id(attempt.turn, BRIEF_TIMEOUT).await;
+        let is_whole = resuming || self.merge_third_id(attempt.turn).await;
         let turn = (!resuming).then_some(attempt.turn.of_chat);
         let (twin, candidates) = (attempt.opening.name.twin, attempt.candidates());
         let mut placing = ByClaim::new(stream, twin, resuming, candidates, &self.view());
@@ -89,7 +88,8 @@ impl Service {
     ) -> Result<Placed, Refusal> {
         let routing = match routing {
             Some(routing) if !attempt.opening.request.resuming => {
-                Some(self.with_level(routing, attempt.turn, is_whole).await?)
+                let level = self.complete_level(ChatLevel::of(routing), attempt.turn, is_whole);
+                Some(Routing { chat_privacy: level.await?.for_cell().chat_privacy, ..routing })
             }
             only_finds => only_finds,
         };

@@ -130,6 +130,7 @@ impl Service {
         stream: StreamName,
         caller: CallerId,
     ) -> Result<(), Refusal> {
+        self.forget_history_of(stream.id);
         if let Some(outcome) =
             self.try_alone(self.home.erase(stream.id, erasure, caller, None)).await
         {
@@ -263,14 +264,7 @@ impl Service {
         }
     }
 
-    /// The directory's answer, if it comes promptly.
-    pub(super) async fn route_briefly(
-        &self,
-        request: RouteRequest,
-    ) -> Result<Option<Routing>, Refusal> {
-        self.route_within(BRIEF_TIMEOUT, request).await
-    }
-
+    /// The directory's answer, if it comes within the `timeout`.
     pub(super) async fn route_within(
         &self,
         timeout: Duration,
@@ -309,7 +303,7 @@ impl Service {
 
     /// Asks the directory. If it does not answer promptly, the cells are searched while it is waited for.
     async fn ask_or_search(&self, request: RouteRequest) -> Result<Route, Refusal> {
-        if let Some(routing) = self.route_briefly(request).await? {
+        if let Some(routing) = self.route_within(BRIEF_TIMEOUT, request).await? {
             return Ok(Route::Directed(routing));
         }
         let asking = async {

@@ -32,7 +32,7 @@ impl Service {
     /// A refusal may come with a cell that could serve the request under an idempotency key of its own.
     pub(crate) async fn open<E: Send + 'static, F: Future<Output = Result<(), E>> + Send>(
         self: &Arc<Self>,
-        opening: Opening,
+        mut opening: Opening,
         reading: Reading,
         arrived: Instant,
         pay: impl FnOnce(Position) -> F + Send + 'static,
@@ -41,6 +41,7 @@ impl Service {
         // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
         // are then dropped, as they would be if it had left later.
         let task = self.openings.spawn(async move {
+            service.weigh_history(&mut opening).await;
             let turn = Turn::of(&opening.request, opening.extra_privacy);
             let mut attempt =
                 Attempt { opening, turn, reading, arrived, live_turn: None, has_been_sent: false };
@@ -56,6 +57,7 @@ impl Service {
                 let mut reply =
                     holder.upstream.follow(request, index, opened, reading, arrived, asked);
                 (reply.cell, reply.turn) = (holder.cell, attempt.live_turn.take());
+                attempt.opening.asked.iter().for_each(|asked| reply.add_to_history(asked));
                 reply
             };
             Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))

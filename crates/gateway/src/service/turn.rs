@@ -23,6 +23,7 @@ pub(super) struct Turn {
     /// The same turn with a third id under which its chat may be on record.
     pub(super) with_third_id: Option<ChatTurn>,
     pub(super) is_first: bool,
+    pub(super) has_unknown_history: bool,
     pub(super) extra_privacy: ExtraPrivacy,
 }
 
@@ -33,6 +34,7 @@ impl Turn {
             of_chat: request.turn(),
             with_third_id: request.turn_with_third_id(),
             is_first: request.is_first_turn(),
+            has_unknown_history: request.has_unknown_history(),
             extra_privacy,
         }
     }

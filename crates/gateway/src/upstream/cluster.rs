@@ -1,12 +1,14 @@
 //! One cluster, and what the gateway has heard of it.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use protocol::cells::Routing;
 use protocol::cluster::Awaited;
-use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, SealKey, StreamAction};
+use protocol::serving::{
+    CellLoad, FromGateway, HistoryNews, Opened, Refusal, SealKey, StreamAction,
+};
 use protocol::{CallerId, ClusterId, StreamId};
 use tokio::time::sleep;
 
@@ -88,11 +90,6 @@ impl Upstream {
         self.router().context_tokens
     }
 
-    /// Whether the cell can start a stream whose level is pending. One that is out of reach is not asked to.
-    pub(crate) fn allows_pending_levels(&self) -> bool {
-        self.router().allows_pending_levels()
-    }
-
     /// Ends a stream and the other choices of its completion, and has the ledger forget them,
     /// whether or not they were ever opened.
     pub(crate) async fn erase(
@@ -127,6 +124,12 @@ impl Upstream {
             routing,
         })
         .await
+    }
+
+    /// Takes note of `news`, and sends it to the other gateways through this cluster.
+    pub(crate) fn share(&self, news: HistoryNews) {
+        self.shared.known_histories.hear(&news);
+        self.router().share(news, self.requests_sent.load(Ordering::Relaxed));
     }
 
     pub(super) fn router(&self) -> MutexGuard<'_, AnchorRouter> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
 use model::Unservable;
-use protocol::Address;
-use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::serving::{FromGateway, HistoryNews, Refusal, ToGateway};
+use protocol::{Address, Privacy};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -76,6 +76,7 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
+    let knows_histories = link.version() >= HistoryNews::LINK_VERSION;
     let link_version = link.version();
     let has_details = link_version >= FromGateway::DETAILS_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
@@ -149,7 +150,16 @@ async fn pump(
             }
             let grounding = message.grounding_mut().and_then(Option::take).filter(|_| has_details);
             let details = message.chat_mut().filter(|_| has_details).and_then(|it| it.1.details());
+            if matches!(message, FromGateway::HistoryNews(_)) && !knows_histories {
+                continue;
+            }
+            let history_privacy = message.history_privacy_mut().map(|it| *it);
+            let history_privacy =
+                history_privacy.filter(|&it| knows_histories && it > Privacy::Open);
             let send = async {
+                if let Some(privacy) = history_privacy {
+                    sender.send(&FromGateway::HistoryPrivacy(privacy)).await?;
+                }
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process
                 {

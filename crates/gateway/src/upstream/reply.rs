@@ -5,8 +5,8 @@ use std::sync::Arc;
 use model::{Chat, Finish, ReplyParts, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
-use protocol::serving::{DraftCounts, Opened, Origin, Summary};
-use protocol::{CallerId, CellId, Position, StreamId};
+use protocol::serving::{DraftCounts, HistoryDigest, HistoryNews, Opened, Origin, Summary};
+use protocol::{CallerId, CellId, Position, Privacy, StreamId};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::yield_now;
@@ -19,6 +19,7 @@ use super::live_chats::LiveTurn;
 use super::prefill::PrefillReader;
 use super::transcript::{PackedPiece, StreamError, Transcript};
 use super::unread::Left;
+use crate::history::{Asked, ServedText};
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
@@ -56,6 +57,8 @@ pub(crate) struct Reply {
     pub(crate) echoed: Position,
     /// Set until those have been read.
     echo: Option<Box<Echo>>,
+    /// Set until the reply has joined its chat's history, if later turns may be open to peers.
+    served: Option<Box<ServedText>>,
     /// What has been read so far: characters of content, calls, and tokens of reasoning.
     characters: usize,
     calls: usize,
@@ -152,6 +155,7 @@ impl Reply {
             parser: CheckedParser::new(&opened, stop),
             echoed: Position(0),
             echo: None,
+            served: None,
             characters: 0,
             calls: 0,
             reasoning_tokens: 0,
@@ -178,6 +182,20 @@ impl Reply {
         self.echoed = Position(self.opened.prompt_tokens);
         self.echo = Some(Box::new(Echo::new(&self.opened, chat)));
         self.checksum = self.compute_checksum();
+    }
+
+    /// Says, before anything is read, what the reply answers. Unless its chat is private, every gateway will then
+    /// recognise the two together as the history of a later turn.
+    pub(crate) fn add_to_history(&mut self, asked: &Asked) {
+        if self.opened.privacy.of_chat() < Privacy::Private {
+            self.served = Some(Box::new(asked.begin_reply()));
+            self.share(asked.question_digests());
+        }
+    }
+
+    fn share(&self, digests: Vec<HistoryDigest>) {
+        let (stream, privacy) = (self.stream, self.opened.privacy.of_chat());
+        self.upstream.share(HistoryNews::Served { stream, privacy, digests });
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
@@ -208,6 +226,9 @@ impl Reply {
                 return std::future::pending().await;
             }
             let progress = self.decode_new(tokens);
+            if let Some(served) = self.served.take_if(|_| matches!(progress.end, Some(Ok(_)))) {
+                self.share(served.whole_digests());
+            }
             if !progress.steps.is_empty() || progress.end.is_some() {
                 return progress;
             }
@@ -274,6 +295,7 @@ impl Reply {
                 parts.extend(&parser.finish());
                 self.echo = None;
             }
+            self.served.iter_mut().for_each(|served| served.add(&parts));
             let earlier_calls = self.calls;
             self.characters += parts.content.chars().count();
             self.calls += parts.calls.len();
@@ -365,6 +387,9 @@ impl Reply {
 
 impl Drop for Reply {
     fn drop(&mut self) {
+        if let Some(served) = self.served.take() {
+            self.share(served.cut_digests());
+        }
         self.upstream.router().leave(self.stream, &self.transcript);
         if self.transcript.borrow().end().is_some() {
             return;

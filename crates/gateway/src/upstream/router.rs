@@ -14,7 +14,7 @@ use link::RoundTrips;
 use protocol::cells::Routing;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, ToGateway};
+use protocol::serving::{CellLoad, FromGateway, HistoryNews, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, ClusterId, Site, StreamId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -332,6 +332,9 @@ impl AnchorRouter {
             }
             ToGateway::Summaries(summaries) => self.follows.summarize(summaries),
             ToGateway::Prefills(prefills) => self.follows.note_prefills(prefills),
+            ToGateway::HistoryNews(news) => {
+                news.iter().for_each(|it| self.shared.known_histories.hear(it))
+            }
             ToGateway::Load(load) => self.load = Some(load),
             ToGateway::ChangingModel(is_changing) => self.is_changing_model = is_changing,
             ToGateway::Anchors(listed) => self.handle_listing(listed),
@@ -395,12 +398,6 @@ impl AnchorRouter {
         self.connections[connection.0].send(request(request_id));
     }
 
-    pub(super) fn allows_pending_levels(&self) -> bool {
-        let versions = self.connections.iter().filter(|it| it.serving().is_some());
-        let version = versions.map(|it| it.ledger_version).max();
-        version.is_none_or(|it| it >= Routing::FIRST_WITH_PENDING_LEVELS)
-    }
-
     /// Sends a later `routing` after an `Open`, unless that has been answered.
     pub(super) fn send_level(&mut self, request_id: u64, routing: Routing) {
         if let Some((connection, _)) = self.unanswered.get(&request_id) {
@@ -434,6 +431,15 @@ impl AnchorRouter {
                 .take(1)
                 .for_each(send),
             None => linked.filter(|it| it.outbox.is_some()).for_each(send),
+        }
+    }
+
+    /// Has one serving anchor pass `news` on to the other gateways, beginning the search at `first`.
+    pub(super) fn share(&mut self, news: HistoryNews, first: usize) {
+        let has_room = |it: &ConnectionId| self.connections[it.0].has_room();
+        let relay = serving(&self.connections, first).find(has_room);
+        if let Some(ConnectionId(index)) = relay {
+            self.connections[index].send(FromGateway::HistoryNews(news));
         }
     }
 

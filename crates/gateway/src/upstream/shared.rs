@@ -14,6 +14,7 @@ use protocol::{Address, ClusterId, StreamId};
 use secrets::Keyring;
 use tokio::sync::{SetOnce, watch};
 
+use super::known_histories::KnownHistories;
 use super::page::KnownPage;
 use super::unread::Unread;
 use crate::metrics::Metrics;
@@ -44,7 +45,8 @@ pub(crate) struct Shared {
     pub(crate) layout: watch::Sender<Option<Arc<Layout>>>,
     /// See [`Settings::histories`](crate::Settings::histories).
     pub(super) histories: watch::Sender<Histories>,
-    pub(super) delays: Delays,
+    pub(crate) known_histories: KnownHistories,
+    pub(crate) delays: Delays,
     pub(super) keys: Keyring,
     /// The keys that the last new link began with.
     pub(super) last_new_list: tokio::sync::Mutex<Grants>,
@@ -74,6 +76,7 @@ impl Shared {
             metrics,
             layout,
             histories,
+            known_histories: KnownHistories::default(),
             delays,
             keys,
             last_new_list: tokio::sync::Mutex::default(),

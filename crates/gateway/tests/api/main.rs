@@ -14,6 +14,7 @@ mod dialects;
 mod echo;
 mod embeddings;
 mod failover;
+mod histories;
 mod hostile;
 mod inner_fields;
 mod keep_alive;

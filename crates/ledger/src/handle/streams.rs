@@ -64,6 +64,7 @@ impl Ledger {
         request.bind_to(self.model_id(), &self.local.model.name);
         self.local.state().settings().allow_for_third_id(&mut request);
         crate::lost_chats::allow_for(&self.local.state(), &mut request);
+        self.local.state().settings().allow_for_unknown_history(&mut request);
         request.ticket_key =
             TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));
         let (lookup, mut standing) = (request.lookup(), self.standing_of(&request, is_for_default));

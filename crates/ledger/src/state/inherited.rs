@@ -165,6 +165,7 @@ impl Parts {
                     twin: None,
                     third_chat: None,
                     is_later_turn: false,
+                    has_unknown_history: false,
                     most_bytes: most_bytes(&opened.label, &generation) + opened.model.len() as u64,
                     label: opened.label,
                     generation,

@@ -7,6 +7,7 @@ mod target;
 
 use std::sync::Arc;
 
+use protocol::cells::Routing;
 use protocol::changes::{ChangeCount, ChangeId};
 use protocol::documents::{Document, DocumentChange};
 use protocol::export::{Export, ServerChange};
@@ -82,6 +83,23 @@ impl Settings {
     pub(crate) fn allow_for_third_id(&self, request: &mut StreamRequest) {
         if let Some(former_chat) = request.third_chat.take() {
             request.privacy = self.level_of(ChatTurn { former_chat, ..request.turn() });
+        }
+    }
+
+    /// Marks a request whose history is unknown, so that it runs as private and adds no record of a private chat.
+    /// The mark takes the place of its chat's former id, whose level is therefore looked up now.
+    pub(crate) fn allow_for_unknown_history(&self, request: &mut StreamRequest) {
+        if !std::mem::take(&mut request.has_unknown_history) {
+            return;
+        }
+        match &mut request.routing {
+            // It is private already, and no later answer from the directory may open it.
+            Some(routing) if routing.is_pending() => *routing = Routing::default(),
+            Some(Routing { chat_privacy: None, .. }) => {}
+            _ => {
+                request.privacy = self.level_of(request.turn());
+                request.former_chat = LOST_CHATS;
+            }
         }
     }
 

@@ -79,8 +79,7 @@ impl Routing {
     /// A stream whose level has been pending for this long is private for good.
     pub const LEVEL_TIMEOUT: Duration = Duration::from_secs(2);
 
-    /// Starts a stream before this `generation` of the directory has given its chat's level. That is sent
-    /// [afterwards](crate::serving::FromGateway::Level). A cell that does not expect it runs the stream as private.
+    /// What a cell is sent for [`ChatLevel::Pending`].
     pub fn pending(generation: u64) -> Self {
         Self { generation: Some(generation), ..Self::default() }
     }
@@ -88,5 +87,52 @@ impl Routing {
     /// Whether this is what [`Self::pending`] gives.
     pub fn is_pending(self) -> bool {
         self.generation.map(Self::pending) == Some(self)
+    }
+}
+
+/// What a gateway knows of a chat's level. A [`Routing`] has the same form for `Pending` as for `Lost`, so the
+/// gateway works with this type, and converts only at its links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChatLevel {
+    /// The directory is being asked. Its answer is sent to the cell [afterwards](crate::serving::FromGateway::Level).
+    Pending {
+        /// The generation of that directory.
+        generation: u64,
+    },
+    /// The directory has answered.
+    Known {
+        /// The generation of that directory.
+        generation: u64,
+        /// The strictest level that the chat has had.
+        privacy: Privacy,
+    },
+    /// The directory has answered that it may have lost the chat's record.
+    Lost {
+        /// The generation of that directory.
+        generation: u64,
+    },
+    /// No answer has come.
+    Unanswered,
+}
+
+impl ChatLevel {
+    /// What an `answer` from the directory says.
+    pub fn of(answer: Routing) -> Self {
+        match (answer.generation, answer.chat_privacy) {
+            (Some(generation), Some(privacy)) => Self::Known { generation, privacy },
+            (Some(generation), None) => Self::Lost { generation },
+            (None, _) => Self::Unanswered,
+        }
+    }
+
+    /// What a cell is sent for a stream that has no claim.
+    pub fn for_cell(self) -> Routing {
+        match self {
+            Self::Pending { generation } => Routing::pending(generation),
+            Self::Known { generation, privacy } => {
+                Routing { generation: Some(generation), claim: None, chat_privacy: Some(privacy) }
+            }
+            Self::Lost { .. } | Self::Unanswered => Routing::default(),
+        }
     }
 }

@@ -22,7 +22,9 @@ impl OpenStream {
     /// Whether the chat has had no earlier turn, whose privacy this one would have to keep.
     pub fn is_first_turn(&self) -> bool {
         let messages = self.callers_messages();
-        first_turn(messages).len() == messages.len()
+        // A label holds the chat's id if the first question was joined to later messages.
+        !self.label.starts_with(LABEL_PREFIX)
+            && first_turn(messages).len() == messages.len()
             && messages.iter().all(|it| it.role != Role::Assistant)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use model::{Chat, ChatDetails};
 use serde::{Deserialize, Serialize};
 
-use super::{OpenStream, SealKey, StreamAction, TokenizerTask};
+use super::{HistoryNews, OpenStream, SealKey, StreamAction, TokenizerTask};
 #[cfg(doc)]
 use super::{Opened, Refusal, ToGateway};
 use crate::cells::{RouteRequest, Routing};
@@ -14,7 +14,7 @@ use crate::keys::{Grant, KeyChange};
 use crate::page::PageChange;
 use crate::report::GatewayReport;
 use crate::terminals::{ListRequest, ListSource};
-use crate::{AccountId, CallerId, ChatTurn, Position, StreamId, usage};
+use crate::{AccountId, CallerId, ChatTurn, Position, Privacy, StreamId, usage};
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,6 +210,10 @@ pub enum FromGateway {
         /// What the directory has said, or the default if it has not answered.
         routing: Routing,
     },
+    /// The [`OpenStream::history_privacy`] of the `Open` that follows. From link version 17.
+    HistoryPrivacy(Privacy),
+    /// News for the anchor to pass on to its other gateways. There is no answer. From link version 17.
+    HistoryNews(HistoryNews),
 }
 
 impl FromGateway {

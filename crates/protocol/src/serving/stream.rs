@@ -87,6 +87,10 @@ pub struct OpenStream {
     /// What the prompt gets from the library's documents. It travels in a message of its own.
     #[serde(skip)]
     pub grounding: Option<Box<Grounding>>,
+    /// The least level that its history allows, which is private if the history is unknown. This too travels in
+    /// a message of its own. It is no part of the request's body, since a repeat may find the history forgotten.
+    #[serde(skip)]
+    pub history_privacy: Privacy,
 }
 
 impl OpenStream {
@@ -108,7 +112,16 @@ impl OpenStream {
             label: Bytes::new(),
             routing: None,
             grounding: None,
+            history_privacy: Privacy::Open,
         }
+    }
+
+    /// The id of its [`CacheScope`](crate::CacheScope).
+    pub fn cache_scope(&self) -> u128 {
+        u128::from_le_bytes(crate::digest(
+            "draftmesh cache scope",
+            &(self.caller, &self.cache_salt),
+        ))
     }
 
     /// The messages without the operator's system prompt, which may change at any time. A reply can still

@@ -163,6 +163,8 @@ pub enum ToGateway {
         /// [`Refusal::Erased`] if the ledger has no such text.
         outcome: Result<Bytes, Refusal>,
     },
+    /// What other gateways have told this anchor. From link version 17 on.
+    HistoryNews(Vec<super::HistoryNews>),
 }
 
 /// How an anchor is doing.

@@ -19,6 +19,9 @@ impl Connection {
         if let Some((details, (_, chat))) = self.details.take().zip(message.chat_mut()) {
             chat.add_details(details);
         }
+        if let Some(privacy) = message.history_privacy_mut() {
+            *privacy = std::mem::take(&mut self.history_privacy);
+        }
         if let Some(grounding) = message.grounding_mut() {
             *grounding = self.grounding.take();
         }
@@ -32,6 +35,8 @@ impl Connection {
         match message {
             FromGateway::Details(details) => self.details = Some(details),
             FromGateway::Grounding(grounding) => self.grounding = Some(grounding),
+            FromGateway::HistoryPrivacy(privacy) => self.history_privacy = privacy,
+            FromGateway::HistoryNews(news) => self.histories.pass_on(news),
             FromGateway::OpenKeyed { .. } => unreachable!("it has just become an `Open`"),
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }

@@ -414,7 +414,7 @@ async fn a_schema_that_has_passed_its_trial_is_new_to_another_caller_or_salt() {
     let deadline = Instant::now() + Duration::from_secs(3600);
     tokenizer.try_grammar(opening(1).into(), request.clone(), deadline).await.unwrap();
     let salted = OpenStream { cache_salt: Some("salt".into()), ..opening(1) };
-    let is_new = |it| request.needs_trial(StreamRequest::scope_of(&it), &*tokenizer.tokenizer);
+    let is_new = |it: OpenStream| request.needs_trial(it.cache_scope(), &*tokenizer.tokenizer);
     assert_eq!([opening(1), opening(2), salted].map(is_new), [false, true, true]);
 }
 

@@ -50,6 +50,8 @@ async fn a_rolled_back_directory_that_is_chosen_lists_every_key_that_works_and_o
         let mut curl = first[0].curl("POST /v1/chat/completions", &key, &turn);
         // Without this header, the turn would also be private if the directory were slow to answer.
         curl.args(["-H", "Idempotency-Key: next"]);
+        // Without this one, it would be private because no gateway has served its history.
+        curl.args(["-H", "X-Draftmesh-Repeats-Privacy: 1"]);
         answer = String::from_utf8(curl.arg("-i").output().await.unwrap().stdout).unwrap();
         answer.ends_with("200")
     })

@@ -18,6 +18,7 @@ use super::lookup::{StoredResponse, read_to_end};
 use super::request::{Conversation, Input, Item, Turns};
 use super::stored::StoredSettings;
 use crate::auth::Caller;
+use crate::history::is_one_question;
 use crate::http::error::{ApiError, must_be};
 use crate::state::Gateway;
 
@@ -60,6 +61,7 @@ pub(super) async fn resolve(
         .map(|(id, field)| read(StoredResponse::new(gateway, id, caller), field));
     let quoted: BTreeMap<_, _> = reads.buffered(READS_AT_ONCE).try_collect().await?;
 
+    let has_stored_history = has_stored_history(&inputs, &quoted);
     let (mut turns, mut bytes, mut stored_reasoning) = (Turns::default(), 0, 0);
     for input in inputs {
         let source = quotes(&input)?.map(|(id, _)| &quoted[&id]);
@@ -101,7 +103,18 @@ pub(super) async fn resolve(
     let [earlier_privacy, quoted_privacy] = [earlier, others]
         .map(|quoted| quoted.iter().map(|it| it.privacy).max().unwrap_or_default());
     drop_oldest_reasoning(&mut messages, (bytes + stored_reasoning).saturating_sub(MAX_BYTES));
-    Ok(Conversation { messages, earlier_privacy, quoted_privacy })
+    Ok(Conversation { messages, earlier_privacy, quoted_privacy, has_stored_history })
+}
+
+fn has_stored_history(inputs: &[Input], quoted: &BTreeMap<ResponseId, Quoted>) -> bool {
+    let [Input::PreviousResponse(_), question @ ..] = inputs else { return false };
+    let role = |input: &Input| if let Input::Message(it) = input { Some(it.role) } else { None };
+    let calls = quoted.values().flat_map(|it| &it.output).map(|(_, item)| match item {
+        Item::Message(message) => message.tool_calls.len(),
+        Item::Reasoning(_) => 0,
+    });
+    let roles: Option<Vec<_>> = question.iter().map(role).collect();
+    roles.is_some_and(|roles| is_one_question(&roles, calls.sum()))
 }
 
 /// Frees at least `bytes`. Most templates show only the latest reasoning, so the rest must not end a chain

@@ -165,14 +165,14 @@ pub(super) fn read(body: &Value) -> Result<(ChatRequest, StoredSettings, Vec<Inp
 pub(super) fn add_conversation(
     request: &mut ChatRequest,
     settings: &mut StoredSettings,
-    Conversation { messages, earlier_privacy, quoted_privacy }: Conversation,
+    Conversation { messages, earlier_privacy, quoted_privacy, has_stored_history }: Conversation,
 ) -> Result<(), ApiError> {
     if settings.store {
         settings.input = messages.clone();
     }
     request.chat.messages.extend(messages);
     request.privacy = request.privacy.max(quoted_privacy);
-    request.earlier_privacy = earlier_privacy;
+    (request.earlier_privacy, request.has_stored_history) = (earlier_privacy, has_stored_history);
     NAMES.require_some(&request.chat.messages)
 }
 
@@ -184,6 +184,8 @@ pub(super) struct Conversation {
     pub(super) earlier_privacy: Privacy,
     /// The strictest level of the others, which this chat must now take on.
     pub(super) quoted_privacy: Privacy,
+    /// It is a previous response and one new question.
+    pub(super) has_stored_history: bool,
 }
 
 /// Gathers items into messages. The Responses API lists a reply's reasoning, text and calls as separate

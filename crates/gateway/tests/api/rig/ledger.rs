@@ -131,6 +131,9 @@ impl Ledger {
                 );
             }
             FromGateway::Details(_) | FromGateway::Level { .. } => {}
+            FromGateway::HistoryPrivacy(_) | FromGateway::HistoryNews(_) => {
+                panic!("the rig does not pass these on")
+            }
             FromGateway::ChangeKeys { .. }
             | FromGateway::ChangePage { .. }
             | FromGateway::GetReport { .. }
@@ -146,7 +149,7 @@ impl Ledger {
         let starts = !opening.resuming && !self.streams.contains_key(&stream);
         if starts {
             self.latest = Some(opening.clone());
-            self.applied.insert(stream, opening.privacy);
+            self.applied.insert(stream, opening.privacy.max(opening.history_privacy));
             self.seals.extend(opening.seal.map(|seal| (stream, seal)));
             self.streams.insert(stream, (opening.label.clone(), self.end));
         }

@@ -341,7 +341,7 @@ async fn play_anchor(
             sender.send(&ToGateway::History(history)).await.ok();
         }
         sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
-        let mut details = None;
+        let (mut details, mut history_privacy) = (None, Default::default());
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
@@ -352,12 +352,16 @@ async fn play_anchor(
                     Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
                         backed_up.send((anchor, message)).ok();
                     }
-                    Ok(FromGateway::Acknowledge { .. }) => {}
+                    Ok(FromGateway::Acknowledge { .. } | FromGateway::HistoryNews(_)) => {}
+                    Ok(FromGateway::HistoryPrivacy(next)) => history_privacy = next,
                     Ok(FromGateway::Details(next)) => details = Some(next),
                     Ok(message) => {
                         let (mut message, _) = message.without_twin();
                         if let Some((details, (_, chat))) = details.take().zip(message.chat_mut()) {
                             chat.add_details(details);
+                        }
+                        if let Some(privacy) = message.history_privacy_mut() {
+                            *privacy = std::mem::take(&mut history_privacy);
                         }
                         received.send((anchor, message)).ok();
                     }
