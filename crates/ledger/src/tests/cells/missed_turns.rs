@@ -47,6 +47,22 @@ fn a_turn_that_the_directory_missed_keeps_its_chat_private_however_late_it_is_he
 }
 
 #[test]
+fn records_that_wait_for_an_unread_cell_never_keep_a_new_private_chat_out() {
+    let mut directory = Cluster::directory();
+    directory.settings.storage_bytes = 4 * 100 * crate::state::PrivateChats::record_bytes(22);
+    directory.planner =
+        Planner::new(&Settings { role: crate::Role::Directory, ..directory.settings.clone() });
+    for chat in 0..120 {
+        let turn = Some(OpenStream { privacy: Privacy::Private, ..opening(chat) }.turn());
+        let request = RouteRequest { account: AccountId(0), claim: None, turn };
+        assert_eq!(directory.route(request).map(drop), Ok(()), "chat {chat}");
+        directory.pass_hours(1);
+    }
+    assert!((72..120).all(|chat| directory.level_on_record(chat) == Privacy::Private));
+    assert_eq!(directory.level_on_record(60), Privacy::Open);
+}
+
+#[test]
 fn a_cell_keeps_its_note_of_a_missed_turn_until_a_directory_has_taken_in_that_very_turn() {
     let mut cell = Cluster::cell();
     cell.open_routed(1, under_claim(0)).unwrap();
