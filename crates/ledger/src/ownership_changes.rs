@@ -3,15 +3,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use protocol::{AnchorId, Epoch, OwnedStream, Privacy, StreamId};
+use protocol::{AnchorId, ChoiceRank, Epoch, OwnedStream, Privacy, StreamId};
 use tokio::sync::watch;
 
+use crate::StreamRequest;
 use crate::command::Session;
 use crate::local::Local;
 use crate::placement::are_apart;
-use crate::state::Running;
+use crate::state::{Running, State};
 
 /// A change to what this anchor runs.
 #[derive(Clone, Debug, PartialEq)]
@@ -129,7 +129,7 @@ impl OwnershipChanges {
                     self.ready.push_back(OwnershipChange::Level { stream: id, privacy });
                 }
             } else if stream.is_intact() {
-                let (owned, cached_at) = (as_owned(stream, state.now()), stream.cached_at);
+                let (owned, cached_at) = (as_owned(stream, &state), stream.cached_at);
                 self.ready.push_back(OwnershipChange::Take { owned, standby, cached_at });
             } else {
                 // Tokens that followed a damaged reply would be committed as if they were sound.
@@ -140,7 +140,7 @@ impl OwnershipChanges {
     }
 }
 
-fn as_owned(stream: &Running, now: Duration) -> OwnedStream {
+fn as_owned(stream: &Running, state: &State) -> OwnedStream {
     let request = stream.request.verified();
     OwnedStream {
         stream: request.stream,
@@ -149,10 +149,18 @@ fn as_owned(stream: &Running, now: Duration) -> OwnedStream {
         cache_scope: request.cache_scope,
         privacy: stream.privacy(),
         is_level_pending: stream.level.is_pending(),
+        choice: rank_of(request, state),
         ticket_key: request.ticket_key,
         request: request.generation.clone(),
         reply: stream.reply.clone(),
-        pause: stream.waited(now),
+        pause: stream.waited(state.now()),
         lost_a_pass: stream.crashes.count(|loss| loss.is_recent) > 0,
     }
+}
+
+/// The ledger keeps every choice for as long as any of them runs, so each owner counts the same ones.
+fn rank_of(&StreamRequest { stream, choices, .. }: &StreamRequest, state: &State) -> ChoiceRank {
+    let is_earlier = |&other: &StreamId| other < stream && state.streams().get(other).is_some();
+    let rank = if choices > 1 { stream.choices().filter(is_earlier).count() } else { 0 };
+    ChoiceRank { rank: rank as u8, choices }
 }

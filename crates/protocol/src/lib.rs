@@ -35,7 +35,7 @@ pub use ids::{
     Position, StreamId,
 };
 pub use load::{LoadReport, MeanPass, PeerShare, PeerSupply, SpeedUp};
-pub use ownership::{Append, OwnedStream, StandbyStream};
+pub use ownership::{Append, ChoiceRank, OwnedStream, StandbyStream};
 pub use privacy::{
     AccessChoice, CellChoices, ChatTurn, PeerAccess, Privacy, RevisedChoice, SavedAccess,
     StreamPrivacy,

@@ -25,6 +25,8 @@ pub struct OwnedStream {
     pub privacy: Privacy,
     /// It is private only until the ledger has its chat's level.
     pub is_level_pending: bool,
+    /// Its place among the choices of its request, which all have the same prompt.
+    pub choice: ChoiceRank,
     /// The key that signs the tickets with which the stream's peers follow it to a new owner.
     pub ticket_key: TicketKey,
     /// The prompt and sampling settings, which determine the reply.
@@ -35,6 +37,26 @@ pub struct OwnedStream {
     pub pause: Duration,
     /// Its last owner crashed, so its client has also waited for a pass that never ended.
     pub lost_a_pass: bool,
+}
+
+/// A number that no other choice of the same request has, and how many choices there are.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ChoiceRank {
+    /// From zero.
+    pub rank: u8,
+    /// At least one.
+    pub choices: u8,
+}
+
+impl ChoiceRank {
+    /// For a request that has one choice.
+    pub const ONLY: Self = Self { rank: 0, choices: 1 };
+
+    /// This choice's part of a `total` that all of them share.
+    pub fn share_of(self, total: u16) -> u16 {
+        let (rank, choices) = (u16::from(self.rank), u16::from(self.choices));
+        total / choices + u16::from(rank < total % choices)
+    }
 }
 
 impl OwnedStream {
@@ -50,6 +72,7 @@ impl OwnedStream {
             cache_scope,
             privacy,
             is_level_pending: false,
+            choice: ChoiceRank::ONLY,
             ticket_key,
             request,
             reply,

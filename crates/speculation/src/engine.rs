@@ -116,13 +116,15 @@ impl Engine {
         owned.privacy = owned.privacy.max(self.policy.privacy);
         self.release(owned.stream, now);
         let lost_a_pass = owned.lost_a_pass;
+        // The choices of a request have one prompt, and may be on different anchors.
+        let max_readers = self.policy.peers_per_reply.map(|most| owned.choice.share_of(most));
         let mut stream = Stream::new(owned, Arc::clone(&self.tokenizer), now);
         self.cap.stream_began(&mut stream);
         let is_moved = stream.is_recovering();
         if is_moved && lost_a_pass {
             self.cancel_a_long_pass(now);
         }
-        self.peers.stream_began(&stream, self.policy.peers_per_reply, now);
+        self.peers.stream_began(&stream, max_readers, now);
         self.streams.insert(stream.id, stream);
         self.admit(now);
         // Give a new stream its peers at once, since a peer's prefill takes longer than the

@@ -15,7 +15,8 @@ pub struct Policy {
     // at the peak's p99 was 36.0 ms with no limit, 44.7 with 4 and 52.4 with 1. Turn it on if that
     // is a fair price for fewer readers. See journal/metering.md, and journal/results.md for the
     // figures.
-    /// The most peers that may ever be shown one reply and its prompt. There is no limit by default.
+    /// The most peers that may ever be shown one reply and its prompt. The choices of a request divide
+    /// that number between them. There is no limit by default.
     pub peers_per_reply: Option<u16>,
     /// How strongly drafts and peers go to the streams that are behind. With zero, the scheduler
     /// minimises only the mean time per token.

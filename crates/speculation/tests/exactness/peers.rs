@@ -1,5 +1,6 @@
 //! What a peer must do before it is shown a patron's text.
 
+use protocol::ChoiceRank;
 use protocol::drafting::{Ticket, TicketKey};
 use protocol::{AnchorId, JoinTokenId};
 
@@ -130,4 +131,20 @@ fn a_reply_is_shown_to_no_more_peers_than_the_operator_allows() {
     };
     assert!(readers(None) > 4);
     assert_eq!([Some(0), Some(1), Some(4)].map(readers), [0, 1, 4]);
+}
+
+#[test]
+fn the_choices_of_a_request_share_the_limit_on_readers() {
+    for most in [1, 4] {
+        let policy = Policy { peers_per_reply: Some(most), ..Policy::default() };
+        let mut anchor = Anchor::new(policy, 10_000, 30);
+        for rank in 0..3 {
+            let (stream, choice) = (owned(0).stream.choice(rank), ChoiceRank { rank, choices: 3 });
+            anchor.engine.take(OwnedStream { stream, choice, ..owned(0) }, anchor.now);
+        }
+        run(&mut anchor, 60);
+        let prompt = &owned(0).request.prompt;
+        let shown = anchor.shown.iter().filter(|(_, text)| text.starts_with(prompt));
+        assert_eq!(shown.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len(), usize::from(most));
+    }
 }
