@@ -91,7 +91,7 @@ impl Peers {
     }
 
     pub(crate) fn stream_began(&mut self, stream: &Stream, max_readers: Option<u16>, now: Instant) {
-        let open_to_trials = !stream.is_level_pending && self.pool.opens_to_trials(stream.privacy);
+        let open_to_trials = !stream.is_level_pending && self.pool.opens_to_trials(*stream.privacy);
         self.drafters.insert(stream.id, Drafters::new(stream, open_to_trials, max_readers));
         if stream.epoch > Epoch::default() {
             self.followers.stream_came(stream, now);
@@ -101,7 +101,7 @@ impl Peers {
     /// A stream whose level was pending counts towards the newcomers' share of the chats only now.
     pub(crate) fn level_settled(&mut self, stream: &Stream) {
         let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
-        drafters.open_to_trials = self.pool.opens_to_trials(stream.privacy);
+        drafters.open_to_trials = self.pool.opens_to_trials(*stream.privacy);
     }
 
     pub(crate) fn stream_ended(&mut self, stream: &Stream) {

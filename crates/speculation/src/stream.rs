@@ -101,7 +101,8 @@ pub(crate) struct Stream {
     pub(crate) standby: Option<AnchorId>,
     pub(crate) account: AccountId,
     pub(crate) cache_scope: CacheScope,
-    pub(crate) privacy: Privacy,
+    /// It is verified before any peer is sent the text.
+    pub(crate) privacy: Checked<Privacy>,
     /// It is private only until the ledger has its chat's level.
     pub(crate) is_level_pending: bool,
     /// It is kept from peers for now, since they would not make it faster.
@@ -148,7 +149,7 @@ impl Stream {
             standby: None,
             account,
             cache_scope,
-            privacy,
+            privacy: Checked::new(privacy),
             is_level_pending: owned.is_level_pending,
             is_capped: false,
             ticket_key: owned.ticket_key,
@@ -183,7 +184,7 @@ impl Stream {
 
     /// Whether its privacy lets some peers see it.
     pub(crate) fn is_open_to_peers(&self) -> bool {
-        self.privacy != Privacy::Private
+        *self.privacy != Privacy::Private
     }
 
     /// Whether it is running or about to run, and some peers may see it now.

@@ -33,7 +33,7 @@ impl Engine {
         self.is_withholding = level.is_none();
         self.policy.privacy = level.unwrap_or(self.policy.privacy);
         for stream in self.streams.values_mut() {
-            stream.privacy = stream.privacy.max(self.policy.privacy);
+            stream.privacy.edit(|privacy| *privacy = self.policy.privacy.max(*privacy));
             self.peers.end_jobs_below(stream, level.unwrap_or(Privacy::Private));
         }
     }
@@ -43,7 +43,8 @@ impl Engine {
         let Some(stream) = self.streams.get_mut(&stream).filter(|it| it.is_level_pending) else {
             return;
         };
-        (stream.privacy, stream.is_level_pending) = (privacy.max(self.policy.privacy), false);
+        stream.privacy.edit(|level| *level = privacy.max(self.policy.privacy));
+        stream.is_level_pending = false;
         self.cap.stream_began(stream);
         self.peers.level_settled(stream);
         self.assign_peers(now);

@@ -184,7 +184,7 @@ impl Drafters {
         }
         let others = self.jobs.iter_mut().filter(|job| job.author.peer == id);
         others.filter_map(|job| job.prefill.as_mut()).for_each(|prefill| prefill.share(now));
-        let job_id = pool.begin_job(id, slot, stream.id, stream.privacy);
+        let job_id = pool.begin_job(id, slot, stream.id, *stream.privacy.verified());
         let peer = pool.peer(id);
         let prefill = Prefill {
             began: now,

@@ -219,7 +219,7 @@ impl Followers {
                 && referral.window_start < stream.text.len()
                 && arrival.honoured.len() < MAX_FOLLOWERS
                 && !arrival.honoured.contains(&referral.job)
-                && referral.standing.vouch_for(*peer, stream.privacy, pool)
+                && referral.standing.vouch_for(*peer, *stream.privacy, pool)
             {
                 arrival.honoured.push(referral.job);
                 if let Some(context) = referral.context(stream, *peer, pool) {

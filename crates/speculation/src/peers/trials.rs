@@ -28,7 +28,7 @@ pub(super) fn begin<'a>(
         let offers = hosts.iter_mut().filter_map(|(stream, drafters)| {
             let on_trial =
                 drafters.jobs.iter().filter(|job| pool.peer(job.author.peer).is_on_trial());
-            let peer = pool.index().next_newcomer(stream.privacy)?;
+            let peer = pool.index().next_newcomer(*stream.privacy)?;
             (on_trial.count() < MAX_ON_A_STREAM && drafters.may_show(peer))
                 .then_some((peer, *stream, drafters))
         });

@@ -136,7 +136,10 @@ mod tests {
     fn no_stream_rests_if_that_would_put_it_behind_or_pause_it_for_long() {
         let resting = |coming, change| plan(&SURE, coming, change).0;
         assert_eq!(resting(ms(100.0), |stream| stream.timing.taken = Seconds(9.95)), 0);
-        assert_eq!(resting(ms(100.0), |stream| stream.privacy = Privacy::Private), 0);
+        assert_eq!(
+            resting(ms(100.0), |stream| stream.privacy.edit(|it| *it = Privacy::Private)),
+            0
+        );
         assert_eq!(resting(ms(100.0), |stream| stream.timing.rests = MAX_RESTS), 0);
         assert_eq!(resting(LONGEST_PASS * 0.6, |_| ()), 0);
         let has_waited = |stream: &mut Stream| {

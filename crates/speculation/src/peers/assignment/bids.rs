@@ -120,7 +120,8 @@ impl Round<'_> {
         let Bidder { stream, drafters, .. } = &self.bidders[index];
         let holder = self.pool.index().holder(&drafters.prefixes);
         let holder = holder.filter(|&peer| self.pool.peer(peer).busy.is_empty());
-        let peers = self.pool.index().best_idle(stream.privacy).map(|(_, peer)| peer).chain(holder);
+        let peers =
+            self.pool.index().best_idle(*stream.privacy).map(|(_, peer)| peer).chain(holder);
         best(peers.filter_map(|peer| self.bid(index, except, peer, Effect::None)))
     }
 
@@ -168,7 +169,7 @@ impl Round<'_> {
         // A caller decides how long its grammar takes, and must not hold up another job with it.
         let holds_up = stream.request.processors.grammar.is_some()
             && peer.busy.iter().any(|busy| busy.slot.lane != lane);
-        if holds_up || !peer.may_see(stream.privacy) || !drafters.may_show(id) {
+        if holds_up || !peer.may_see(*stream.privacy) || !drafters.may_show(id) {
             return None;
         }
         let authors = peer.models.usable().iter().flat_map(|model| {

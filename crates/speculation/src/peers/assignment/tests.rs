@@ -333,3 +333,11 @@ fn of_two_streams_only_peers_the_better_is_offered_first_and_a_peer_on_trial_nev
     let donors = round(&mut scene, &[0.1; 3]).working_peers().donors;
     assert_eq!(donors.iter().map(|(job, _)| job.bidder).collect::<Vec<_>>(), [2, 1]);
 }
+
+#[test]
+fn a_private_stream_whose_level_goes_bad_in_memory_stops_the_anchor_before_any_peer_reads_it() {
+    let mut scene = Scene::new(0);
+    scene.add_stream(OwnedStream { privacy: Privacy::Private, ..owned(0, 20) });
+    *scene.stream(0).privacy.damage() = Privacy::Open;
+    assert!(crate::fixtures::stops(|| scene.hire(0)));
+}
