@@ -241,6 +241,10 @@ impl StreamRequest {
         })
     }
 
+    pub(crate) fn is_stored_response(&self) -> bool {
+        protocol::serving::is_stored_response(&self.label, self.seal.is_some())
+    }
+
     pub(crate) fn prompt_tokens(&self) -> u64 {
         self.generation.prompt.len() as u64
     }

@@ -290,7 +290,7 @@ impl Parts {
             }
             None => self.streams.drop_pending(|it| it.completion() == id.completion()),
         }
-        self.streams.end(id, end, &self.clocks);
+        self.streams.end(id, end, &self.clocks, self.version());
     }
 
     /// Ends the session of an anchor that did not say that it was leaving.

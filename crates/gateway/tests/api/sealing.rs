@@ -127,3 +127,21 @@ async fn its_backup_is_given_the_key_too() {
     let backups = rig.backups_heard().await;
     assert!(matches!(backups[..], [(_, FromGateway::Backup { key, .. })] if key == seal));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_ledger_can_tell_a_stored_response_from_every_other_stream() {
+    let (mut ledger, mut rig) = (Ledger::new(&["Yes"], FINISHED), Rig::start().await);
+    let twice = json!([{"role": "user", "content": "A"}, {"role": "user", "content": "B"}]);
+    for (route, mut body, is_stored) in [
+        (CREATE, json!({"input": "Hello"}), true),
+        (CREATE, request("Hello", false), false),
+        ("POST /v1/chat/completions", json!({"messages": twice, "n": 2}), false),
+        ("POST /v1/messages", json!({"messages": twice}), false),
+    ] {
+        body["model"] = "default".into();
+        assert_eq!(ledger.call(&mut rig, route, &[], &body).await.status, 200);
+        let opening = ledger.latest.take().unwrap();
+        let seen = protocol::serving::is_stored_response(&opening.label, opening.seal.is_some());
+        assert_eq!(seen, is_stored, "{body}");
+    }
+}

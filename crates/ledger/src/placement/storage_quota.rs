@@ -6,6 +6,9 @@
 //! the place of its own oldest finished ones, and is refused if it has none. No other key's streams
 //! are dropped to make room.
 //!
+//! Nor is a stored response, since its client has been told that it is kept. So that a key's other
+//! requests can still be served, it is refused new stored responses before they fill its whole share.
+//!
 //! Anyone can use many addresses, so all patrons together have the share of one key. When they
 //! exceed it, finished streams are dropped from the address that holds most. Streams that have only
 //! just ended cannot be dropped, so one address may hold no more than half of that share.
@@ -22,6 +25,8 @@ use crate::{Settings, StreamRequest};
 
 /// An account may hold this many times the room that is still free.
 const SHARE_OF_FREE_ROOM: u64 = 2;
+/// Stored responses leave one part in so many of their account's share for its other streams.
+const PARTS_BESIDE_RESPONSES: u64 = 8;
 /// Once an account has given up this many finished streams in a round, it gives up no more in that
 /// round. Finding and dropping them holds the ledger's lock, and one account may have 150,000 tiny ones.
 const STREAMS_PER_ROUND: usize = 2048;
@@ -82,6 +87,13 @@ impl<'a> Storage<'a> {
         let excess = (held + wanted * parts).saturating_sub(free * SHARE_OF_FREE_ROOM);
         let own = self.running.of(account) + self.ended.of(account);
         let share = (held + free) / parts * SHARE_OF_FREE_ROOM;
+        let stored = self.state.streams().stored_responses().of(account);
+        if stored > 0
+            && stored + wanted > share - share / PARTS_BESIDE_RESPONSES
+            && request.is_stored_response()
+        {
+            return Err(FULL);
+        }
         let paid_by = |payer, bytes| self.whole_streams(payer, bytes);
         // Drop no more than the new stream needs. If other accounts have lowered this one's share,
         // it stops growing but does not have to shrink.

@@ -45,6 +45,7 @@ impl<V: Clone> Checksummed for Entry<V> {
 pub(crate) struct Expiring<K: Ord + Copy, V: Clone> {
     entries: CheckedMap<K, Entry<V>>,
     by_age: CompactMap<(Duration, K), ()>,
+    /// This leaves out the [pinned](Self::pin) entries.
     by_account: CompactMap<(AccountId, Duration, K), ()>,
     charges: Charges,
 }
@@ -87,7 +88,7 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         (self.by_age.keys().next().map(|(written, _)| written), &self.charges)
     }
 
-    /// An account's entries, oldest first.
+    /// An account's entries that are not pinned, oldest first.
     pub(crate) fn of(&self, account: AccountId) -> impl Iterator<Item = (K, &Entry<V>)> {
         let from_first = self.by_account.keys_from((account, Duration::ZERO, K::default()));
         let keys = from_first.take_while(move |it| it.0 == account).map(|it| it.2);
@@ -109,6 +110,25 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         self.by_account.insert((entry.account, entry.written, key), ());
         self.charges.add(entry.account, entry.bytes);
         self.entries.insert(key, entry);
+    }
+
+    /// Keeps an entry from being dropped to make room, until it is next inserted. It still expires.
+    pub(super) fn pin(&mut self, key: K) {
+        if let Some(entry) = self.entries.get(&key) {
+            self.by_account.remove((entry.account, entry.written, key));
+        }
+    }
+
+    pub(super) fn is_pinned(&self, key: K) -> bool {
+        let place = self.entries.get(&key).map(|entry| (entry.account, entry.written, key));
+        place.is_some_and(|place| self.by_account.get(place).is_none())
+    }
+
+    /// Changes an entry's value, and nothing else about it.
+    pub(super) fn set_value(&mut self, key: K, value: V) {
+        if let Some(entry) = self.entries.get(&key).cloned() {
+            self.entries.insert(key, Entry { value, ..entry });
+        }
     }
 
     /// Changes the time from which an entry's age is counted, if there is such an entry.

@@ -45,6 +45,8 @@ use crate::{Lookup, StreamRequest, TokenTable};
 /// What a tombstone is charged. With its checksum and its indexes it takes about 200 bytes, and
 /// older versions of the state may hold copies.
 pub(crate) const BYTES_PER_TOMBSTONE: u64 = 320;
+/// From this ledger version on, no stored response is dropped to make room.
+const FIRST_TO_PIN_RESPONSES: u32 = 23;
 
 /// What is left of a completion that has been erased or has expired.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -73,6 +75,8 @@ pub(crate) struct Streams {
     tombstones_to_come: Charges,
     vocabularies: Vocabularies,
     early_cancellations: Since<21, EarlyCancellations>,
+    /// What each account is charged for its stored responses that have ended. They are pinned in `ended`.
+    stored_responses: Since<FIRST_TO_PIN_RESPONSES, Charges>,
     /// See [`Self::shed`].
     #[serde(skip)]
     has_shed: bool,
@@ -188,6 +192,10 @@ impl Streams {
         &self.ended
     }
 
+    pub(crate) fn stored_responses(&self) -> &Charges {
+        &self.stored_responses
+    }
+
     /// What erasing an ended stream would free, with the other choices that go with it. This is `None` for
     /// all but the choice with the least id, so that each completion is counted once.
     pub(crate) fn bytes_of_completion(&self, id: StreamId) -> Option<u64> {
@@ -264,10 +272,10 @@ impl Streams {
         if let Some(mut stream) = self.running.get_mut(id).filter(|it| it.level.is_pending()) {
             *stream.level = Level::Settled(privacy);
         }
-        let ended = self.ended.entry(id).filter(|it| it.value.level.verified().is_pending());
-        if let Some(mut entry) = ended.cloned() {
-            *Arc::make_mut(&mut entry.value).level = Checked::new(Level::Settled(privacy));
-            self.ended.insert(id, entry);
+        let ended = self.ended.get(id).filter(|it| it.level.verified().is_pending());
+        if let Some(mut ended) = ended.cloned() {
+            *Arc::make_mut(&mut ended).level = Checked::new(Level::Settled(privacy));
+            self.ended.set_value(id, ended);
         }
     }
 
@@ -300,13 +308,14 @@ impl Streams {
     }
 
     /// Ends a stream, if it is running.
-    pub(super) fn end(&mut self, id: StreamId, end: End, clocks: &Clocks) {
+    pub(super) fn end(&mut self, id: StreamId, end: End, clocks: &Clocks, version: u32) {
         let Some(stream) = self.running.remove(id) else { return };
         let (account, vocabulary) = (stream.request.account, stream.vocabulary);
         self.running_charges.subtract(account, stream.request.most_bytes);
         self.last_end = Some(clocks.now());
         let summary = stream.summary().filter(|_| matches!(end, End::Finished(..)));
         let (spelt_tokens, level) = (stream.spelt_tokens(), *stream.level);
+        let is_pinned = version >= FIRST_TO_PIN_RESPONSES && stream.request.is_stored_response();
         let (opened, plain) = stream.into_reply();
         let bytes = plain.bytes(&opened) + spelt_tokens.length_in_bytes() as u64;
         let mut ended = Ended::new(id, opened, end, vocabulary, plain);
@@ -317,6 +326,10 @@ impl Streams {
         // A resume needs every choice, so none of them ages until all have ended.
         if !id.choices().any(|choice| self.running.contains_key(&choice)) {
             id.choices().for_each(|choice| self.ended.set_written(choice, clocks.expiry()));
+        }
+        if is_pinned {
+            self.ended.pin(id);
+            self.stored_responses.add(account, bytes);
         }
     }
 
@@ -338,8 +351,13 @@ impl Streams {
     pub(super) fn erase(&mut self, id: StreamId, asker: AccountId, now: Duration, version: u32) {
         let mut tombstone = self.tombstones.get(id.completion()).cloned().unwrap_or_default();
         let mut account = self.tombstones.entry(id.completion()).map_or(asker, |it| it.account);
-        for entry in id.choices().filter_map(|choice| self.ended.remove(choice)) {
+        for choice in id.choices() {
+            let was_pinned = self.ended.is_pinned(choice);
+            let Some(entry) = self.ended.remove(choice) else { continue };
             account = entry.account;
+            if was_pinned {
+                self.stored_responses.subtract(account, entry.bytes);
+            }
             self.tombstones_to_come.subtract(account.blurred(), BYTES_PER_TOMBSTONE);
             self.vocabularies.remove_stream(entry.value.vocabulary());
             *tombstone.was_sealed = Checked::new(version >= 21 && entry.value.is_sealed());
@@ -378,6 +396,7 @@ impl Checksummed for Streams {
             tombstones: _,
             tombstones_to_come: _,
             early_cancellations: _,
+            stored_responses: _,
             has_shed: _,
         } = self;
         checksum(&(last_submission, last_end, vocabularies.checksum()))

@@ -8,7 +8,8 @@ use crate::opening::memory_estimate::ReplySize;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredSettings {
-    /// A JSON object of the settings that the response repeats.
+    /// A JSON object of the settings that the response repeats. It must come first, since the ledger
+    /// [knows a response by it](protocol::serving::is_stored_response).
     pub(super) echo: String,
     /// A digest of the request, with its `metadata` sorted. It covers the ids of the responses that
     /// the request refers to, and not their text.
