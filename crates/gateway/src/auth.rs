@@ -17,7 +17,7 @@ use crate::http::headers::{REPEATS_PRIVACY, bearer_token};
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
-use crate::request::privacy_requests;
+use crate::request::{end_user, privacy_requests};
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 
@@ -34,6 +34,8 @@ pub(crate) struct Caller {
     pub(crate) privacy: Privacy,
     /// It has undertaken to ask for this turn's privacy in all later turns too, as the chat page does.
     pub(crate) repeats_privacy: bool,
+    /// The cache salt for the user that its headers name.
+    pub(crate) end_user: Option<String>,
     /// The refusal of a request for privacy in its query or its headers, where none is read.
     pub(crate) unread_privacy: Option<ApiError>,
     pub(crate) kind: RequestKind,
@@ -54,6 +56,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         gateway.check_no_loss()?;
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         let repeats_privacy = request.headers.get(REPEATS_PRIVACY).is_some_and(|it| it == "1");
+        let end_user = end_user::salt_in(&request.headers);
         let unread_privacy = privacy_requests::check_head(request).err();
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
@@ -63,6 +66,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
                 arrived,
                 privacy: Privacy::Open,
                 repeats_privacy,
+                end_user,
                 unread_privacy,
                 kind,
                 permit,
@@ -83,7 +87,17 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             true => page_for(request, gateway).await?,
             false => None,
         };
-        Ok(Self { id, arrived, privacy, repeats_privacy, unread_privacy, kind, permit, page })
+        Ok(Self {
+            id,
+            arrived,
+            privacy,
+            repeats_privacy,
+            end_user,
+            unread_privacy,
+            kind,
+            permit,
+            page,
+        })
     }
 }
 

@@ -137,7 +137,7 @@ pub(crate) fn opening(
         account,
         at_once: caller.permit.at_once(),
         model: model.filter(|name| name != ANY_MODEL),
-        cache_salt,
+        cache_salt: cache_salt.or_else(|| caller.end_user.clone()),
         operator_prompt,
         privacy: privacy.max(earlier_privacy).max(caller.privacy),
         resuming: !caller.permit.may_start() || objection.is_some(),

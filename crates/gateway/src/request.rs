@@ -3,7 +3,7 @@
 pub(crate) mod arguments;
 pub(crate) mod attachments;
 pub(crate) mod body;
-mod end_user;
+pub(crate) mod end_user;
 pub(crate) mod json;
 pub(crate) mod message;
 pub(crate) mod privacy_requests;

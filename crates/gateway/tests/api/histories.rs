@@ -141,6 +141,17 @@ async fn users_of_one_key_share_neither_cached_prefixes_nor_histories_unless_the
 }
 
 #[tokio::test(start_paused = true)]
+async fn users_of_open_webui_are_told_apart_by_its_header() {
+    let (mut desk, mut scopes) = (Desk::new(CHAT).await, Vec::new());
+    for name in ["ann", "ann", "bob"] {
+        desk.headers = vec![("x-openwebui-user-id", name)];
+        desk.level(&["A"], json!({})).await;
+        scopes.push(desk.ledger.latest.take().unwrap().cache_scope());
+    }
+    assert_eq!([scopes[0] == scopes[1], scopes[0] == scopes[2]], [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flag_that_is_not_understood_keeps_the_chat_from_peers() {
     for api in APIS {
         let mut desk = Desk::new(api).await;
