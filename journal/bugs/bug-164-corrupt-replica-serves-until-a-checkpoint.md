@@ -67,7 +67,7 @@ Some things stay in memory for longer and still have no checksum.
 | a node's settings, such as its limits, its timeouts and the length of the context | They decide whether and when a request is served, and how long a reply may be if it sets no limit. Once the ledger holds the request, they change none of its tokens. |
 | a gateway's copy of the rest of a stream's description, a request's output options, and the counters that number events | Damage can give a reply a wrong model name, seed, time, usage or layout. A wrong event id makes a client that then resumes lose or repeat text. |
 | the settings that a response repeats, and an earlier turn while a gateway quotes it | They belong to a request that is being built, or are only shown. |
-| the pass loop's copy of a stream's privacy, account and cache scope, and the scheduler's estimates | They change no token, but damage to the first can show a stream to a peer. |
+| the pass loop's copy of a stream's account and cache scope, and the scheduler's estimates | They change no token. |
 | the stand-in model | It exists for tests and demonstrations. |
 
 More checksums could cover the last five rows, and would make a wrong answer a little less likely. But no check that a node makes by itself can close this bug. Whatever it checks last, it must then act on the
@@ -173,3 +173,7 @@ of one thread each, beside the same run on the build from before these checksums
 
 Two of those pauses passed 2 s, both at a load average above 170, when the machine had over five runnable threads for each core. The promise is for CPUs that are sized for their load, so that does not show it broken. But a failover does take about 30% more work, and
 the [mixture of experts](../experts.md#the-mixtures-failover), which paused for 1.5 s, has not been timed again. It may now be close to the limit.
+
+## The pass loop's copy of a stream's privacy
+A review of the known issues pointed out that this copy could be guarded, and that one flipped bit in it could show a private chat to a peer. It now has a checksum, which is verified at the one place where a peer is given a text, and before the level is changed.
+That costs one checksum of a byte for each job. The test is `a_private_stream_whose_level_goes_bad_in_memory_stops_the_anchor_before_any_peer_reads_it`.

@@ -1,0 +1,53 @@
+# Showing peers only a history that is known to be open
+
+## The problem
+A chat was open unless a record said that it was private. The record was found by the chat's first question, and lasted for a day. So each way to lose a record, or to miss it, showed a private chat to peers, and each release had patched one more:
+a trimmed chat ([1600](bugs/bug-1600-trimmed-chat-reached-peers.md)), a long pause ([1601](bugs/bug-1601-paused-chat-reached-peers.md)), a refused question ([1700](bugs/bug-1700-refused-question-reached-peers.md)),
+a recovery ([1701](bugs/bug-1701-joined-messages-passed-for-a-first-turn.md)) and a turn that the directory missed ([1343](bugs/bug-1343-missed-turns-are-lost-with-their-gateway.md)).
+
+## The rule
+A request with a history is open only if the service knows that history to be open. Whatever is lost or late can then cost only speed.
+
+- A gateway that serves an open or trusted turn makes a digest of the messages as they were sent, without the leading system messages, and of the reply as it was served. The digest is keyed by the cache scope.
+- A later turn is as open as that digest says, if only one message of the user's follows, or no more results than the reply had calls. With any other history it runs as private.
+- Such a turn writes no record of a private chat, so it cannot be refused for want of room. It leaves no digest either, so the rest of its chat is private too.
+- The level travels beside the request, and is no part of the digest of its body. A repeat therefore finds its stream although the history has been forgotten meanwhile.
+- The records of private chats stay. They cover a first question that is asked again, and a turn whose caller vouches for its history but forgets its level.
+
+## Where the digests are kept
+These options were weighed by reading the code. Only the last was built.
+
+| option | verdict |
+|---|---|
+| In the ledger, beside the finished stream | The ledger has tokens, and only the gateway knows how they divide into reasoning, content and calls. It would add a log entry to each turn, and put digests of sealed replies on the disks. A chat that moves to another cell would not find them. |
+| In the directory | The answer could come with the chat's level, but a cluster on its own would need a second path, and the directory would take a write for every open turn. |
+| In a signature that the client sends back | Stock clients send back only the text. |
+| In one gateway's memory | A load balancer sends the next turn to another gateway. |
+| **In every gateway's memory, passed on by one anchor** | Chosen. The look-up is local, so it is the same in one cluster and in many cells, and no ledger changes. An anchor keeps nothing. |
+
+A client can send its next turn to another gateway before the digest has arrived there. So a gateway also announces each question as its reply begins. A turn whose last question is known, but whose last reply is not, waits for up to 250 ms.
+No other turn waits for a digest.
+
+## What clients do to a history
+| change | how it is allowed for |
+|---|---|
+| They trim a reply, or divide it into blocks or items. | A reply's white space is left out, and consecutive messages of the assistant's count as one. |
+| They drop the reasoning, from all replies, from the earlier ones or from the latest. | A turn leaves up to four digests. Reasoning that is sent back must be the reasoning that was served. |
+| They give calls other ids, or encode the arguments again. | Ids are left out, and the arguments' members are sorted. |
+| The user stops a reply. | The gateway leaves a digest for each of the last 33 places at which the client may have stopped reading. |
+| They take one of several choices. | Each choice leaves its own digest. |
+| They name a `previous_response_id`. | The ledger has that response's level, so no digest is needed. |
+
+The passages of the library's documents are added after the digest is made, so they do not disturb it.
+
+## What it costs
+MEASUREMENTS
+
+- An application that trims, summarises or writes its own histories loses its peers, unless it sends `X-Draftmesh-Repeats-Privacy: 1`. So does a chat that pauses for over half an hour, or that reaches a gateway which has just started.
+- In a service of cells, a turn with an unknown history asks the directory before it starts. That adds one round trip to its first token, as for any turn that asks for privacy. The alternative was a new ledger version of the pending level.
+- Each open turn of an API key sends two small messages to every other gateway. The chat page's turns send none, but each erasure sends one.
+- A gateway's table takes up to about 35 MB. The 20 MB for turns that the directory had missed have gone, since the cells' notes do that work.
+
+## What is left
+Text that an application pastes into a new question or a leading system message cannot be recognised, and SECURITY.md says so.
+An anchor or gateway of release 0.4.0 knows nothing of this rule, so it holds in full only once every server has been upgraded. Asking such an anchor for `private` would have changed the digest of the request's body, and broken its resumes.
