@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use ledger::{Committed, Follower, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
-use protocol::report::{PeersGain, Report, Supplement};
+use protocol::report::{Report, Supplement};
 use protocol::serving::{FromGateway, HistoryNews, Prefill, Refusal, Status, ToGateway};
 use protocol::{Privacy, StreamId};
 use tokio::task::JoinSet;
@@ -34,22 +34,23 @@ enum CloseReason {
     NotReading,
     #[error("it follows too many streams")]
     TooManyFollows,
+    #[error("the cluster has been upgraded, and it has not")]
+    Outdated,
 }
 
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
-    let version = link.version();
-    let _earlier_gateway =
-        (version < FromGateway::DETAILS_VERSION).then(|| service.ledger.note_earlier_gateway());
+    let (ledger, version) = (service.ledger.clone(), link.version());
+    let takes_history_news = link.version() >= HistoryNews::LINK_VERSION;
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
     let model = service.model_name.clone();
     let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
-    let announcements = Announcements::new(service.ledger.clone(), status, version);
+    let announcements = Announcements::new(ledger.clone(), status);
     let mut connection = Connection {
         histories: service.histories.join(),
-        takes_history_news: version >= HistoryNews::LINK_VERSION,
+        takes_history_news,
         history_privacy: Privacy::Open,
         service,
         sender,
@@ -66,9 +67,12 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         process: None,
         details: None,
         grounding: None,
-        link_version: version,
     };
-    let Err(reason) = connection.run(receiver).await;
+    let reason = tokio::select! {
+        biased;
+        () = ledger.until_gateway_is_outdated(version) => CloseReason::Outdated,
+        Err(reason) = connection.run(receiver) => reason,
+    };
     tracing::info!(%reason, "a gateway's link ended");
 }
 
@@ -92,7 +96,6 @@ struct Connection {
     reports: JoinSet<Option<(u64, Report)>>,
     /// The gateway's process is named in the reports for as long as this is kept.
     process: Option<Arc<u64>>,
-    link_version: u8,
     /// These belong to the chat in the gateway's next message.
     details: Option<model::ChatDetails>,
     /// The same for its grounding.
@@ -144,9 +147,7 @@ impl Connection {
                 Some(report) = next_result(&mut self.reports) => {
                     if let Some((request_id, report)) = report {
                         self.send(ToGateway::Supplement(Supplement::of(&report))).await?;
-                        if let Some(gain) = report.work.peers_gain
-                            && self.link_version >= PeersGain::LINK_VERSION
-                        {
+                        if let Some(gain) = report.work.peers_gain {
                             self.send(ToGateway::PeersGain(gain)).await?;
                         }
                         self.send(ToGateway::Report { request_id, report: report.into() }).await?;
@@ -161,7 +162,7 @@ impl Connection {
                     }
                 }
                 updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
-                Ok(()) = prefills.changed(), if self.link_version >= Prefill::LINK_VERSION => {
+                Ok(()) = prefills.changed() => {
                     let latest = prefills.borrow_and_update().clone();
                     self.send_prefills(latest).await?;
                 }
@@ -210,10 +211,7 @@ impl Connection {
         }
         self.window.add(committed.iter().map(Committed::weight).sum());
         let summaries = Vec::from_iter(committed.iter().filter_map(Committed::summary));
-        if !summaries.is_empty()
-            && self.link_version >= protocol::serving::Summary::LINK_VERSION
-            && self.service.ledger.has_summaries()
-        {
+        if !summaries.is_empty() {
             self.send(ToGateway::Summaries(summaries)).await?;
         }
         let deliveries = committed.iter().map(Committed::to_delivery);

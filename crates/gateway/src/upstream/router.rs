@@ -285,8 +285,8 @@ impl AnchorRouter {
                 unreachable!("its link puts the keys together")
             }
             ToGateway::LedgerVersion(version) => {
-                self.connections[connection.0].ledger_version = version;
-                self.share_copies();
+                self.connections[connection.0].ledger_version = Some(version);
+                self.review_losses();
             }
             ToGateway::Page(page) => {
                 self.connections[connection.0].page = Arc::new(KnownPage::new(page));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
-use crate::export::Export;
+use crate::export::{Export, Outline};
 use crate::history::WriteId;
 use crate::terminals::{Sighting, TerminalId};
 use crate::usage::{Day, Sheet, SheetId, Sheets};
@@ -76,6 +76,8 @@ pub enum CellRequest {
     Ancestors,
     /// From link version 16. Answered by [`CellReply::MissedTurns`].
     MissedTurns,
+    /// From link version 17. Answered by [`CellReply::Outline`].
+    Outline,
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -92,7 +94,8 @@ pub enum CellUpdate {
         /// The directory's layout.
         layout: Layout,
     },
-    /// Brings the cell's copies of the layout, the keys and the page up to date.
+    /// Brings the cell's copies of the layout, the keys and the page up to date. Stored logs have it, and a
+    /// directory of the last release sends it.
     Copy(Layout, Box<Export>),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
@@ -117,28 +120,6 @@ pub enum CellUpdate {
     /// Records the ids of declines whose keys have been revoked again. A gateway that hears of such a revocation
     /// from the cell then knows that those declines were not about it.
     NoteDeclines(BTreeSet<CallerId>),
-}
-
-impl CellRequest {
-    /// The link version from which an anchor understands this.
-    pub fn first_link_version(&self) -> u8 {
-        match self {
-            Self::Commit(update) if update.first_ledger_version() > 21 => 16,
-            Self::MissedTurns => 16,
-            _ => 15,
-        }
-    }
-}
-
-impl CellUpdate {
-    /// The ledger version from which a cell can commit this.
-    pub fn first_ledger_version(&self) -> u32 {
-        match self {
-            Self::CopyChanges(..) | Self::ForgetMissedTurns(_) | Self::NoteDeclines(_) => 22,
-            Self::Copy(_, export) if export.page.has_additions() => 22,
-            _ => 21,
-        }
-    }
 }
 
 /// An anchor's answer, which it gives only once it has caught up with its ledger.
@@ -166,7 +147,7 @@ pub enum CellReply {
     Model(ModelReport),
     /// The latest write that this generation of the directory has had it note.
     LastWrite(WriteId),
-    /// The cell has made no change, since its ledger's version is too early for that.
+    /// A cell of release 0.4 has made no change, since its upgrade from 0.3 is unfinished.
     Outdated,
     /// The next copies, each with its number. It is empty at the end.
     Claims(Vec<(u64, ClaimCopy)>),
@@ -174,6 +155,8 @@ pub enum CellReply {
     Ancestors(Vec<u64>),
     /// All the turns that the directory has yet to take in.
     MissedTurns(Vec<MissedTurn>),
+    /// What the cell has of the keys and the page.
+    Outline(Outline),
 }
 
 /// A turn that a cell has run without hearing its chat's level from the directory.
