@@ -65,6 +65,7 @@ fn a_private_chat_stays_private_when_it_is_trimmed_or_its_record_has_expired() {
     let setup = Setup { privacy_memory: Some(Duration::from_secs(1)), ..Setup::default() };
     let mut lone = Service::with(setup);
     start_gateway(&mut lone, 0, 0);
+    lone.run(until_linked(0, 3));
     for (mut service, pause) in [(lone, 5), (with_gateways(Service::apart()), 0)] {
         service.run(async move {
             let first = Request::chat(0).with(json!({"private": true}));

@@ -26,7 +26,7 @@ const KNOWN_FLAGS: &str = "private privacy stream ignore_eos logprobs echo store
     do_sample skip_special_tokens include_reasoning separate_reasoning add_special_tokens add_special \
     add_bos_token parse_special \
     cache_prompt timings_per_token return_progress stream_reasoning spaces_between_special_tokens \
-    include_usage detokenize trim_stop temperature_last penalize_nl";
+    include_usage continuous_usage_stats detokenize trim_stop temperature_last penalize_nl";
 /// The texts that set a flag.
 const SETTING: [&str; 6] = ["true", "private", "trusted", "confidential", "sensitive", "secret"];
 

@@ -57,7 +57,9 @@ impl Service {
                 let mut reply =
                     holder.upstream.follow(request, index, opened, reading, arrived, asked);
                 (reply.cell, reply.turn) = (holder.cell, attempt.live_turn.take());
-                attempt.opening.asked.iter().for_each(|asked| reply.add_to_history(asked));
+                // An anchor of release 0.4 runs an unknown history as open, which must not make it known.
+                let asked = attempt.opening.asked.iter().filter(|_| !request.has_unknown_history());
+                asked.for_each(|asked| reply.add_to_history(asked));
                 reply
             };
             Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))
