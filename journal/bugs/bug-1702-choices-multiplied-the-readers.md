@@ -12,5 +12,6 @@ The choices divide the limit between them, by their rank among the request's str
 ## Cost
 With a limit, some choices of a request get fewer peers or none, even if one peer could have drafted for them all. Nothing changes without a limit.
 
-## Test
-`the_choices_of_a_request_share_the_limit_on_readers`
+## Tests
+- `the_choices_of_a_request_share_the_limit_on_readers`
+- `owners_are_given_each_choice_with_a_rank_of_its_own_even_once_others_have_ended`

@@ -41,7 +41,7 @@ enum CloseReason {
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (ledger, version) = (service.ledger.clone(), link.version());
-    let takes_history_news = link.version() >= HistoryNews::LINK_VERSION;
+    let takes_history_news = version >= HistoryNews::LINK_VERSION;
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;

@@ -33,17 +33,24 @@ pub(super) fn is_taken(cluster: &Cluster) -> bool {
 
 /// The stream as its owner would be given it.
 pub(super) fn taken(cluster: &Cluster) -> Option<protocol::OwnedStream> {
-    let id = AnchorId(cluster.owner(1));
+    taken_by(cluster, AnchorId(cluster.owner(1))).next()
+}
+
+/// The streams that an anchor would be given.
+pub(super) fn taken_by(
+    cluster: &Cluster,
+    id: AnchorId,
+) -> impl Iterator<Item = protocol::OwnedStream> + use<> {
     let settings = Settings { id, ..cluster.settings.clone() };
     let metrics = Metrics::new(&mut Default::default());
     let local = std::sync::Arc::new(Local::new(&settings, model::Fingerprint([0; 16]), metrics));
     let mut changes = OwnershipChanges::new(local.clone());
     *local.state() = cluster.state.clone();
     local.begin_session(cluster.state.anchors().session(id).unwrap());
-    let OwnershipChange::Take { owned, .. } = changes.try_recv()? else {
-        panic!("it held nothing before")
-    };
-    Some(owned)
+    std::iter::from_fn(move || changes.try_recv()).map(|change| match change {
+        OwnershipChange::Take { owned, .. } => owned,
+        _ => panic!("it held nothing before"),
+    })
 }
 
 /// Harms a stream at each step of its life, in turn. `is_read` must be true before the harm, and false

@@ -132,3 +132,13 @@ fn an_idle_cluster_admits_any_choices_or_says_that_it_never_will_and_a_busy_one_
         }
     }
 }
+
+#[test]
+fn owners_are_given_each_choice_with_a_rank_of_its_own_even_once_others_have_ended() {
+    let mut cluster = Cluster::new();
+    cluster.submit_choices(request(&completion(5))).unwrap();
+    cluster.finish(choice(1));
+    let owned = (0..3).flat_map(|anchor| super::checksums::taken_by(&cluster, AnchorId(anchor)));
+    let ranks = BTreeSet::from_iter(owned.map(|it| (it.choice.rank, it.choice.choices)));
+    assert_eq!(ranks, [0, 2, 3, 4].map(|rank| (rank, 5)).into());
+}
