@@ -6,13 +6,15 @@
 use std::collections::VecDeque;
 
 use model::{Message, ReplyParts, Role, ToolCall};
-use protocol::digest;
 use protocol::serving::HistoryDigest;
+use protocol::{digest, encoded_len};
 use serde::Serialize;
 use serde_json::Value;
 
 /// A client that hangs up may have missed this many of the last tokens, and still have its history recognised.
 const MOST_TOKENS_MISSED: usize = 32;
+/// Each choice keeps a copy of the message that it continues. If that is longer than this, it leaves no digest.
+const MOST_BYTES_CONTINUED: usize = 32 << 10;
 
 /// What comes before a request's new question.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,7 +48,7 @@ impl Chain {
 
 /// What the assistant said in one turn, without what clients change as they send it back: white space, the
 /// division into messages, the ids of calls, and the order of their arguments.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize)]
 struct Said {
     reasoning: String,
     content: String,
@@ -102,8 +104,8 @@ pub(crate) struct Asked {
     pub(crate) history: History,
     /// The messages before the reply: as they were sent, and without their reasoning, which many clients drop.
     chains: [Chain; 2],
-    /// The last messages, if they are the assistant's. The reply joins them.
-    continued: Vec<Message>,
+    /// What the assistant has said in the last messages, which the reply joins. `None` if that is too long.
+    continued: Option<Said>,
 }
 
 impl Asked {
@@ -114,7 +116,7 @@ impl Asked {
         let is_reply = |message: &Message| message.role == Role::Assistant;
         let mut chains = [Chain(scope.to_le_bytes()); 2];
         let (mut history, mut calls, mut question) = (History::None, 0, Vec::new());
-        let mut continued = &messages[..0];
+        let mut continued = Said::default();
         let mut turns = messages.chunk_by(|a, b| is_reply(a) && is_reply(b)).peekable();
         while let Some(turn) = turns.next() {
             if !is_reply(&turn[0]) {
@@ -131,13 +133,14 @@ impl Asked {
             (calls, question) = (said.calls.len(), Vec::new());
             match turns.peek() {
                 Some(_) => chains = next,
-                None => continued = turn,
+                None => continued = said,
             }
         }
         if !is_one_question(&question, calls) {
             history = History::Unknown;
         }
-        Self { history, chains, continued: continued.to_vec() }
+        let continued = Some(continued).filter(|it| encoded_len(it) <= MOST_BYTES_CONTINUED);
+        Self { history, chains, continued }
     }
 
     /// The digests that a later turn may have as the `question` of its history.
@@ -145,8 +148,9 @@ impl Asked {
         distinct(self.chains)
     }
 
-    pub(crate) fn begin_reply(&self) -> ServedText {
-        ServedText { chains: self.chains, said: Said::of(&self.continued), latest: VecDeque::new() }
+    pub(crate) fn begin_reply(&self) -> Option<ServedText> {
+        let said = self.continued.clone()?;
+        Some(ServedText { chains: self.chains, said, latest: VecDeque::new() })
     }
 }
 

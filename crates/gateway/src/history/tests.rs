@@ -20,7 +20,7 @@ fn calling(id: &str, arguments: &str) -> Message {
 }
 
 fn served(request: &[Message], tokens: &[Message]) -> ServedText {
-    let mut served = Asked::of(SCOPE, request).begin_reply();
+    let mut served = Asked::of(SCOPE, request).begin_reply().unwrap();
     for Message { reasoning, content, tool_calls: calls, .. } in tokens.iter().cloned() {
         served.add(&ReplyParts { reasoning: reasoning.unwrap_or_default(), content, calls });
     }
@@ -101,4 +101,10 @@ fn a_stopped_reply_is_recognised_and_can_be_continued() {
     assert!(is_among(&digests, &continuing));
     let digests = served(&continuing, &[reply("4.")]).whole_digests();
     assert!(is_among(&digests, &[user("A"), reply("On shelf 4."), user("B")]));
+}
+
+#[test]
+fn a_long_message_that_is_continued_is_not_copied_for_each_choice() {
+    let long = thinking(&"a".repeat(MOST_BYTES_CONTINUED), "On");
+    assert!(Asked::of(SCOPE, &[user("A"), long]).begin_reply().is_none());
 }

@@ -187,8 +187,10 @@ impl Reply {
     /// Says, before anything is read, what the reply answers. Unless its chat is private, every gateway will then
     /// recognise the two together as the history of a later turn.
     pub(crate) fn add_to_history(&mut self, asked: &Asked) {
-        if self.opened.privacy.of_chat() < Privacy::Private {
-            self.served = Some(Box::new(asked.begin_reply()));
+        if self.opened.privacy.of_chat() < Privacy::Private
+            && let Some(served) = asked.begin_reply()
+        {
+            self.served = Some(Box::new(served));
             self.share(asked.question_digests());
         }
     }
