@@ -3,6 +3,7 @@
 //! The network is in memory and the clock is tokio's paused one, so the times here are exact.
 
 mod attachments;
+mod attempts;
 mod backups;
 mod cells;
 mod chat_details;
@@ -11,6 +12,7 @@ mod choices;
 mod clients;
 mod departures;
 mod dialects;
+mod documents;
 mod echo;
 mod embeddings;
 mod failover;

@@ -171,6 +171,7 @@ pub(super) fn add_conversation(
         settings.input = messages.clone();
     }
     request.chat.messages.extend(messages);
+    settings.continues = settings.store && request.chat.continues(Default::default()) == Ok(true);
     request.privacy = request.privacy.max(quoted_privacy);
     (request.earlier_privacy, request.has_stored_history) = (earlier_privacy, has_stored_history);
     NAMES.require_some(&request.chat.messages)
@@ -202,6 +203,11 @@ impl Turns {
     /// Goes on from `messages` that have been gathered already.
     pub(super) fn after(messages: Vec<Message>) -> Self {
         Self { messages, reasoning: None }
+    }
+
+    /// The last message so far, if it is the assistant's.
+    pub(super) fn last_reply(&mut self) -> Option<&mut Message> {
+        self.messages.last_mut().filter(|last| last.role == Role::Assistant)
     }
 
     pub(super) fn add(&mut self, item: Item) {
@@ -335,6 +341,7 @@ impl ResponseParams {
             store,
             stop,
             input: Vec::new(),
+            continues: false,
         };
         Ok((request, settings))
     }
