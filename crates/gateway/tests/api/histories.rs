@@ -171,8 +171,9 @@ async fn a_flag_that_is_not_understood_keeps_the_chat_from_peers() {
 async fn no_flag_that_the_apis_describe_makes_a_chat_private() {
     let document = Rig::start().await.get("/openapi.json").await.json().await;
     let schemas = document["components"]["schemas"].as_object().unwrap();
-    let parameters = schemas.iter().filter(|(name, _)| name.ends_with("Params"));
-    let fields = parameters.filter_map(|(_, schema)| schema["properties"].as_object()).flatten();
+    let requests = schemas.iter().filter(|(name, _)| name.ends_with("Request"));
+    let parts = requests.filter_map(|(_, schema)| schema["allOf"].as_array()).flatten();
+    let fields = parts.filter_map(|part| part["properties"].as_object()).flatten();
     let flags =
         fields.filter(|(name, it)| it["type"].to_string().contains("bool") && *name != "private");
     let (mut desk, mut tried) = (Desk::new(CHAT).await, 0);
