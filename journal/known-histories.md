@@ -41,10 +41,22 @@ No other turn waits for a digest.
 The passages of the library's documents are added after the digest is made, so they do not disturb it.
 
 ## What it costs
-MEASUREMENTS
+These runs counted the later turns that stayed open to peers, from the gateways' two counters. They used a development build on a machine that was busy with other work, with `--arm mesh --seed 1 --pacing sleep` and `benchmark/fleet-small.json`.
+No request vouched for its history. They are smaller than the benchmark's own scenarios, which did not finish on that machine in the time allowed, so they say nothing about speed.
+
+| scenario | other flags | later turns | open |
+|---|---|---|---|
+| `chat` | `--gateways 3 --clients 60 --streams 400 --think 0 --max-reply 40` | 664 | 664 |
+| `chat` | `--cells 2 --gateways 3 --clients 120 --streams 800 --think 0 --max-reply 40` | 1,334 | 1,334 |
+| `rush` | `--gateways 2 --rate 4 --streams 600 --think 3 --max-reply 60` | 849 | 849 |
+| `rush` | `--cells 2 --gateways 3 --rate 5 --streams 600 --think 3 --max-reply 60` | 952 | 952 |
+
+For the time that the digests take, one client sent 600 later turns of 7.7 kB, each for one token, at the cost `free`. Every other one asked for privacy, and so skipped the digests.
+The median was 41.8 ms for the open turns and 41.0 ms for the private ones, and the 90th percentile was 64 ms and 66 ms. The difference is within that machine's noise.
 
 - An application that trims, summarises or writes its own histories loses its peers, unless it sends `X-Draftmesh-Repeats-Privacy: 1`. So does a chat that pauses for over half an hour, or that reaches a gateway which has just started.
 - In a service of cells, a turn with an unknown history asks the directory before it starts. That adds one round trip to its first token, as for any turn that asks for privacy. The alternative was a new ledger version of the pending level.
+- If an application has edited the last reply of an open chat, its next turn waits the whole 250 ms for a digest that never comes. The chat is then private, and its later turns do not wait.
 - Each open turn of an API key sends two small messages to every other gateway. The chat page's turns send none, but each erasure sends one.
 - A gateway's table takes up to about 35 MB. The 20 MB for turns that the directory had missed have gone, since the cells' notes do that work.
 
