@@ -99,7 +99,7 @@ impl RequestTokenizer {
         opening.chat.date = PromptDate::today();
         let opening = Arc::new(opening);
         let (mut request, common_tokens, dropped_messages) = self.tokenize(opening.clone()).await?;
-        let scope = StreamRequest::scope_of(&opening);
+        let scope = opening.cache_scope();
         // Simulations in one process share the cache of verdicts, so their order of events must
         // not depend on what it holds.
         let is_settled = |request: &mut Request| {
@@ -174,7 +174,7 @@ impl RequestTokenizer {
         deadline: Instant,
     ) -> Result<Request, Refusal> {
         let (account, tokenizer) = (opening.account, self.tokenizer.clone());
-        let scope = StreamRequest::scope_of(&opening);
+        let scope = opening.cache_scope();
         let trial = move || {
             Ok(request.try_grammar(&opening.chat, account.0, scope, &*tokenizer).map(|()| request))
         };

@@ -1,12 +1,14 @@
 //! One cluster, and what the gateway has heard of it.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use protocol::cells::Routing;
 use protocol::cluster::Awaited;
-use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, SealKey, StreamAction};
+use protocol::serving::{
+    CellLoad, FromGateway, HistoryNews, Opened, Refusal, SealKey, StreamAction,
+};
 use protocol::{CallerId, ClusterId, StreamId};
 use tokio::time::sleep;
 
@@ -122,6 +124,12 @@ impl Upstream {
             routing,
         })
         .await
+    }
+
+    /// Takes note of `news`, and sends it to the other gateways through this cluster.
+    pub(crate) fn share(&self, news: HistoryNews) {
+        self.shared.known_histories.hear(&news);
+        self.router().share(news, self.requests_sent.load(Ordering::Relaxed));
     }
 
     pub(super) fn router(&self) -> MutexGuard<'_, AnchorRouter> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
-use protocol::Address;
-use protocol::serving::{FromGateway, ToGateway};
+use protocol::serving::{FromGateway, HistoryNews, ToGateway};
+use protocol::{Address, Privacy};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -75,6 +75,7 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
+    let knows_histories = link.version() >= HistoryNews::LINK_VERSION;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -130,7 +131,16 @@ async fn pump(
 
             let grounding = message.grounding_mut().and_then(Option::take);
             let details = message.chat_mut().and_then(|it| it.1.details());
+            if matches!(message, FromGateway::HistoryNews(_)) && !knows_histories {
+                continue;
+            }
+            let history_privacy = message.history_privacy_mut().map(|it| *it);
+            let history_privacy =
+                history_privacy.filter(|&it| knows_histories && it > Privacy::Open);
             let send = async {
+                if let Some(privacy) = history_privacy {
+                    sender.send(&FromGateway::HistoryPrivacy(privacy)).await?;
+                }
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process
                 {

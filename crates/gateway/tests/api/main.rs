@@ -16,6 +16,7 @@ mod documents;
 mod echo;
 mod embeddings;
 mod failover;
+mod histories;
 mod hostile;
 mod inner_fields;
 mod keep_alive;
