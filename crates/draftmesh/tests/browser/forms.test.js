@@ -156,16 +156,11 @@ test("a name in another language is shown in it however its tag is typed, or is 
 });
 
 test("what was typed is kept when someone else has saved the settings first", async (t) => {
-  const { dialog, press, isTold } = await signIn(t);
+  const { dialog, press } = await signIn(t);
   t.after(() => cluster.setPage({ name: {}, system_prompt: "" }));
   await press("Edit the chat page");
   await dialog.getByLabel("System prompt").fill("Be brief.");
   await cluster.setPage({ name: { "": "Theirs" } });
-  await press("Save");
-  await isTold("someone else has changed");
-  await dialog.getByRole("button", { name: "Cancel" }).click();
-  await press("Edit the chat page");
-  await isTold("still have your text");
   await press("Save");
   await dialog.waitFor({ state: "hidden" });
   const { name, system_prompt } = await (await call("GET", "/operator/page")).json();

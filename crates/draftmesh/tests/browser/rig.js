@@ -113,6 +113,23 @@ export class Cluster {
     await until("the page has changed", async () => (await read()).revision > old.revision);
   }
 
+  /** A request to the operator's API. A `body` that is not a string is sent as JSON. */
+  operate(method, path, body) {
+    const headers = { Authorization: `Bearer ${this.operator_key}` };
+    const text = typeof body === "string" ? body : JSON.stringify(body);
+    const request = { method, headers, body: text };
+    return fetch(`${this.url}/operator/${path}`, request);
+  }
+
+  /** Signs in to the dashboard on `page`. */
+  async openDashboard(page, key = this.operator_key) {
+    await page.goto(`${this.url}/operator`);
+    await page.getByLabel("Operator’s key").fill(key);
+    await page.keyboard.press("Enter");
+    await page.locator("#overview").waitFor();
+    return page;
+  }
+
   async overview(url = this.url) {
     const headers = { Authorization: `Bearer ${this.operator_key}` };
     return (await fetch(`${url}/operator/status`, { headers })).json();

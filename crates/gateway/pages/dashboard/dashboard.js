@@ -118,6 +118,8 @@ async function watch() {
     }
   }
   signOut();
+  // A new key's secret is shown only once, so its dialog stays.
+  for (const dialog of document.querySelectorAll("dialog:not(#added)")) dialog.close();
   byId("overview").hidden = byId("health").hidden = true;
   showSignIn(true);
   setText(byId("refused"), "That is not the operator’s key.");

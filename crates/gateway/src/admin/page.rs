@@ -103,7 +103,7 @@ pub(super) fn answer(outcome: Result<(), PageRefusal>) -> Result<StatusCode, Api
             Err(ApiError::new(StatusCode::CONFLICT, "not_upgraded", message))
         }
         Err(PageRefusal::Stale | PageRefusal::Invalid) => {
-            let message = "someone else has changed these settings; open them again";
+            let message = "someone else has changed these settings; read them again, and make your change to theirs";
             Err(ApiError::new(StatusCode::CONFLICT, "settings_changed", message))
         }
     }

@@ -49,6 +49,7 @@ const OURS: &[File] = ours![
     "dashboard/nodes.js",
     "dashboard/page.js",
     "dashboard/terminals.js",
+    "dashboard/translations.js",
     "dashboard/usage.js"
 ];
 
