@@ -68,8 +68,14 @@ pub(crate) async fn serve(
 ) {
     let Settings { max_connections, behind_proxy, trusted_proxies, keys, resident_bytes, .. } =
         settings.clone();
-    let limits =
-        ConnectionLimits::new(max_connections, behind_proxy, trusted_proxies, keys, resident_bytes);
+    let limits = ConnectionLimits::new(
+        max_connections,
+        behind_proxy,
+        trusted_proxies,
+        keys,
+        resident_bytes,
+        gateway.identity.clone(),
+    );
     let closed = CancellationToken::new();
     let server = Arc::new(Server { tls, behind_proxy, router, gateway, limits, closed });
     let (service, metrics) = (&server.gateway.service, server.gateway.service.metrics());

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use link::PendingConnections;
+use link::{Identity, PendingConnections};
 use protocol::CallerId;
 use secrets::{Grant, KeyLimits, Keyring};
 use tokio::sync::{Semaphore, watch};
@@ -85,9 +85,10 @@ impl ConnectionLimits {
         trusted_proxies: Vec<TrustedProxy>,
         keys: Keyring,
         resident_bytes: watch::Receiver<usize>,
+        identity: Identity,
     ) -> Arc<Self> {
         let capacity = max_connections - max_connections / PENDING_SHARE;
-        let quotas = Quotas::new(capacity, resident_bytes);
+        let quotas = Quotas::new(capacity, resident_bytes, identity);
         Arc::new(Self {
             max_connections,
             behind_proxy,

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use link::Identity;
 use protocol::serving::{Limit, Refusal};
 use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
@@ -45,12 +46,13 @@ pub(crate) enum QuotaOwner {
 }
 
 impl QuotaOwner {
-    fn account(self) -> AccountId {
+    /// There are few enough addresses to try them all, so the ledger gets a digest that has a secret key.
+    fn account(self, identity: &Identity) -> AccountId {
         match self {
             Self::Caller(caller) => caller.into(),
             Self::Origin(address) => {
-                let digest = blake3::derive_key("draftmesh address", &protocol::encode(&address));
-                AccountId::of_address(u64::from_le_bytes(std::array::from_fn(|at| digest[at])))
+                let digest = protocol::digest("draftmesh address", &(identity.secret(), address));
+                AccountId::of_address(u64::from_le_bytes(digest))
             }
         }
     }
@@ -65,6 +67,7 @@ impl QuotaOwner {
 pub(crate) struct Quotas(Arc<Mutex<QuotaTable>>);
 
 struct QuotaTable {
+    identity: Identity,
     capacity: usize,
     in_progress: usize,
     /// How many of the requests in progress are patrons'. They have one share between them, however
@@ -98,8 +101,13 @@ pub(crate) struct Permit {
 
 impl Quotas {
     /// For at most `capacity` requests at once.
-    pub(crate) fn new(capacity: usize, resident_bytes: watch::Receiver<usize>) -> Self {
+    pub(crate) fn new(
+        capacity: usize,
+        resident_bytes: watch::Receiver<usize>,
+        identity: Identity,
+    ) -> Self {
         Self(Arc::new(Mutex::new(QuotaTable {
+            identity,
             capacity,
             in_progress: 0,
             keyless: 0,
@@ -142,12 +150,12 @@ impl Quotas {
         };
         table.in_progress += 1;
         table.keyless += usize::from(owner.is_keyless());
-        let charged_as = Mutex::new(charged_as);
+        let (charged_as, account) = (Mutex::new(charged_as), owner.account(&table.identity));
         drop(table);
         let permit = Permit {
             quotas: self.clone(),
             owner,
-            account: owner.account(),
+            account,
             kind,
             reserved_bytes: AtomicUsize::new(0),
             read_bytes: AtomicUsize::new(0),
@@ -341,7 +349,8 @@ mod tests {
 
     #[test]
     fn an_idle_gateway_gives_a_request_its_memory_or_says_that_it_never_will() {
-        let (quotas, limits) = (Quotas::new(90, watch::channel(0).1), KeyLimits::default());
+        let (quotas, limits) =
+            (Quotas::new(90, watch::channel(0).1, Identity::unchecked()), KeyLimits::default());
         let permit =
             quotas.admit(QuotaOwner::Caller(CallerId(1)), &limits, RequestKind::New).unwrap();
         let error = std::iter::repeat_with(|| permit.reserve_memory(1 << 20)).find_map(Result::err);
@@ -349,8 +358,20 @@ mod tests {
     }
 
     #[test]
+    fn an_address_has_one_account_in_a_cluster_which_no_one_outside_can_work_out() {
+        let [own, other] = [(); 2].map(|()| secrets::Certificates::new(&[]).unwrap());
+        let account = |it: &secrets::Certificates| {
+            let identity = Identity::new(&it.authority, &it.gateway).unwrap();
+            QuotaOwner::Origin([10, 0, 0, 7].into()).account(&identity)
+        };
+        assert_eq!(account(&own), account(&own));
+        assert_ne!(account(&own), account(&other));
+    }
+
+    #[test]
     fn patrons_at_many_addresses_still_leave_room_for_a_key() {
-        let (quotas, limits) = (Quotas::new(90, watch::channel(0).1), KeyLimits::default());
+        let (quotas, limits) =
+            (Quotas::new(90, watch::channel(0).1, Identity::unchecked()), KeyLimits::default());
         let flood = || -> Vec<Permit> {
             let patrons = (0..200).map(|host| QuotaOwner::Origin([10, 0, 0, host].into()));
             patrons

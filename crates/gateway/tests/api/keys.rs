@@ -117,6 +117,16 @@ async fn the_status_names_no_keys_while_no_anchor_reports_that_it_serves() {
     assert!(rows.iter().all(|row| row["kind"].is_null()), "{rows:?}");
 }
 
+/// The gateway cannot know whether the key has been revoked, and the history is needed in an outage.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an unconfirmed key read the history")]
+async fn a_gateway_that_is_behind_shows_no_history_to_a_key_that_was_revoked_elsewhere() {
+    let (mut rig, _) = with_keyring().await;
+    rig.fall_behind();
+    let response = rig.send("GET /operator/history", &OPERATOR, vec![]).await.unwrap();
+    assert_ne!(response.status, 200, "an unconfirmed key read the history");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_key_that_was_just_revoked_elsewhere_cannot_use_the_tokenizer() {
     let (mut rig, keys) = with_keyring().await;

@@ -37,6 +37,12 @@ struct Member {
     public: Arc<RwLock<TlsAcceptor>>,
     /// When this node last took a new certificate.
     replaced: RwLock<Option<Instant>>,
+    /// A digest of the private key of its certificate.
+    secret: RwLock<[u8; 32]>,
+}
+
+fn secret_of(node: &str) -> Result<[u8; 32], BadCertificate> {
+    Ok(protocol::digest("draftmesh node secret", &chain_and_key(node)?.1.secret_der()))
 }
 
 fn mutual(
@@ -73,9 +79,9 @@ impl Identity {
         let mutual = RwLock::new(mutual(&authority, node, &server_key, clock)?);
         let public = Arc::new(RwLock::new(public_acceptor(ByName::of_node(node)?)?));
         floor.raise(Generation::of(&certificate_in(node)?));
-        let replaced = RwLock::default();
+        let (replaced, secret) = (RwLock::default(), RwLock::new(secret_of(node)?));
         let member =
-            Member { authority, clock, floor, dials, server_key, mutual, public, replaced };
+            Member { authority, clock, floor, dials, server_key, mutual, public, replaced, secret };
         Ok(Self(Some(Arc::new(member))))
     }
 
@@ -110,6 +116,7 @@ impl Identity {
             mutual(&member.authority, node, &member.server_key, member.clock)?,
             public_acceptor(ByName::of_node(node)?)?,
         );
+        *member.secret.write().expect("no holder panics") = secret_of(node)?;
         *member.mutual.write().expect("no holder panics") = mutual;
         *member.public.write().expect("no holder panics") = public;
         *member.replaced.write().expect("no holder panics") = Some(Instant::now());
@@ -125,6 +132,11 @@ impl Identity {
     /// The oldest generation that is still valid, going by every certificate that this identity has met.
     pub fn oldest_valid(&self) -> u32 {
         self.0.as_ref().map_or(0, |member| member.floor.get())
+    }
+
+    /// A key for digests that only nodes with this certificate can compute. It changes with the certificate.
+    pub fn secret(&self) -> [u8; 32] {
+        self.0.as_ref().map_or([0; 32], |member| read(&member.secret))
     }
 
     /// The certificate of the cluster's authority, in DER.
@@ -197,6 +209,7 @@ impl Identity {
             mutual: RwLock::new((connector(client), acceptor)),
             public: member.public.clone(),
             replaced: RwLock::default(),
+            secret: RwLock::new(self.secret()),
         }))))
     }
 }
