@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Patron } from "./patron.js";
-import { Cluster, launch, markup, stopAll, until } from "./rig.js";
+import { Cluster, expectedToFail, launch, markup, stopAll, until } from "./rig.js";
 
 const IDLE_MS = 300_000;
 
@@ -114,6 +114,34 @@ test("an idle chat's clipboard is emptied with no one there, if the browser perm
   await patron.page.clock.fastForward(IDLE_MS);
   await until("the clipboard is empty", async () => (await elsewhere.paste()) === "");
 });
+
+test("a copy makes the browser ask for that permission, and without it the patron is warned", async (t) => {
+  const patron = await chat(t);
+  await patron.page.evaluate(() => {
+    navigator.clipboard.readText = async () => void (window.wasAsked = true);
+  });
+  await patron.press("Copy");
+  await patron.sees("the next person can paste what you copied");
+  assert(await patron.page.evaluate(() => window.wasAsked));
+
+  const permitted = await chat(t, { permissions: ["clipboard-read", "clipboard-write"] });
+  await COPYING["the Copy button"](permitted);
+  assert.equal(await permitted.page.locator("#status").innerText(), "The reply was copied.");
+});
+
+test(
+  "an idle chat's clipboard is emptied although the permission was denied",
+  expectedToFail(/the next patron can paste it/, async (t) => {
+    const [patron, elsewhere] = [await chat(t, { clock: true }), await notepad(t)];
+    await COPYING["Ctrl+C"](patron);
+    await patron.page.evaluate(() => {
+      Object.defineProperty(UserActivation.prototype, "isActive", { value: false });
+    });
+    await patron.page.clock.fastForward(IDLE_MS);
+    await patron.sees("Your chat has been erased.");
+    assert.equal(await elsewhere.paste(), "", "the next patron can paste it");
+  }),
+);
 
 test("if the browser refuses, the clipboard cannot be pasted, and is emptied when it can be", async (t) => {
   const [patron, elsewhere] = [await chat(t, { clock: true }), await notepad(t)];

@@ -53,12 +53,26 @@ function emptyByCopyEvent() {
   return isDone;
 }
 
-/** Writing at any other time would make the browser ask the next patron for a permission. */
-async function mayWrite() {
-  if (navigator.userActivation?.isActive ?? true) return true;
-  /** @type {any} Only Chromium knows this permission. */
+/** The state of the permission to write with no key or click just before. Only Chromium has one. */
+async function permission() {
+  /** @type {any} */
   const wanted = { name: "clipboard-write", allowWithoutGesture: true };
-  return (await navigator.permissions.query(wanted).catch(() => null))?.state === "granted";
+  return (await navigator.permissions?.query(wanted).catch(() => null))?.state;
+}
+
+/** Writing at any other time would make the browser ask the next patron for the permission. */
+const mayWrite = async () =>
+  (navigator.userActivation?.isActive ?? true) || (await permission()) === "granted";
+
+/**
+ * Returns whether the page can empty the clipboard once the patron has walked away. If the browser has
+ * not decided that, it is made to ask the patron.
+ */
+export async function canEmptyUnattended() {
+  const state = await permission();
+  // One permission covers this and reading, and only a read asks for it. What is read is not used.
+  if (state === "prompt") navigator.clipboard?.readText().catch(() => null);
+  return state === "granted";
 }
 
 async function emptyIfDue() {
