@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::patrons::eraser_of;
 use crate::http::error::ApiError;
-use crate::http::headers::{REPEATS_PRIVACY, bearer_token};
+use crate::http::headers::{NO_SEARCH, REPEATS_PRIVACY, bearer_token};
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
@@ -41,6 +41,8 @@ pub(crate) struct Caller {
     /// Set if the operator's system prompt, from these settings, is put before its chats. That is
     /// always so for a patron, and for an API key if the request asks for it.
     pub(crate) page: Option<Arc<KnownPage>>,
+    /// Whether the page's documents are searched for its question.
+    pub(crate) wants_search: bool,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -55,6 +57,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         let repeats_privacy = request.headers.get(REPEATS_PRIVACY).is_some_and(|it| it == "1");
         let unread_privacy = privacy_requests::check_head(request).err();
+        let wants_search = request.headers.get(NO_SEARCH).is_none_or(|it| it != "1");
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
@@ -67,6 +70,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
                 kind,
                 permit,
                 page,
+                wants_search,
             });
         }
         let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
@@ -83,16 +87,28 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             true => page_for(request, gateway).await?,
             false => None,
         };
-        Ok(Self { id, arrived, privacy, repeats_privacy, unread_privacy, kind, permit, page })
+        Ok(Self {
+            id,
+            arrived,
+            privacy,
+            repeats_privacy,
+            unread_privacy,
+            kind,
+            permit,
+            page,
+            wants_search,
+        })
     }
 }
 
 /// The page's settings, if the request is of a kind that can begin a chat.
 async fn page_for(request: &Parts, gateway: &Gateway) -> Result<Option<Arc<KnownPage>>, ApiError> {
-    match request.method {
-        Method::POST => gateway.service.page().await.map(Some).map_err(|_| gateway.unavailable()),
-        _ => Ok(None),
+    if request.method != Method::POST {
+        return Ok(None);
     }
+    let page = gateway.service.page().await.map_err(|_| gateway.unavailable())?;
+    patrons::check_consent(request, &page)?;
+    Ok(Some(page))
 }
 
 /// Someone who sent an operator key that is in force, as far as this gateway has heard. That is

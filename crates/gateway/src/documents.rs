@@ -24,17 +24,18 @@ use crate::upstream::KnownPage;
 const EMBEDDING_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Adds passages and today's date to a request that asks the page's assistant a question, unless it has brought
-/// some to reuse.
+/// some to reuse, or wants no search.
 pub(crate) async fn ground(
     documents: &DocumentIndex,
     page: &KnownPage,
+    wants_search: bool,
     request: &mut OpenStream,
 ) -> Result<(), ApiError> {
     let messages = &request.chat.messages;
     let asks = messages.last().is_some_and(|it| it.role == Role::User);
     if request.resuming || !asks || request.chat.form != PromptForm::Templated {
         request.grounding = None;
-    } else if request.grounding.is_none() && !page.settings.documents.is_empty() {
+    } else if wants_search && request.grounding.is_none() && !page.settings.documents.is_empty() {
         let passages = search(documents, page, request).await?;
         request.grounding = Some(Sources::new(PromptDate::today().0, passages).grounding());
     }

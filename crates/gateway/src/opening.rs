@@ -175,7 +175,7 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
 /// client's API spells it.
 pub(crate) async fn open(
     gateway: &Gateway,
-    Caller { permit, arrived, page, .. }: &Caller,
+    Caller { permit, arrived, page, wants_search, .. }: &Caller,
     mut opening: Opening,
     names: FieldNames,
     reading: Reading,
@@ -187,7 +187,7 @@ pub(crate) async fn open(
         could_be_left && gateway.service.has_left_too_many(request.caller, pay_for_lookup).await?;
     request.resuming |= is_held_back;
     if let Some(page) = page {
-        crate::documents::ground(&gateway.documents, page, request).await?;
+        crate::documents::ground(&gateway.documents, page, *wants_search, request).await?;
     }
     let is_for_default = request.model.is_none() && !request.resuming;
     let (payer, size) = (permit.clone(), ReplySize::of(&request.chat));

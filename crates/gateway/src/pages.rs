@@ -132,6 +132,7 @@ async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl I
         "name": page.name,
         "greeting": page.greeting,
         "terms": page.terms,
+        "terms_version": known.terms_version.as_deref().unwrap_or("none"),
         "sampling": page.sampling_in_force(),
         "context_tokens": gateway.service.context_tokens(None),
         "erase_after_s": gateway.page.erase_after.as_secs(),

@@ -43,6 +43,15 @@ test("a language that was picked and left goes back to the browser's own", async
   await patron.sees("Pregunte a Tallwater");
 });
 
+test("the news of an erasure does not stay in the last patron's language", async (t) => {
+  const patron = await arrive(t, { clock: true });
+  await patron.page.getByLabel("Language").selectOption("Español");
+  await patron.press("Terminar");
+  await patron.sees("Su chat ha sido borrado.");
+  await patron.page.clock.fastForward("00:30");
+  await patron.sees("Your chat has been erased.");
+});
+
 test("terms that are saved on the dashboard are agreed to by each patron", async (t) => {
   const english = "1. Be kind.\n\n2. <b>Nothing</b> here is legal advice.";
   const typed = `${english}\n\nes=\n1. Sea amable.`;

@@ -1,8 +1,14 @@
 // The chat page: what the patron does, and what they see and hear.
 
-import { byId, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
+import { byId, ignoreSecondClicks, onSubmit, setText, sleep } from "../dom.js";
 import { drawAttachment, isReadingFile, stopReadingFile, watchForFiles } from "./attachment.js";
-import { copy, emptyClipboardAt, rescheduleClipboard, watchClipboard } from "./clipboard.js";
+import {
+  canEmptyUnattended,
+  copy,
+  emptyClipboardAt,
+  rescheduleClipboard,
+  watchClipboard,
+} from "./clipboard.js";
 import { Conversation } from "./conversation.js";
 import { endVisit, privateChats, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
@@ -10,7 +16,15 @@ import { adviceOnLength, isTooLong } from "./history.js";
 import { watchForIdleness } from "./idle.js";
 import { drawNotice, privacyOf } from "./privacy.js";
 import { check, follow } from "./service.js";
-import { loadSettings, pickLanguage, presentLanguage, say, settings, terms } from "./settings.js";
+import {
+  loadSettings,
+  pickLanguage,
+  presentLanguage,
+  say,
+  settings,
+  terms,
+  termsVersion,
+} from "./settings.js";
 import { setProgress, setStatus } from "./status.js";
 import { streams } from "./streams.js";
 import {
@@ -23,8 +37,10 @@ import {
   scrollToEnd,
 } from "./turns.js";
 
-/** How often an empty chat asks whether the cluster has peers by now. */
-const SETTINGS_EVERY_MS = 60_000;
+/** How often an empty chat asks for the settings again, and how often during an outage. */
+const [SETTINGS_EVERY_MS, IN_OUTAGE_EVERY_MS] = [60_000, 3000];
+/** How long the news of an erasure stays in the language of the patron who has left. */
+const FAREWELL_MS = 20_000;
 
 let question = byId("question");
 const spoken = byId("spoken");
@@ -44,7 +60,8 @@ function draw() {
 /** A chat can begin once it has any key that it needs, and the patron has agreed to any terms. */
 function drawEntrance() {
   const needsKey = !byId("sign-in").hidden;
-  const needsConsent = Boolean(terms()) && !chat.hasAgreed && !chat.turns.length;
+  const needsConsent =
+    Boolean(terms()) && chat.agreedTerms !== termsVersion() && !chat.hasBegun && !chat.unfinished;
   setText(byId("terms-text"), terms() ?? "");
   byId("terms").hidden = needsKey || !needsConsent;
   byId("composer").hidden = needsKey || needsConsent;
@@ -79,6 +96,19 @@ function noteCopy() {
   chat.wasCopied = true;
   putOffErasure();
   emptyClipboardAt(chat.expires);
+  const copier = chat;
+  canEmptyUnattended().then(
+    (can) => chat === copier && setStatus({ clipboard: can ? null : "copy_stays" }),
+  );
+}
+
+/** Only the gateway knows the present terms, so it checks that a chat begins with the patron's consent. */
+function conditionsOf(turn) {
+  const checksTerms = !chat.hasBegun && settings.terms_version;
+  return {
+    ...(checksTerms && { "X-Draftmesh-Agreed-Terms": chat.agreedTerms ?? "none" }),
+    ...(!chat.needsSearch(turn) && { "X-Draftmesh-No-Search": "1" }),
+  };
 }
 
 async function write(turn, { isNew = false } = {}) {
@@ -100,6 +130,7 @@ async function write(turn, { isNew = false } = {}) {
       return key;
     },
     beforeAttempt: heedOtherTabs,
+    conditions: () => conditionsOf(turn),
     onTag(tag) {
       turn.tag = tag;
       if (!chat.eraser && !chat.hasKey) checkCredential();
@@ -142,7 +173,9 @@ async function write(turn, { isNew = false } = {}) {
     }
     if (!signal.aborted) finish(turn, turn.end);
   } catch (error) {
+    if (error.code === "terms_not_agreed") await loadSettings(chat.credential);
     if (signal.aborted) return;
+    if (error.code === "terms_not_agreed") return takeBack("terms_first");
     if (error.code === "differs" && turn.wasMadePrivate) return startOver(turn);
     if (error.status === 401) askForKey();
     if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(chat.turns, turn, error));
@@ -223,8 +256,9 @@ function changeLanguage() {
 }
 
 function agree() {
-  chat.hasAgreed = true;
+  chat.agreedTerms = termsVersion();
   putOffErasure();
+  setStatus({ notice: null });
   draw();
   question.focus();
 }
@@ -250,7 +284,7 @@ const ACTIONS = {
   keep: () => edit(null),
   continue() {
     byId("scroller").focus({ preventScroll: true });
-    ask({ question: say("continue_question"), origin: "button" });
+    ask({ question: say("continue_question"), origin: "button", continues: true });
   },
   async copy(turn) {
     noteCopy();
@@ -288,10 +322,13 @@ async function eraseChat({ erasesAll = true } = {}) {
   setText(spoken, "");
   draw();
   checkCredential();
-  setStatus({ notice: "erasing", trouble: null }, { language });
+  refreshSettings();
+  setStatus({ notice: "erasing", trouble: null, clipboard: null }, { language });
   const allErased = (await eraser.drain()) && erasesAll;
   if (chat === next && !chat.turns.length)
     setStatus({ notice: allErased ? "erased" : "erased_here" }, { language });
+  await sleep(FAREWELL_MS);
+  if (chat === next) setStatus({});
 }
 
 function makePrivate() {
@@ -349,7 +386,22 @@ async function signIn() {
   question.focus();
 }
 
-await loadSettings(chat.credential);
+/** Returns whether the settings are current. */
+async function refreshSettings() {
+  const areCurrent = await loadSettings(chat.credential);
+  drawEntrance();
+  drawControls();
+  return areCurrent;
+}
+
+async function keepSettingsCurrent(areCurrent) {
+  for (;;) {
+    await sleep(areCurrent ? SETTINGS_EVERY_MS : IN_OUTAGE_EVERY_MS);
+    if (!chat.turns.length) areCurrent = await refreshSettings();
+  }
+}
+
+keepSettingsCurrent(await loadSettings(chat.credential));
 pickLanguage(chat.language);
 ignoreSecondClicks();
 document.addEventListener("input", ({ target }) => {
@@ -379,12 +431,6 @@ byId("turns").addEventListener(
   ({ target }) => rememberFold(chat.turns[target.parentNode.dataset.index] ?? {}, target.open),
   { capture: true },
 );
-setInterval(async () => {
-  if (chat.turns.length) return;
-  await loadSettings(chat.credential);
-  drawEntrance();
-  drawControls();
-}, SETTINGS_EVERY_MS);
 window.addEventListener("storage", heedOtherTabs);
 watchClipboard(noteCopy);
 watchForFiles(attach);

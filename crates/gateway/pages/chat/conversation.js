@@ -3,7 +3,7 @@
 
 import { privateChats, visit, withdrawnTurns } from "./decisions.js";
 import { eraser } from "./eraser.js";
-import { firstSeen, firstToSend, messagesOf } from "./history.js";
+import { firstSeen, firstToSend, messagesOf, withFilesFor } from "./history.js";
 import { settings } from "./settings.js";
 import { inThisTab } from "./storage.js";
 import { streams } from "./streams.js";
@@ -33,8 +33,8 @@ export class Conversation {
   edit = null;
   /** The language that the patron has picked, if they have. */
   language = null;
-  /** The patron has agreed to the terms of use. */
-  hasAgreed = false;
+  /** The version of the terms of use that the patron has agreed to, if any. */
+  agreedTerms = null;
   /** A turn that has since been dropped was not private. */
   wasShared = false;
   /** Text that was typed and then deleted is still in the undo history. */
@@ -59,8 +59,13 @@ export class Conversation {
   }
 
   get isEmpty() {
-    const hasChosen = this.language || this.hasAgreed || this.file;
+    const hasChosen = this.language || this.agreedTerms || this.file;
     return !(this.turns.length || this.wasTypedIn || this.hasKey || this.wasCopied || hasChosen);
+  }
+
+  /** Whether the service has accepted one of its questions. New terms of use are for later chats. */
+  get hasBegun() {
+    return [...this.turns, ...this.replaced].some((turn) => "firstSeen" in turn);
   }
 
   /** The time from which it must not be shown, or null while there is nothing to erase. */
@@ -121,9 +126,10 @@ export class Conversation {
 
   /**
    * Adds a turn in place of those from `index` on. `origin` is where its question came from:
-   * "draft", "edit" or "button".
+   * "draft", "edit" or "button". A turn that `continues` the reply before it is not searched for in the
+   * library's documents.
    */
-  ask({ question, file, origin, index = this.turns.length }, privacy) {
+  ask({ question, file, origin, continues, index = this.turns.length }, privacy) {
     const [seed] = random(1);
     const wasTrusted = this.turns.some((turn) => turn.privacy === "trusted");
     const turn = {
@@ -131,6 +137,8 @@ export class Conversation {
       question,
       file,
       origin,
+      continues,
+      sources: continues ? this.turns[index - 1].sources : undefined,
       privacy: privacy === "open" && wasTrusted ? "trusted" : privacy,
       seed,
       sampling: { ...settings.sampling, temperature: settings.sampling.temperature ?? 0.7 },
@@ -212,6 +220,14 @@ export class Conversation {
     const messages = messagesOf(this.turns, turn);
     const options = { ...sampling, seed, privacy, truncation, reuse_sources };
     return { model: "default", messages, stream: true, ...options };
+  }
+
+  /**
+   * Whether the gateway should search the library's documents for `turn`. It must not for a question about
+   * the patron's own file, nor for a reply that has begun, which a new stream could then not repeat.
+   */
+  needsSearch(turn) {
+    return !(turn.continues || turn.seen || withFilesFor(this.turns, turn).length);
   }
 
   /** Notes how many messages the service has dropped for `turn`, and returns the turns that have newly lost their questions. */

@@ -13,8 +13,22 @@
 /** A gateway takes a body of 512 KiB. */
 const MOST_BYTES = 480 * 1024;
 
-/** @param {Turn} turn */
-const asked = ({ question, file }) => (file ? `"""\n${file.text}\n"""\n\n${question}` : question);
+/**
+ * The turns whose files go with the question of `turn`. A turn that got no reply is left out of later
+ * requests, so its file goes with the next question.
+ * @type {(turns: Turn[], turn: Turn) => Turn[]}
+ */
+export function withFilesFor(turns, turn) {
+  const before = turns.slice(0, turns.indexOf(turn));
+  const unanswered = before.slice(before.findLastIndex(({ reply }) => reply) + 1);
+  return [...unanswered, turn].filter(({ file }) => file);
+}
+
+/** @type {(turns: Turn[], turn: Turn) => string} */
+function asked(turns, turn) {
+  const files = withFilesFor(turns, turn).map(({ file }) => `"""\n${file?.text}\n"""\n\n`);
+  return files.join("") + turn.question;
+}
 
 /** @type {(turns: Turn[], turn: Turn) => Turn[]} */
 function sentBefore(turns, turn) {
@@ -25,10 +39,10 @@ function sentBefore(turns, turn) {
 /** @type {(turns: Turn[], turn: Turn) => { role: string, content: string }[]} */
 export const messagesOf = (turns, turn) => [
   ...sentBefore(turns, turn).flatMap((earlier) => [
-    { role: "user", content: asked(earlier) },
+    { role: "user", content: asked(turns, earlier) },
     { role: "assistant", content: earlier.reply },
   ]),
-  { role: "user", content: asked(turn) },
+  { role: "user", content: asked(turns, turn) },
 ];
 
 /**
@@ -51,7 +65,8 @@ export function firstToSend(turns) {
  */
 export function firstSeen(turns, turn, dropped) {
   const kept = sentBefore(turns, turn)[Math.floor(dropped / 2)] ?? turn;
-  const place = dropped && 2 * turns.indexOf(kept) + (dropped % 2);
+  const first = dropped % 2 ? kept : (withFilesFor(turns, kept)[0] ?? kept);
+  const place = dropped && 2 * turns.indexOf(first) + (dropped % 2);
   return Math.max(place, 2 * (turn.firstSent ?? 0));
 }
 
@@ -65,6 +80,7 @@ export const isTooLong = ({ status, code, param }) =>
  */
 export function adviceOnLength(turns, turn, { message }) {
   if (message.includes("The system prompt alone")) return "refused";
+  if (withFilesFor(turns, turn).some((it) => it !== turn)) return "chat_too_long";
   // Earlier turns count against a question only until every server can drop them.
   const isAlone = turn === turns[0] || message.includes("The last turn alone");
   if (turn.origin === "button") return isAlone ? "refused" : "chat_full";

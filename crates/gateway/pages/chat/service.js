@@ -75,7 +75,7 @@ export async function erase({ credential, key, isSuperseded = false }) {
  * `tag` names the reply that `key` has given, and `onTag` records it. `onRepeatedToken` hears of each
  * token with which a new stream catches up. `beforeAttempt` runs before each request, and may abort.
  * `onDropped` hears how many messages the model is not shown, and `onProgress` what share of the rest it
- * has read, until that ends with null.
+ * has read, until that ends with null. `conditions` returns more headers for each request.
  */
 export async function* follow({ key, tag, seen, isRepeat, isUnused, ...options }) {
   const { shown, shownReasoning, newKey, onTrouble, signal } = options;
@@ -150,7 +150,8 @@ function hasLapsed(error, resumeAfter) {
 }
 
 /** One connection's worth of tokens, pings and reports of progress. */
-async function* attempt({ credential, body, key, tag, resumeAfter, onTag, onDropped, signal }) {
+async function* attempt({ credential, body, key, tag, resumeAfter, ...options }) {
+  const { conditions, onTag, onDropped, signal } = options;
   const connection = new AbortController();
   const hangUp = () => connection.abort();
   signal.addEventListener("abort", hangUp);
@@ -170,6 +171,7 @@ async function* attempt({ credential, body, key, tag, resumeAfter, onTag, onDrop
       "X-Draftmesh-Repeats-Privacy": "1",
       "X-Draftmesh-Fails-Over": "1",
       "X-Draftmesh-Progress": "1",
+      ...conditions?.(),
     };
     const request = {
       method: "POST",

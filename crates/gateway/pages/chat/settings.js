@@ -5,6 +5,8 @@ import { default as builtIn } from "../languages.json";
 
 /** `sampling`, `erase_after_s`, `has_peers`, `is_stand_in`, and `privacy`: the least that a chat is given. */
 export const settings = {};
+/** The settings that come from the ledger. */
+const OPERATORS = ["name", "greeting", "terms", "terms_version", "sampling"];
 let texts = {};
 /** The language that the patron has picked. With none, the browser's languages count. */
 let picked = null;
@@ -30,6 +32,9 @@ function locale(tag) {
 /** The operator's terms of use in the patron's language, if there are any. */
 export const terms = () => texts.terms;
 
+/** Tells one wording of the terms from another, in all their languages. Release 0.4.0 gives none. */
+export const termsVersion = () => settings.terms_version ?? "unknown";
+
 /** A gateway that has yet to hear from an anchor does not know it. */
 export const contextTokens = () => settings.context_tokens || Infinity;
 
@@ -38,16 +43,20 @@ export function pickLanguage(tag) {
   translate(settings);
 }
 
-/** Keeps trying until the gateway answers. */
+/** Keeps trying until the gateway answers. Returns whether the settings are current. */
 export async function loadSettings(credential) {
   for (; ; await sleep(1000)) {
     try {
       const answer = await fetch("assets/settings.json", {
         headers: { Authorization: `Bearer ${credential}` },
       });
-      // During an outage the status is 503, and the body has the settings that were last heard of.
       const body = await answer.json();
-      if (body.languages) return translate(Object.assign(settings, body));
+      if (!body.languages) continue;
+      // During an outage the status is 503, and the body has the operator's settings as the gateway last heard
+      // of them. It may have heard of none, so they never replace those that the page has.
+      if (!answer.ok && settings.languages) for (const name of OPERATORS) delete body[name];
+      translate(Object.assign(settings, body));
+      return answer.ok;
     } catch {}
   }
 }

@@ -7,11 +7,13 @@
 //! End chat must also erase the chats of tabs that have been closed, so something of each chat has to be
 //! kept where all tabs can read it. That is its *eraser*, a credential that can only erase.
 
-use axum::http::Method;
 use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
 use protocol::CallerId;
 
-use crate::http::headers::bearer_token;
+use crate::http::error::ApiError;
+use crate::http::headers::{AGREED_TERMS, bearer_token};
+use crate::upstream::KnownPage;
 
 /// The only paths that patrons may use. They are all that the chat page needs.
 const PATHS: [&str; 2] = ["/v1/chat/completions", "/v1/models"];
@@ -39,4 +41,15 @@ pub(crate) fn caller(request: &Parts) -> Option<CallerId> {
 /// id, from which the secret cannot be recovered.
 pub(crate) fn eraser_of(caller: CallerId) -> Option<String> {
     (caller == CallerId::of_patron(caller.0)).then(|| format!("{ERASER_PREFIX}{:016x}", caller.0))
+}
+
+/// Refuses a request that names the terms of use that its patron has agreed to, if others are in force.
+pub(super) fn check_consent(request: &Parts, page: &KnownPage) -> Result<(), ApiError> {
+    match (request.headers.get(AGREED_TERMS), &page.terms_version) {
+        (Some(agreed), Some(in_force)) if agreed != in_force => {
+            let message = "the patron has not agreed to the present terms of use";
+            Err(ApiError::new(StatusCode::CONFLICT, "terms_not_agreed", message))
+        }
+        _ => Ok(()),
+    }
 }

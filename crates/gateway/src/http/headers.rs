@@ -13,8 +13,10 @@ pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 /// Where Anthropic's clients send their key.
 pub(crate) const API_KEY: &str = "x-api-key";
+pub(crate) const AGREED_TERMS: &str = "x-draftmesh-agreed-terms";
 pub(crate) const CELL: &str = "x-draftmesh-cell";
 pub(crate) const DROPPED_MESSAGES: &str = "x-draftmesh-dropped-messages";
+pub(crate) const NO_SEARCH: &str = "x-draftmesh-no-search";
 pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
 pub(crate) const REPEATS_PRIVACY: &str = "x-draftmesh-repeats-privacy";
 pub(crate) const REPLY_TAG: &str = "x-draftmesh-reply";
