@@ -71,13 +71,14 @@ const EXPERIMENTS = {
     end: () => act("end_lying"),
     live() {
       if (!demo.conditions.lying) return "";
-      return ` Liars caught so far: ${overview.peer_counts.quarantined}.`;
+      return ` Peers in quarantine: ${overview.peer_counts.quarantined}.`;
     },
   },
 
   crash: {
     isOn: () => Boolean(deadAnchor()),
-    obstacle: () => demo.anchors < 3 && "It takes three anchors to survive the loss of one.",
+    obstacle: () =>
+      demo.anchors_per_cell < 3 && "It takes three anchors to survive the loss of one.",
     label: (isOn) => (isOn ? `Restart anchor-${deadAnchor().id}` : "Kill an anchor in mid-reply"),
     about: () => "The anchor that is writing the reply gets SIGKILL a third of the way through.",
     async start(report) {
@@ -141,6 +142,9 @@ function draw() {
 
 async function refresh() {
   [demo, overview] = await Promise.all([read("demo"), read("status")]);
+  // A service lists its anchors by cell. `up` numbers them through all the cells.
+  overview.cells = (overview.service?.cells ?? [overview]).map(({ anchors }) => anchors);
+  overview.anchors = overview.cells.flat();
   draw();
 }
 
@@ -150,7 +154,7 @@ async function runRace(onToken) {
   const { signal } = (racing = new AbortController());
   await act("start_baseline");
   signal.throwIfAborted();
-  return race(signal, (token, count) => {
+  return race({ signal, isLoaded: EXPERIMENTS.evening.isOn() }, (token, count) => {
     const anchor = count < REPLY_TOKENS ? token.anchor : null;
     if (racingOn !== anchor) drawCluster(overview, (racingOn = anchor));
     onToken?.(token, count);

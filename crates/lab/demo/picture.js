@@ -2,7 +2,9 @@
 
 import { byId, element, patch } from "./dom.js";
 
-const [WIDTH, GATEWAY_Y, ANCHOR_Y] = [780, 24, 100];
+const [GATEWAY_Y, ANCHOR_Y] = [24, 100];
+/** The picture has room for at least three anchors. With more, it is drawn wider and shown smaller. */
+const [SPACING, LEAST_WIDTH] = [200, 780];
 /** From nearest to its anchor to farthest. */
 const STATES = ["drafting", "idle", "probing", "quarantined"];
 /** An anchor with more peers than this has no room for a line to each. */
@@ -65,9 +67,9 @@ function peers(x, halfWidth, counts) {
   return shape("g", {}, connections, drafts, ...marks);
 }
 
-function anchor({ id, role, activity }, x, halfWidth, racingOn) {
+function anchor({ id, role, activity }, { x, halfWidth, middle }, racingOn) {
   const streams = activity?.running_streams ?? 0;
-  const d = `M${x} ${ANCHOR_Y - 20}C${x} ${GATEWAY_Y + 30} ${WIDTH / 2} ${ANCHOR_Y - 30} ${WIDTH / 2} ${GATEWAY_Y + 20}`;
+  const d = `M${x} ${ANCHOR_Y - 20}C${x} ${GATEWAY_Y + 30} ${middle} ${ANCHOR_Y - 30} ${middle} ${GATEWAY_Y + 20}`;
   const trouble = { unreachable: "not answering", not_serving: "not serving yet" }[role];
   const isRacing = id === racingOn && !trouble;
   return shape(
@@ -90,24 +92,27 @@ function anchor({ id, role, activity }, x, halfWidth, racingOn) {
   );
 }
 
+/** The line that joins the anchors of one cell, which are at `places`. */
+function ledger(places) {
+  if (!places.length) return [];
+  const label = (x, gap) =>
+    shape("text", { class: "detail", x: (x + places[gap]) / 2, y: ANCHOR_Y - 6 }, "shared ledger");
+  const d = `M${places[0]} ${ANCHOR_Y}H${places.at(-1)}`;
+  return [shape("path", { class: "ledger", d }), ...places.slice(1).map(label)];
+}
+
 /** `racingOn` is the number of the anchor that is writing the race's reply, if any is. */
-export function drawCluster({ anchors, peer_counts, summary }, racingOn) {
-  const spacing = WIDTH / Math.max(1, anchors.length);
+export function drawCluster({ anchors, cells, peer_counts, summary }, racingOn) {
+  const width = Math.max(LEAST_WIDTH, SPACING * anchors.length);
+  byId("picture").viewBox.baseVal.width = width;
+  const spacing = width / Math.max(1, anchors.length);
+  const [halfWidth, middle] = [Math.min(126, spacing / 2), width / 2];
   const placeOf = (index) => spacing * (index + 0.5);
   const streams = anchors.reduce((sum, { activity }) => sum + (activity?.running_streams ?? 0), 0);
   patch(byId("picture"), [
-    shape("path", { class: "ledger", d: `M${placeOf(0)} ${ANCHOR_Y}H${WIDTH - placeOf(0)}` }),
-    ...anchors
-      .slice(1)
-      .map((_, gap) =>
-        shape(
-          "text",
-          { class: "detail", x: spacing * (gap + 1), y: ANCHOR_Y - 6 },
-          "shared ledger",
-        ),
-      ),
-    ...anchors.map((it, index) => anchor(it, placeOf(index), Math.min(126, spacing / 2), racingOn)),
-    box(WIDTH / 2, GATEWAY_Y, "gateway", counted(streams, "stream"), ""),
+    ...cells.flatMap((cell) => ledger(cell.map((it) => placeOf(anchors.indexOf(it))))),
+    ...anchors.map((it, index) => anchor(it, { x: placeOf(index), halfWidth, middle }, racingOn)),
+    box(middle, GATEWAY_Y, "gateway", counted(streams, "stream"), ""),
   ]);
   byId("picture").setAttribute(
     "aria-label",

@@ -89,13 +89,13 @@ export function comparison({ mesh, baseline }) {
 }
 
 /** A visitor who has come to see peers is told why they drafted little. */
-function whoDrafted(mesh) {
+function whoDrafted(mesh, isLoaded) {
   if (mesh.draftedBy("anchor") <= mesh.draftedBy("peer")) return "";
-  return " The anchor had time to draft for itself. Try it under load.";
+  return ` The anchor had time to draft for itself.${isLoaded ? "" : " Try it under load."}`;
 }
 
 /** Resolves when both replies have ended. `onToken` hears of the mesh's tokens. */
-export async function race(signal, onToken) {
+export async function race({ signal, isLoaded }, onToken) {
   const request = {
     model: "default",
     messages: [{ role: "user", content: byId("question").value }],
@@ -117,7 +117,7 @@ export async function race(signal, onToken) {
   if (result.identical) {
     showVerdict(
       "good",
-      `✓ All ${mesh.tokens.length} tokens are identical, and the mesh was ${comparison(result)}.${whoDrafted(mesh)}`,
+      `✓ All ${mesh.tokens.length} tokens are identical, and the mesh was ${comparison(result)}.${whoDrafted(mesh, isLoaded)}`,
     );
   } else {
     showVerdict("bad", "The two texts differ. That must never happen: please report it as a bug.");

@@ -114,7 +114,7 @@ impl Demo {
             "model": manifest.model,
             "real_model": model.is_some(),
             "charged": charged(cost),
-            "anchors": self.settings.all_anchors(),
+            "anchors_per_cell": self.settings.anchors,
             "simulated_peers": fleet.is_some(),
             "real_peers": real_peers,
             "evening": {"patrons": patrons, "peers": peers},
@@ -145,6 +145,7 @@ impl Demo {
         let settings = Settings {
             data: self.settings.data.join("baseline"),
             anchors: 1,
+            witness: false,
             topology: Topology::default(),
             gateways: 1,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
