@@ -52,6 +52,31 @@ fn the_dashboards_forms_do_what_was_meant_or_say_why_not() {
 }
 
 #[test]
+fn the_dashboard_loses_no_operators_edit() {
+    run("editing.test.js");
+}
+
+#[test]
+fn the_dashboard_says_nothing_untrue_of_terminals_or_in_an_outage() {
+    run("figures.test.js");
+}
+
+#[test]
+fn no_chat_begins_without_consent_to_the_present_terms() {
+    run("terms.test.js");
+}
+
+#[test]
+fn the_assistant_gets_a_patrons_files_and_only_the_passages_that_belong() {
+    run("context.test.js");
+}
+
+#[test]
+fn the_demo_page_works_with_a_witness_and_with_cells() {
+    run("demo_layouts.test.js");
+}
+
+#[test]
 fn the_demo_page_races_and_breaks_the_real_cluster() {
     run("demo.test.js");
 }

@@ -107,7 +107,7 @@ function makeChart(target, lines) {
           label,
           width: 2,
           stroke: () => colour(name),
-          points: { show: false },
+          points: { show: false, size: 4, fill: () => colour(name), filter: lonePoints },
           value: (_, it) => (it == null ? "" : count(it)),
         })),
       ],
@@ -121,6 +121,12 @@ function makeChart(target, lines) {
     target,
   );
   return chart;
+}
+
+/** The indices of a line's values that have no neighbour to be joined to, and so are drawn as dots. */
+function lonePoints(chart, line) {
+  const has = (index) => chart.data[line][index] != null;
+  return [...chart.data[line].keys()].filter((it) => has(it) && !has(it - 1) && !has(it + 1));
 }
 
 function markEvents(chart) {

@@ -20,6 +20,7 @@ export const TONES = {
   change: "plain",
   degraded: "warn",
   not_serving: "warn",
+  not_known: "warn",
   probing: "warn",
   blocked: "warn",
   missing: "bad",

@@ -69,7 +69,7 @@ function draw({ counts, branches, matching, terminals, is_complete }) {
   const listed = `${count(terminals.length)} of ${count(matching)} listed.${hint}`;
   const none =
     branches.length || query() ? "No terminal matches." : "No terminal has been seen yet.";
-  setText(byId("listed"), matching ? listed : none);
+  setText(byId("listed"), matching ? listed : is_complete ? none : "None can be listed just now.");
 }
 
 /**
@@ -81,15 +81,16 @@ function drawTerminal(terminal, hasTotal) {
   const [shownName, isMissing] = [name || "(no name)", state === "missing"];
   const forget = button("action", "Forget", { name, branch });
   forget.ariaLabel = `Forget ${shownName}`;
-  const lastSeen = isMissing
-    ? [element("div", "", LAST_SEEN.format(1000 * terminal.last_seen)), forget]
-    : ["Now"];
+  // An anchor that has just started cannot yet tell a paused terminal from a missing one.
+  const isAwaited = !isMissing && anchor == null;
+  const time = element("div", "", LAST_SEEN.format(1000 * terminal.last_seen));
+  const lastSeen = isMissing ? [time, forget] : [isAwaited ? time : "Now"];
   return row(
     // A long name is cut short on the screen, and may differ from another only at its end.
     Object.assign(element("span", "", shownName), { title: shownName }),
     [
       branch,
-      badge(state),
+      badge(isAwaited ? "not_known" : state),
       element("span", "reason", reason),
       element("div", "", ...lastSeen),
       element("span", "wrapped", terminal.version || "–"),

@@ -156,7 +156,7 @@ fn anchors(before: &Cluster, after: &Cluster) -> Vec<(Kind, String)> {
         let (kind, what) = match (role(before, id), role(after, id)) {
             (None, _) => (Kind::Change, "joined"),
             (_, None) => (Kind::Change, "was removed"),
-            (Some(Leader | Follower), Some(Unreachable)) if after.health != Health::Down => {
+            (Some(Leader | Follower), Some(Unreachable)) if can_fail_over(after) => {
                 (Kind::Failure, "stopped answering, and its streams fail over")
             }
             (Some(was), Some(Unreachable)) if was != Unreachable => {
@@ -173,6 +173,15 @@ fn anchors(before: &Cluster, after: &Cluster) -> Vec<(Kind, String)> {
     };
     let unseen = after.anchors.iter().flat_map(|anchor| unseen_drains(before, anchor));
     ids.into_iter().filter_map(event).chain(unseen).collect()
+}
+
+/// An anchor that has lost its quorum takes a moment to notice, and says that it serves until then.
+fn can_fail_over(cluster: &Cluster) -> bool {
+    let anchors = cluster.anchors.iter().map(|it| (it.voter, it.role != Role::Unreachable));
+    let witnesses = cluster.witnesses.iter().map(|it| (it.voter, it.answering));
+    let voters = anchors.chain(witnesses).filter(|&(is_voter, _)| is_voter);
+    let (answering, silent): (Vec<_>, Vec<_>) = voters.partition(|&(_, answers)| answers);
+    cluster.health != Health::Down && answering.len() > silent.len()
 }
 
 /// The drains since `before` that a comparison of the anchor's roles does not show, with their resumes.
@@ -222,5 +231,11 @@ mod tests {
             between(&hurt, &overview(&[1, 0, 2], 2)),
             [(Kind::Recovery, "anchor-0 is serving.".into())]
         );
+    }
+
+    #[test]
+    fn no_stream_is_said_to_fail_over_once_the_quorum_is_lost() {
+        let events = between(&overview(&[1, 2], 2), &overview(&[1], 2));
+        assert_eq!(events, [(Kind::Failure, "anchor-2 stopped answering.".into())]);
     }
 }

@@ -218,6 +218,7 @@ async fn the_status_says_how_much_terminals_gain_or_why_they_do_not() {
     ] {
         let overview = overview(|mut report| {
             report.serving = report.anchor != AnchorId(0);
+            report.work.statuses = vec![(PeerState::Ready, 1)];
             let speed_up = if report.serving { speed_up } else { 100.0 };
             report.work.peers_gain =
                 Some(PeersGain { speed_up, margin: 0.05, slowdown: 1.9, verdict });

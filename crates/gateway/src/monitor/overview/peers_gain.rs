@@ -2,11 +2,19 @@
 
 use protocol::report::{PeersGain, PeersVerdict, Report};
 
+use super::peers::{State, peer_counts};
+
 /// `None` until some anchor that serves has measured it. Anchors count alike, since placement evens out their load.
 pub(super) fn sentence<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<String> {
-    let serving = reports.into_iter().filter(|report| report.serving);
-    let gains = Vec::from_iter(serving.filter_map(|report| report.work.peers_gain));
-    let PeersGain { verdict, slowdown, .. } = *gains.iter().max_by_key(|gain| gain.verdict)?;
+    let serving = Vec::from_iter(reports.into_iter().filter(|report| report.serving));
+    let gains = Vec::from_iter(serving.iter().filter_map(|report| report.work.peers_gain));
+    // An anchor revises its verdict only while it writes replies, so an idle one's can outlast its peers.
+    let with_peers = serving.iter().filter(|report| has_ready_peers(report));
+    let best = with_peers.filter_map(|report| report.work.peers_gain).max_by_key(|it| it.verdict);
+    let Some(PeersGain { verdict, slowdown, .. }) = best else {
+        let is_none_ready = !serving.iter().any(|report| has_ready_peers(report));
+        return (is_none_ready && !gains.is_empty()).then(|| no_gain("none is ready to draft"));
+    };
     let mean =
         |figure: fn(&PeersGain) -> f32| gains.iter().map(figure).sum::<f32>() / gains.len() as f32;
     // The anchors' errors mostly have one cause, so the margin does not shrink with their number.
@@ -34,5 +42,14 @@ pub(super) fn sentence<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Opt
              as it does if they share its machine"
         )),
     };
-    Some(format!("Terminals are not making replies faster, because {reason}."))
+    Some(no_gain(&reason))
+}
+
+fn no_gain(reason: &str) -> String {
+    format!("Terminals are not making replies faster, because {reason}.")
+}
+
+fn has_ready_peers(report: &Report) -> bool {
+    let counts = peer_counts([report]);
+    counts[&State::Drafting] + counts[&State::Idle] > 0
 }

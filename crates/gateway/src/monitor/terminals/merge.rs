@@ -219,10 +219,11 @@ impl News {
     }
 
     fn into_row(self, branch: &str, is_revoked: bool) -> (Terminal, Vec<Retirement>) {
-        let tokens_supplied = self.tokens_supplied();
+        let (tokens_supplied, is_only_awaited) = (self.tokens_supplied(), self.is_only_awaited());
         let ListRow { id, terminal, presence } = self.row;
         let terminals::Terminal { name, version, drafter, last_seen_ms, absence, .. } = terminal;
         let (state, reason) = explain(presence, absence, is_revoked);
+        let is_in_touch = state != State::Missing && !is_only_awaited;
         let terminal = Terminal {
             name: printable(&name),
             branch: branch.into(),
@@ -232,8 +233,8 @@ impl News {
             version: printable(&version),
             drafter: Some(printable(&drafter)).filter(|drafter| !drafter.is_empty()),
             tokens_supplied,
-            cell: self.cell.filter(|_| state != State::Missing),
-            anchor: self.anchor.filter(|_| state != State::Missing),
+            cell: self.cell.filter(|_| is_in_touch),
+            anchor: self.anchor.filter(|_| is_in_touch),
             measured: if let Presence::Joined(_, stats) = presence { Some(stats) } else { None },
         };
         let ids = self.other_ids.into_iter().chain([id]);

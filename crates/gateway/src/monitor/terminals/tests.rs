@@ -169,3 +169,13 @@ fn terminals_are_in_the_order_of_their_host_names_numbers() {
     let list = merge(rows, &grants).select(&Filter::default());
     assert!(list.terminals.iter().map(|it| &it.name).eq(&names));
 }
+
+#[test]
+fn a_terminal_that_is_only_awaited_is_in_touch_with_no_anchor() {
+    let (grants, mut merger) = ([token("east")], Merger::default());
+    let saved = gone(&grants[0], "desk", 10);
+    merger.add(None, None, vec![saved.clone()]);
+    merger.add(None, Some(AnchorId(0)), vec![ListRow { presence: Presence::Waiting, ..saved }]);
+    let list = merger.finish(&grants.to_vec().into()).select(&Filter::default());
+    assert_eq!((list.terminals[0].anchor, list.terminals[0].last_seen), (None, 10));
+}
