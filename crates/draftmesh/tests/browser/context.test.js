@@ -86,5 +86,8 @@ test("Continue is not searched for, however often it is pressed or retried", asy
     await patron.press(button);
     await patron.hasEnded();
     assert.deepEqual(await lastSources(patron), ["Parrots may not enter."]);
+    await patron.getsExactlyTheRightReply();
+    const [first] = patron.asked.at(-1).body.messages;
+    assert.equal(first.content, '"""\nParrots may not enter.\n"""\n\nMay parrots enter?');
   }
 });

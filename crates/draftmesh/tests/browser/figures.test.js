@@ -28,7 +28,7 @@ test("a figure that has no neighbour in time is drawn on its chart", async (t) =
   await cluster.openDashboard(page);
   const hasColour = (canvas) => {
     const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
-    return data.some((red, at) => at % 4 === 0 && data[at + 3] > 200 && data[at + 2] > red + 80);
+    return data.some((red, at) => at % 4 === 0 && data[at + 3] > 200 && data[at + 1] > red + 60);
   };
   await until("there is a dot", () => page.locator("#ttft-chart canvas").evaluate(hasColour));
   await page.unrouteAll({ behavior: "wait" });

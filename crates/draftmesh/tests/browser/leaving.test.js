@@ -122,11 +122,13 @@ test("a copy makes the browser ask for that permission, and without it the patro
   });
   await patron.press("Copy");
   await patron.sees("the next person can paste what you copied");
-  assert(await patron.page.evaluate(() => window.wasAsked));
+  await patron.page.waitForFunction(() => window.wasAsked);
+  await patron.press("End chat");
+  await patron.page.getByText("the next person can paste").waitFor({ state: "hidden" });
 
   const permitted = await chat(t, { permissions: ["clipboard-read", "clipboard-write"] });
   await COPYING["the Copy button"](permitted);
-  assert.equal(await permitted.page.locator("#status").innerText(), "The reply was copied.");
+  assert(await permitted.page.getByText("the next person can paste").isHidden());
 });
 
 test(

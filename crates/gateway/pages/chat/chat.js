@@ -3,6 +3,7 @@
 import { byId, ignoreSecondClicks, onSubmit, setText, sleep } from "../dom.js";
 import { drawAttachment, isReadingFile, stopReadingFile, watchForFiles } from "./attachment.js";
 import {
+  askToEmptyUnattended,
   canEmptyUnattended,
   copy,
   emptyClipboardAt,
@@ -96,10 +97,13 @@ function noteCopy() {
   chat.wasCopied = true;
   putOffErasure();
   emptyClipboardAt(chat.expires);
-  const copier = chat;
-  canEmptyUnattended().then(
-    (can) => chat === copier && setStatus({ clipboard: can ? null : "copy_stays" }),
-  );
+  warnOfCopy();
+  askToEmptyUnattended().then(warnOfCopy);
+}
+
+async function warnOfCopy() {
+  const isSafe = !chat.wasCopied || (await canEmptyUnattended());
+  keepingUp(() => (byId("copy-stays").hidden = isSafe || !chat.wasCopied));
 }
 
 /** Only the gateway knows the present terms, so it checks that a chat begins with the patron's consent. */
@@ -323,7 +327,8 @@ async function eraseChat({ erasesAll = true } = {}) {
   draw();
   checkCredential();
   refreshSettings();
-  setStatus({ notice: "erasing", trouble: null, clipboard: null }, { language });
+  warnOfCopy();
+  setStatus({ notice: "erasing", trouble: null }, { language });
   const allErased = (await eraser.drain()) && erasesAll;
   if (chat === next && !chat.turns.length)
     setStatus({ notice: allErased ? "erased" : "erased_here" }, { language });
@@ -439,6 +444,7 @@ watchForIdleness({ deadline: () => chat.deadline, onActivity: putOffErasure, era
 for (const part of document.querySelectorAll("header, main")) part.hidden = false;
 draw();
 eraser.drain();
+warnOfCopy();
 checkCredential();
 if (chat.unfinished) write(chat.unfinished);
 else heedOtherTabs();

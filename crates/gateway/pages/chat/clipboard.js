@@ -60,20 +60,17 @@ async function permission() {
   return (await navigator.permissions?.query(wanted).catch(() => null))?.state;
 }
 
-/** Writing at any other time would make the browser ask the next patron for the permission. */
-const mayWrite = async () =>
-  (navigator.userActivation?.isActive ?? true) || (await permission()) === "granted";
+/** Whether the page can empty the clipboard once the patron has walked away. */
+export const canEmptyUnattended = async () => (await permission()) === "granted";
 
-/**
- * Returns whether the page can empty the clipboard once the patron has walked away. If the browser has
- * not decided that, it is made to ask the patron.
- */
-export async function canEmptyUnattended() {
-  const state = await permission();
+/** Makes the browser ask the patron for that, unless it has been decided. Resolves once it has. */
+export async function askToEmptyUnattended() {
   // One permission covers this and reading, and only a read asks for it. What is read is not used.
-  if (state === "prompt") navigator.clipboard?.readText().catch(() => null);
-  return state === "granted";
+  if ((await permission()) === "prompt") await navigator.clipboard?.readText().catch(() => null);
 }
+
+/** Writing at any other time would make the browser ask the next patron for the permission. */
+const mayWrite = async () => (navigator.userActivation?.isActive ?? true) || canEmptyUnattended();
 
 async function emptyIfDue() {
   if (!isDue() || !(await mayWrite())) return;

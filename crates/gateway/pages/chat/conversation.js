@@ -216,7 +216,8 @@ export class Conversation {
 
   /** The same every time for one key, as a resume needs. */
   request(turn) {
-    const { sampling, seed, privacy, truncation, sources: reuse_sources } = turn;
+    const { sampling, seed, privacy, truncation } = turn;
+    const reuse_sources = turn.continues ? undefined : turn.sources;
     const messages = messagesOf(this.turns, turn);
     const options = { ...sampling, seed, privacy, truncation, reuse_sources };
     return { model: "default", messages, stream: true, ...options };

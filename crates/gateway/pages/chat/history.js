@@ -7,7 +7,9 @@
 /**
  * `file` is attached to the question. Of the turns before `firstSent`, the turn's request holds only
  * the first, because the service knows a chat by its first question.
- * @typedef {{ question: string, reply: string, file?: { text: string } | null, firstSent?: number }} Turn
+ * @typedef {{ text: string }} Quoted
+ * @typedef {{ question: string, reply: string, file?: Quoted | null, firstSent?: number,
+ *   continues?: boolean, sources?: { passages: Quoted[] } }} Turn
  */
 
 /** A gateway takes a body of 512 KiB. */
@@ -24,10 +26,22 @@ export function withFilesFor(turns, turn) {
   return [...unanswered, turn].filter(({ file }) => file);
 }
 
-/** @type {(turns: Turn[], turn: Turn) => string} */
-function asked(turns, turn) {
-  const files = withFilesFor(turns, turn).map(({ file }) => `"""\n${file?.text}\n"""\n\n`);
-  return files.join("") + turn.question;
+/**
+ * The turn whose question `turn` goes on answering, if it was made by Continue.
+ * @type {(turns: Turn[], turn: Turn) => Turn | undefined}
+ */
+const continuedBy = (turns, turn) =>
+  turn.continues ? turns.slice(0, turns.indexOf(turn)).findLast((it) => !it.continues) : undefined;
+
+/**
+ * The question of `asker`, as the request of `turn` has it. The gateway gives a question's passages only to
+ * its first reply, so the page quotes them for the rest of that reply.
+ * @type {(turns: Turn[], asker: Turn, turn: Turn) => string}
+ */
+function asked(turns, asker, turn) {
+  const passages = asker === continuedBy(turns, turn) ? (asker.sources?.passages ?? []) : [];
+  const quoted = [...passages, ...withFilesFor(turns, asker).map(({ file }) => file)];
+  return quoted.map((it) => `"""\n${it?.text}\n"""\n\n`).join("") + asker.question;
 }
 
 /** @type {(turns: Turn[], turn: Turn) => Turn[]} */
@@ -39,10 +53,10 @@ function sentBefore(turns, turn) {
 /** @type {(turns: Turn[], turn: Turn) => { role: string, content: string }[]} */
 export const messagesOf = (turns, turn) => [
   ...sentBefore(turns, turn).flatMap((earlier) => [
-    { role: "user", content: asked(turns, earlier) },
+    { role: "user", content: asked(turns, earlier, turn) },
     { role: "assistant", content: earlier.reply },
   ]),
-  { role: "user", content: asked(turns, turn) },
+  { role: "user", content: asked(turns, turn, turn) },
 ];
 
 /**

@@ -1,5 +1,5 @@
 // @ts-check
-// The line above the box. It has several parts, so that no message can wipe out another.
+// The line above the box. It has three parts, so that no message can wipe out another.
 
 import { byId, setText } from "../dom.js";
 import { wordsThatFit } from "./files.js";
@@ -11,7 +11,7 @@ const bar = /** @type {HTMLProgressElement} */ (progress.lastChild);
 
 /**
  * Each is the name of a text, or null.
- * @type {Record<"notice" | "trouble" | "warning" | "clipboard", string | null>}
+ * @type {Record<"notice" | "trouble" | "warning", string | null>}
  */
 const parts = {
   /** What came of the patron's last action. */
@@ -20,8 +20,6 @@ const parts = {
   trouble: null,
   /** What Send would do. */
   warning: null,
-  /** That the page cannot empty the clipboard by itself. */
-  clipboard: null,
 };
 
 /** The numbers in those texts. */
