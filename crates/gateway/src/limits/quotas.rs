@@ -41,6 +41,8 @@ const LEDGER_WAIT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum QuotaOwner {
     Caller(CallerId),
+    /// An operator is let in when memory has run out, since it may be there to remove the cause.
+    Operator(CallerId),
     /// A client's address, for patrons, who have no key.
     Origin(IpAddr),
 }
@@ -49,7 +51,7 @@ impl QuotaOwner {
     /// There are few enough addresses to try them all, so the ledger gets a digest that has a secret key.
     fn account(self, identity: &Identity) -> AccountId {
         match self {
-            Self::Caller(caller) => caller.into(),
+            Self::Caller(caller) | Self::Operator(caller) => caller.into(),
             Self::Origin(address) => {
                 let digest = protocol::digest("draftmesh address", &(identity.secret(), address));
                 AccountId::of_address(u64::from_le_bytes(digest))
@@ -163,7 +165,9 @@ impl Quotas {
             charged_as,
             over_quota,
         };
-        permit.reserve_memory(CONNECTION_BYTES)?;
+        if !matches!(owner, QuotaOwner::Operator(_)) {
+            permit.reserve_memory(CONNECTION_BYTES)?;
+        }
         Ok(permit)
     }
 

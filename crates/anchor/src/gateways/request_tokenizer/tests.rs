@@ -414,7 +414,11 @@ async fn a_schema_that_has_passed_its_trial_is_new_to_another_caller_or_salt() {
     let deadline = Instant::now() + Duration::from_secs(3600);
     tokenizer.try_grammar(opening(1).into(), request.clone(), deadline).await.unwrap();
     let salted = OpenStream { cache_salt: Some("salt".into()), ..opening(1) };
-    let is_new = |it| request.needs_trial(StreamRequest::scope_of(&it), &*tokenizer.tokenizer);
+    let is_new = |it| {
+        let mut request = request.clone();
+        request.take_known_grammar(&chat, StreamRequest::scope_of(&it), &*tokenizer.tokenizer);
+        request.needs_trial(&chat)
+    };
     assert_eq!([opening(1), opening(2), salted].map(is_new), [false, true, true]);
 }
 
@@ -456,4 +460,15 @@ fn only_the_operators_system_prompt_is_common_and_a_salt_keeps_even_that_apart()
 #[test]
 fn an_accounts_patrons_have_one_share_of_the_queue_between_them() {
     assert_eq!(with_all_offered_first(served_first((0..200).map(CallerId::of_patron))), 1);
+}
+
+#[tokio::test]
+async fn a_chat_that_asks_for_truncation_is_counted_as_the_model_would_read_it() {
+    let tokenizer = new_tokenizer(Tokenizing::Inline);
+    let messages = vec![Message::new(Role::User, "book ".repeat(1000)); 71];
+    let chat = Chat { truncates: true, ..Chat::new(messages) };
+    let counted = tokenizer.run(AccountId(1), TokenizerTask::Encode(Box::new(chat.clone()))).await;
+    let opening = Arc::new(OpenStream::new(StreamId(0), CallerId(1), chat));
+    let (request, _, dropped_messages) = tokenizer.tokenize(opening).await.unwrap();
+    assert!(dropped_messages > 0 && counted.unwrap().tokens == request.prompt);
 }
