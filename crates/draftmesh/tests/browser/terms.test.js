@@ -52,6 +52,13 @@ test("new terms leave a chat that has begun alone, and meet the next patron at o
   await patron.sees("No running.");
 });
 
+test("terms that a script has left empty keep no one from chatting", async (t) => {
+  await cluster.setPage({ terms: { "": "" } });
+  const patron = await arrive(t);
+  await patron.ask("Hello");
+  await patron.getsExactlyTheRightReply();
+});
+
 test("a gateway that starts before its anchors neither skips the terms nor removes them", async (t) => {
   await setTerms("No shouting.");
   const waiting = await arrive(t, { clock: true });

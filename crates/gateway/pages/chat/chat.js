@@ -109,8 +109,10 @@ async function warnOfCopy() {
 /** Only the gateway knows the present terms, so it checks that a chat begins with the patron's consent. */
 function conditionsOf(turn) {
   const checksTerms = !chat.hasBegun && settings.terms_version;
+  // Terms whose text is empty need no consent.
+  const agreed = terms() ? (chat.agreedTerms ?? "none") : termsVersion();
   return {
-    ...(checksTerms && { "X-Draftmesh-Agreed-Terms": chat.agreedTerms ?? "none" }),
+    ...(checksTerms && { "X-Draftmesh-Agreed-Terms": agreed }),
     ...(!chat.needsSearch(turn) && { "X-Draftmesh-No-Search": "1" }),
   };
 }
