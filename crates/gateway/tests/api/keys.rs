@@ -121,7 +121,7 @@ async fn the_status_names_no_keys_while_no_anchor_reports_that_it_serves() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an unconfirmed key read the history")]
 async fn a_gateway_that_is_behind_shows_no_history_to_a_key_that_was_revoked_elsewhere() {
-    let (mut rig, _) = with_keyring().await;
+    let (rig, _) = with_keyring().await;
     rig.fall_behind();
     let response = rig.send("GET /operator/history", &OPERATOR, vec![]).await.unwrap();
     assert_ne!(response.status, 200, "an unconfirmed key read the history");
