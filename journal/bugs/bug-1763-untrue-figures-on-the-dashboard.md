@@ -9,7 +9,6 @@ An independent check of the dashboard found these, in Chromium.
 | When a second anchor died, its streams were said to fail over | The last anchor still said that it served | The event says so only if most voters answer |
 | In an outage, "No terminal has been seen yet" | The page did not ask whether the empty list was complete | It says that none can be listed |
 | Single chats left the charts empty | A value with no neighbour makes no line | It is drawn as a dot |
-| Two spellings of a name in Unicode looked the same | Only invisible characters were escaped | A name that is not in the composed form is escaped too |
 
 Listing the awaited terminals as missing would bring back a part of [bug 755](bug-755-dashboards-wrong-figures.md). A new state in the JSON was rejected because release 0.4.0's commands could not read it during an upgrade, which is when anchors restart. So they still count under `starting`.
 

@@ -30,7 +30,8 @@ test("a whole chat can be had by keyboard, and is spoken once for each reply", a
   await press("Enter");
   await patron.getsExactlyTheRightReply();
   const first = await patron.reply();
-  assert(letters(await page.locator("[aria-live]").textContent()).startsWith(letters(first)));
+  const announced = await page.locator("#spoken[aria-live]").textContent();
+  assert(letters(announced).startsWith(letters(first)));
   assert.equal(await page.locator(":is([aria-live], [role=status], [role=log]) .reply").count(), 0);
 
   await press("Shift+Tab", "Space", "Tab");

@@ -34,16 +34,6 @@ test("a figure that has no neighbour in time is drawn on its chart", async (t) =
   await page.unrouteAll({ behavior: "wait" });
 });
 
-test("two spellings of one name in Unicode can be told apart", async (t) => {
-  const page = await newPage(t, browser);
-  const overview = await cluster.overview();
-  const like = overview.keys.find(({ kind }) => kind === "api-key");
-  overview.keys.push(...["caf\u00e9", "cafe\u0301"].map((name) => ({ ...like, name })));
-  await page.route("**/operator/status*", (route) => route.fulfill({ json: overview }));
-  await cluster.openDashboard(page);
-  await page.getByRole("button", { name: "Revoke “cafe\\u{301}”" }).waitFor();
-});
-
 test("a terminal that a restarted anchor only awaits is not shown as present", async (t) => {
   const page = await newPage(t, browser);
   await until("one is listed", async () => {

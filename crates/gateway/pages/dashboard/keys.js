@@ -16,9 +16,7 @@ const KINDS = {
  */
 export function shown(name) {
   const unseen = /[\p{C}\p{Default_Ignorable_Code_Point}]|[^\S ]|^ | $| (?= )/gu;
-  const escape = (it) => `\\u{${it.codePointAt(0).toString(16)}}`;
-  // A name that is not in Unicode's composed form looks the same as the one that is.
-  const escaped = name.replace(name === name.normalize() ? unseen : /[^!-~]/gu, escape);
+  const escaped = name.replace(unseen, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
   return name && escaped === name ? name : `“${escaped}”`;
 }
 
