@@ -39,6 +39,12 @@ struct Member {
     for_clients: Arc<RwLock<TlsAcceptor>>,
     /// When this node last took a new certificate.
     replaced: RwLock<Option<Instant>>,
+    /// A digest of the private key of its certificate.
+    secret: RwLock<[u8; 32]>,
+}
+
+fn secret_of(node: &str) -> Result<[u8; 32], BadCertificate> {
+    Ok(protocol::digest("draftmesh node secret", &chain_and_key(node)?.1.secret_der()))
 }
 
 fn mutual(
@@ -93,6 +99,7 @@ impl Identity {
             for_peers,
             for_clients,
             replaced,
+            secret: RwLock::new(secret_of(node)?),
         };
         Ok(Self(Some(Arc::new(member))))
     }
@@ -126,6 +133,7 @@ impl Identity {
         let (Some(member), generation) = (&self.0, self.verify(node)?) else { return Ok(()) };
         let mutual = mutual(&member.authority, node, &member.server_key, member.clock)?;
         let [for_peers, for_clients] = public(node)?;
+        *member.secret.write().expect("no holder panics") = secret_of(node)?;
         *member.mutual.write().expect("no holder panics") = mutual;
         *member.for_peers.write().expect("no holder panics") = for_peers;
         *member.for_clients.write().expect("no holder panics") = for_clients;
@@ -142,6 +150,11 @@ impl Identity {
     /// The oldest generation that is still valid, going by every certificate that this identity has met.
     pub fn oldest_valid(&self) -> u32 {
         self.0.as_ref().map_or(0, |member| member.floor.get())
+    }
+
+    /// A key for digests that only nodes with this certificate can compute. It changes with the certificate.
+    pub fn secret(&self) -> [u8; 32] {
+        self.0.as_ref().map_or([0; 32], |member| read(&member.secret))
     }
 
     /// The certificate of the cluster's authority, in DER.
@@ -220,6 +233,7 @@ impl Identity {
             for_peers: member.for_peers.clone(),
             for_clients: member.for_clients.clone(),
             replaced: RwLock::default(),
+            secret: RwLock::new(self.secret()),
         }))))
     }
 }
