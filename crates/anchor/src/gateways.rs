@@ -39,6 +39,8 @@ pub struct GatewayService {
     pub model_name: String,
     /// The length of that model's context.
     pub context_tokens: u32,
+    /// The highest limit that it gives a reply whose request sets none.
+    pub default_limit: u32,
     /// The size of its KV cache.
     pub cache_tokens: u64,
     /// The SIMD instructions that a real model runs with, for the operator.

@@ -230,6 +230,7 @@ impl Anchor {
             anchor: id,
             model_name,
             context_tokens: model.context_tokens() as u32,
+            default_limit: tokenizer.highest_default_limit(),
             cache_tokens,
             instructions,
             ledger: ledger.clone(),

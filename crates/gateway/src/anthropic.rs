@@ -24,7 +24,8 @@ use self::request::{MessagesRequest, Purpose};
 use crate::auth::Caller;
 use crate::erasing::erase_by_key;
 use crate::http::error::ApiError;
-use crate::http::headers::{ResumeHeaders, stream_headers};
+use crate::http::headers::{DROPPED_MESSAGES, ResumeHeaders, stream_headers, switch};
+use crate::http::progress::{PROGRESS, WithProgress};
 use crate::http::sse::{self, Framing};
 use crate::keep_alive::cut_off;
 use crate::opening::{open_all, prepare};
@@ -48,9 +49,9 @@ pub(crate) async fn create_message(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let (request, display) =
+    let (request, display, sent_turns) =
         request::read(json::receive(body, &caller.permit).await?, Purpose::Reply)?;
-    let (streamed, max_tokens) = (request.streamed, request.chat.max_tokens);
+    let (streamed, wants_progress) = (request.streamed, switch(&headers, PROGRESS)?);
     let (stream, reading) = prepare(&gateway, framing, &caller, &headers, &request).await?;
     // A token can make several events or none, so a resumed stream is read again from its start.
     let from_start = Reading { seen: Position(0), ..reading };
@@ -58,13 +59,17 @@ pub(crate) async fn create_message(
     cut_off::note_wait_for(&reply);
 
     let headers = stream_headers(&reply.opened, reply.cell);
-    let id = reply.stream;
-    let reply = MessageReply::new(reply, id, max_tokens, display);
+    let dropped = Some(reply.opened.dropped_messages()).filter(|&count| count > 0);
+    let dropped = dropped.map(|count| [(DROPPED_MESSAGES, sent_turns.lost_with(count))]);
+    let (id, prefill) = (reply.stream, wants_progress.then(|| reply.prefill()));
+    let reply = MessageReply::new(reply, id, display);
     let body = match streamed {
-        true => sse::respond(MessageEvents::after(reading.seen.0, reply).await?),
+        true => {
+            sse::respond(WithProgress(MessageEvents::after(reading.seen.0, reply).await?, prefill))
+        }
         false => reply.whole().await?,
     };
-    Ok((headers, body).into_response())
+    Ok((headers, dropped, body).into_response())
 }
 
 /// End the stream of an `Idempotency-Key`, and erase it.
@@ -85,7 +90,7 @@ pub(crate) async fn count_tokens(
     caller: Caller,
     body: Body,
 ) -> Result<Json<TokenCount>, ApiError> {
-    let (request, _) = request::read(json::receive(body, &caller.permit).await?, Purpose::Count)?;
+    let (request, ..) = request::read(json::receive(body, &caller.permit).await?, Purpose::Count)?;
     let request = request.check_as_new()?;
     let task = TokenizerTask::Encode(Box::new(request.chat));
     let prompt = tokenizing::run(&gateway, &caller, request.model, task).await?;

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::patrons::eraser_of;
 use crate::http::error::ApiError;
-use crate::http::headers::{REPEATS_PRIVACY, bearer_token};
+use crate::http::headers::{ASSISTANT, REPEATS_PRIVACY, bearer_token, switch};
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
@@ -79,7 +79,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         })?;
         let (id, privacy) = (grant.caller(), grant.limits.privacy);
         let permit = client.admit(grant, kind)?;
-        let page = match request.headers.contains_key("x-draftmesh-assistant") {
+        let page = match switch(&request.headers, ASSISTANT)? {
             true => page_for(request, gateway).await?,
             false => None,
         };

@@ -9,7 +9,7 @@ mod sources;
 use std::time::Duration;
 
 use futures::StreamExt;
-use model::{PromptDate, PromptForm, Role};
+use model::{Chat, PromptDate, PromptForm, Role};
 use protocol::serving::OpenStream;
 use retrieval::{Passage, Query};
 use tokio::task::spawn_blocking;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 pub use self::index::Fault;
 pub(crate) use self::index::{DocumentIndex, keep_current};
-pub(crate) use self::sources::Sources;
+pub(crate) use self::sources::{Sources, fits};
 use crate::http::error::ApiError;
 use crate::upstream::KnownPage;
 
@@ -31,15 +31,19 @@ pub(crate) async fn ground(
     page: &KnownPage,
     request: &mut OpenStream,
 ) -> Result<(), ApiError> {
-    let messages = &request.chat.messages;
-    let asks = messages.last().is_some_and(|it| it.role == Role::User);
-    if request.resuming || !asks || request.chat.form != PromptForm::Templated {
+    if request.resuming || !asks_a_question(&request.chat) {
         request.grounding = None;
     } else if request.grounding.is_none() && !page.settings.documents.is_empty() {
         let passages = search(documents, page, request).await?;
         request.grounding = Some(Sources::new(PromptDate::today().0, passages).grounding());
     }
     Ok(())
+}
+
+/// Only such a chat is given passages.
+pub(crate) fn asks_a_question(chat: &Chat) -> bool {
+    chat.form == PromptForm::Templated
+        && chat.messages.last().is_some_and(|it| it.role == Role::User)
 }
 
 async fn search(

@@ -5,7 +5,7 @@ use protocol::serving::StreamAction;
 
 use crate::auth::Caller;
 use crate::http::error::ApiError;
-use crate::http::headers::key_to_erase;
+use crate::http::headers::{key_to_erase, switch};
 use crate::routing::names::StreamName;
 use crate::state::Gateway;
 
@@ -16,7 +16,7 @@ pub(crate) async fn erase_by_key(
 ) -> Result<StatusCode, ApiError> {
     let stream = StreamName::keyed(caller, key_to_erase(headers)?);
     // The chat page sends this when Private starts a reply again. A key may not take chats out of its own totals.
-    match permit.account().is_patrons() && headers.contains_key("x-draftmesh-superseded") {
+    match permit.account().is_patrons() && switch(headers, "x-draftmesh-superseded")? {
         true => gateway.service.erase_by(StreamAction::Supersede, stream, caller).await?,
         false => gateway.service.erase(stream, caller).await?,
     }

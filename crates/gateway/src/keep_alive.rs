@@ -18,6 +18,7 @@ use axum::response::{IntoResponse, Response};
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::http::request_id;
 use crate::http::sse::KEEP_ALIVE_EVERY;
 
 const MEDIA_TYPE: &str = "application/vnd.draftmesh.keep-alive";
@@ -28,17 +29,19 @@ pub(crate) async fn while_waiting(request: Request, route: Next) -> Response {
     if !asks_for_keep_alives(&request) {
         return route.run(request).await;
     }
+    let ids = request_id::headers_for(&request);
     let mut answer = Box::pin(route.run(request));
     if let Ok(response) = timeout(KEEP_ALIVE_EVERY, &mut answer).await {
         return response;
     }
     let body = async_stream::stream! {
-        let response = loop {
+        let mut response = loop {
             yield Ok(Bytes::from_static(KEEP_ALIVE));
             if let Ok(response) = timeout(KEEP_ALIVE_EVERY, &mut answer).await {
                 break response;
             }
         };
+        response.headers_mut().extend(ids);
         yield Ok(head_line(&response));
         for await chunk in response.into_body().into_data_stream() {
             yield chunk;

@@ -11,6 +11,7 @@ use protocol::{Position, Privacy};
 
 use self::memory_estimate::{ReplySize, pay_for};
 use crate::auth::Caller;
+use crate::documents;
 use crate::http::error::ApiError;
 use crate::http::headers::{LAST_EVENT_ID, idempotency_key, last_event_id};
 use crate::http::sse::Framing;
@@ -67,10 +68,9 @@ pub(crate) async fn open_all(
         // The same for `echo`, which decides what the positions in the reply mean.
         request.label = vec![choices, 1].into();
     }
-    let context_tokens = gateway.service.context_tokens(request.model.as_deref());
-    let paid = pay_for(&caller.permit, request, context_tokens, whole_copies)?;
+    let paid = pay_for(&gateway.service, &caller.permit, request, whole_copies)?;
     let replies = open(gateway, caller, opening, names, reading).await;
-    paid.add_reasoning(&caller.permit, replies.map_err(|error| objection.explain(error))?)
+    paid.settle(&caller.permit, replies.map_err(|error| objection.explain(error))?)
 }
 
 /// Fails early if `request` does not name a model that is served. The ledger has the last word,
@@ -108,6 +108,7 @@ pub(crate) fn opening(
     stream: StreamName,
     repeatable: bool,
 ) -> Result<(Opening, Objection), ApiError> {
+    let rest_digest = repeatable.then(|| request.rest_digest(caller.page.is_some()));
     let ChatRequest {
         mut chat,
         model,
@@ -119,11 +120,17 @@ pub(crate) fn opening(
         reused_sources,
         ..
     } = request;
+    let is_for_assistant = caller.page.is_some() && documents::asks_a_question(&chat);
+    let sources_error = (reused_sources.is_some() && !is_for_assistant).then(|| {
+        let message =
+            "`reuse_sources` needs `X-Draftmesh-Assistant: 1`, and a last message of the user's";
+        ApiError::invalid("reuse_sources", message)
+    });
     let prompt = caller.page.as_ref().map(|page| page.system_prompt()).filter(|it| !it.is_empty());
     let prompt_error = prompt.and_then(|prompt| add_system_prompt(&mut chat, prompt).err());
     let operator_prompt = prompt.is_some() && prompt_error.is_none();
     let unread_privacy = caller.unread_privacy.clone().filter(|_| privacy != Privacy::Private);
-    let objection = match objection.or(unread_privacy).or(prompt_error) {
+    let objection = match objection.or(unread_privacy).or(prompt_error).or(sources_error) {
         Some(error) if !repeatable => return Err(error),
         // The request may repeat one that was accepted before an upgrade, or before the operator set a
         // system prompt.
@@ -138,7 +145,8 @@ pub(crate) fn opening(
         operator_prompt,
         privacy: privacy.max(earlier_privacy).max(caller.privacy),
         resuming: !caller.permit.may_start() || objection.is_some(),
-        grounding: reused_sources.filter(|_| caller.page.is_some()).map(|it| it.grounding()),
+        grounding: reused_sources.filter(|_| is_for_assistant).map(|it| it.reused_grounding()),
+        rest_digest,
         ..OpenStream::new(stream.id, caller.id, chat)
     };
     if let Some(sent) = first_turn_as_sent {
@@ -186,8 +194,9 @@ pub(crate) async fn open(
     let is_held_back =
         could_be_left && gateway.service.has_left_too_many(request.caller, pay_for_lookup).await?;
     request.resuming |= is_held_back;
+    let (records_sources, reused) = (request.label.is_empty(), request.grounding.clone());
     if let Some(page) = page {
-        crate::documents::ground(&gateway.documents, page, request).await?;
+        documents::ground(&gateway.documents, page, request).await?;
     }
     let is_for_default = request.model.is_none() && !request.resuming;
     let (payer, size) = (permit.clone(), ReplySize::of(&request.chat));
@@ -211,6 +220,9 @@ pub(crate) async fn open(
     };
     let replies =
         replies.map_err(|(refusal, alternative)| explain(refusal).offering(alternative))??;
+    if records_sources && !documents::fits(reused.as_deref(), &replies[0].opened) {
+        return Err(Refusal::Conflict.into());
+    }
     if reading.repeatable && replies.iter().any(|it| it.opened.committed > Position(0)) {
         permit.recount_as_repeat();
     }

@@ -143,6 +143,8 @@ pub(crate) struct ChatRequest {
     /// The passages and the date of an earlier reply, which it asks for in place of a new search.
     pub(crate) reused_sources: Option<crate::documents::Sources>,
     pub(crate) streamed: bool,
+    /// The model's reasoning is kept from the client.
+    pub(crate) hides_reasoning: bool,
     /// Its `n`.
     pub(crate) choices: u8,
     /// Why it may not start a stream, although it may find one that it started earlier.
@@ -202,9 +204,21 @@ impl ChatRequest {
             earlier_privacy: Privacy::Open,
             cache_salt: params.cache_salt,
             streamed: params.stream,
+            hides_reasoning: false,
             choices: 1,
             objection: refuse(body, IN_A_NEW_REQUEST).err().or(unread_privacy),
         })
+    }
+
+    /// A digest of all that a repeat must not change, and that the ledger cannot digest for itself. It is stored,
+    /// so what it covers for any one request must stay the same in later releases.
+    ///
+    /// The reply of a single choice records its sources, which are [compared](crate::documents::fits) instead.
+    pub(crate) fn rest_digest(&self, is_for_assistant: bool) -> [u8; 16] {
+        let sources = self.reused_sources.as_ref().filter(|_| self.choices > 1);
+        let switches = [is_for_assistant, self.hides_reasoning, self.objection.is_some()];
+        let rest = (&self.chat.tools.strict, &self.cache_salt, sources, switches);
+        protocol::digest("draftmesh rest of a request", &rest)
     }
 
     /// Keeps the request from starting a stream if `check` has failed.

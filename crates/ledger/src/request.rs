@@ -46,26 +46,54 @@ impl Lookup {
     }
 }
 
-impl BodyDigest {
-    /// Follows the first half of a digest whose last four bytes cover the chat's details.
-    const HAS_DETAILS: [u8; 4] = *b"\xfedt\x01";
+/// What a [`BodyDigest`] covers. Each form has a part in common with the others, so that a reply which an earlier
+/// release began can still be repeated.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    /// All its bytes are a digest of the chat's encoding, the caller, the privacy and the label.
+    Plain,
+    /// It has eight of those bytes, a mark, and four bytes for the chat's [details](Chat::details).
+    WithDetails,
+    /// The same, but the second four bytes also cover the [rest](OpenStream::rest_digest) of the request.
+    Whole,
+}
 
-    /// The chat's [details](Chat::details) are covered only under the versions of prompts that read them. A
-    /// request that only resumes is sent without them.
-    fn of(OpenStream { caller, privacy, label, resuming, .. }: &OpenStream, chat: &Chat) -> Self {
-        let mut bytes: [u8; 16] = digest("draftmesh request body", &(caller, chat, privacy, label));
-        if chat.settings.prompt_version >= PromptVersion::V2 && !resuming {
-            let details: [u8; 4] = digest("draftmesh request details", &chat.details());
-            bytes[8..].copy_from_slice(&[Self::HAS_DETAILS, details].concat());
+impl BodyDigest {
+    const MARK_OF_DETAILS: [u8; 4] = *b"\xfedt\x01";
+    const MARK_OF_WHOLE: [u8; 4] = *b"\xfedt\x02";
+
+    fn of(opening: &OpenStream, chat: &Chat) -> Self {
+        let OpenStream { caller, privacy, label, resuming, rest_digest, .. } = opening;
+        let plain: [u8; 16] = digest("draftmesh request body", &(caller, chat, privacy, label));
+        let details = || -> [u8; 4] { digest("draftmesh request details", &chat.details()) };
+        let mut bytes = plain;
+        if let Some(rest) = rest_digest {
+            let whole: [u8; 4] = digest("draftmesh whole request", &(plain, rest));
+            bytes[4..].copy_from_slice(&[whole, Self::MARK_OF_WHOLE, details()].concat());
+        } else if chat.settings.prompt_version >= PromptVersion::V2 && !resuming {
+            // Release 0.4 sends a resume without its details.
+            bytes[8..].copy_from_slice(&[Self::MARK_OF_DETAILS, details()].concat());
         }
         Self(bytes)
     }
 
-    /// Whether two requests are the same. Their details count only if both digests cover them.
+    fn form(self) -> Form {
+        match self.0[8..12].try_into() {
+            Ok(Self::MARK_OF_DETAILS) => Form::WithDetails,
+            Ok(Self::MARK_OF_WHOLE) => Form::Whole,
+            _ => Form::Plain,
+        }
+    }
+
+    /// Whether two requests are the same, in all that both digests cover.
     pub(crate) fn matches(self, other: Self) -> bool {
-        let has_details = |it: Self| it.0[8..12] == Self::HAS_DETAILS;
-        let length = if has_details(self) == has_details(other) { 16 } else { 8 };
-        self.0[..length] == other.0[..length]
+        let forms = [self.form(), other.form()];
+        if forms[0] == forms[1] {
+            return self == other;
+        }
+        let common = if forms.contains(&Form::Whole) { 4 } else { 8 };
+        self.0[..common] == other.0[..common]
+            && (forms.contains(&Form::Plain) || self.0[12..] == other.0[12..])
     }
 }
 

@@ -303,7 +303,9 @@ impl Stream {
             drafted_by.push(None);
         }
         let (stream, epoch) = (self.id, self.epoch);
-        let cached_tokens = self.skipped.min(self.request.prompt.len()) as u32;
+        // A later owner also skips the blocks that were computed for this very stream.
+        let skipped = if epoch == Epoch::default() { self.skipped } else { 0 };
+        let cached_tokens = skipped.min(self.request.prompt.len()) as u32;
         Append { stream, epoch, from, tokens, logprobs, drafted_by, finish, cached_tokens }
     }
 }

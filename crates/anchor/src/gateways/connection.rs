@@ -23,6 +23,7 @@ use super::{GatewayService, SEND_TIMEOUT, next_result};
 /// How often a gateway is told that its request is still in the tokenizer. It is well within the
 /// time after which a gateway would ask a second anchor.
 const SAY_WORKING_EVERY: Duration = Duration::from_millis(100);
+const FIRST_TO_HEAR_DEFAULT_LIMIT: u8 = 17;
 
 /// Why a gateway's link ended.
 #[derive(Debug, thiserror::Error)]
@@ -62,11 +63,12 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         process: None,
         details: None,
         grounding: None,
+        rest_digest: None,
     };
     let reason = tokio::select! {
         biased;
         () = ledger.until_gateway_is_outdated(version) => CloseReason::Outdated,
-        Err(reason) = connection.run(receiver) => reason,
+        Err(reason) = connection.run(receiver, version) => reason,
     };
     tracing::info!(%reason, "a gateway's link ended");
 }
@@ -95,13 +97,19 @@ struct Connection {
     details: Option<model::ChatDetails>,
     /// The same for its grounding.
     grounding: Option<Box<protocol::documents::Grounding>>,
+    /// The same for the digest of the rest of its request.
+    rest_digest: Option<[u8; 16]>,
 }
 
 impl Connection {
     async fn run(
         &mut self,
         mut receiver: link::Receiver<FromGateway>,
+        version: u8,
     ) -> Result<std::convert::Infallible, CloseReason> {
+        if version >= FIRST_TO_HEAR_DEFAULT_LIMIT {
+            self.send(ToGateway::DefaultLimit(self.service.default_limit)).await?;
+        }
         let mut prefills = self.service.status_client.prefills.subscribe();
         loop {
             let (is_open, next_probe) = (self.window.is_open(), self.window.next_probe());

@@ -91,6 +91,14 @@ impl RequestTokenizer {
         Self { tokenizer, context_tokens, tokenizing, ordinary, ordinary_long, slow, long, trials }
     }
 
+    /// A model that can reason does so when it is asked for an effort, and its replies then have a higher limit.
+    pub(crate) fn highest_default_limit(&self) -> u32 {
+        let question = Chat::new(vec![model::Message::new(model::Role::User, "?")]);
+        let chat = Chat { reasoning_effort: Some("high".into()), ..question };
+        let limit = chat.prompt(&*self.tokenizer).map(|it| chat.settings.default_limit(&it.1));
+        limit.unwrap_or(chat.settings.thinking_max_tokens)
+    }
+
     pub(super) async fn prepare(
         self: &Arc<Self>,
         mut opening: OpenStream,

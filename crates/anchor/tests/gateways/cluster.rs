@@ -455,6 +455,7 @@ impl Gateway {
             ToGateway::History(_)
             | ToGateway::Writes(_)
             | ToGateway::ChangingModel(_)
+            | ToGateway::DefaultLimit(_)
             | ToGateway::Witnesses(_)
             | ToGateway::Declined(_) => {}
             ToGateway::LedgerVersion(version) => self.ledger_version = version,

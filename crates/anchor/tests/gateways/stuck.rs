@@ -34,6 +34,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
     ));
     let (status_client, _) = StatusClient::new(Default::default());
     let service = GatewayService {
+        default_limit: model::DEFAULT_MAX_TOKENS,
         terminals: Default::default(),
         borrower: directory::Borrower::new(ledger.clone(), links.clone(), &mut Default::default())
             .0,

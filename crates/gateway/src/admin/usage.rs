@@ -10,6 +10,7 @@ use protocol::report::Count;
 use protocol::usage::Tally;
 
 use crate::auth;
+use crate::http::headers::{ASSISTANT, switch};
 use crate::state::Gateway;
 
 /// Counts each request that a known caller posts to the API, by how it was answered.
@@ -23,7 +24,7 @@ pub(crate) async fn count(
     let counted =
         head.method == Method::POST && (path.starts_with("/v1/") || path.ends_with("/rerank"));
     let caller = counted.then(|| auth::key_or_patrons(&head, &gateway)).flatten();
-    let is_from_page = head.headers.contains_key("x-draftmesh-assistant");
+    let is_from_page = switch(&head.headers, ASSISTANT).unwrap_or(false);
     let response = route.run(Request::from_parts(head, body)).await;
     if let Some(caller) = caller {
         let (usage, status) = (&gateway.service.metrics().usage, response.status());

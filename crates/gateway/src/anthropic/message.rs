@@ -3,7 +3,7 @@
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
-use model::{DEFAULT_MAX_TOKENS, Finish, ReplyParts, ToolCall};
+use model::{Finish, ReplyParts, ToolCall};
 use protocol::StreamId;
 use serde::ser::Error;
 use serde::{Serialize, Serializer};
@@ -17,7 +17,6 @@ use crate::upstream::{Finished, Reply, StreamError};
 pub(super) struct MessageReply {
     pub(super) reply: Reply,
     id: String,
-    max_tokens: u32,
     display: ThinkingDisplay,
 }
 
@@ -72,14 +71,8 @@ pub(super) struct MessageUsage {
 }
 
 impl MessageReply {
-    pub(super) fn new(
-        reply: Reply,
-        stream: StreamId,
-        max_tokens: Option<u32>,
-        display: ThinkingDisplay,
-    ) -> Self {
-        let max_tokens = max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
-        Self { reply, id: format!("msg_{stream}"), max_tokens, display }
+    pub(super) fn new(reply: Reply, stream: StreamId, display: ThinkingDisplay) -> Self {
+        Self { reply, id: format!("msg_{stream}"), display }
     }
 
     /// Waits for the end, and answers with the whole message.
@@ -134,7 +127,7 @@ impl MessageReply {
     pub(super) fn end(&self, finished: Finished) -> MessageEnd<'_> {
         let stop_sequence = self.reply.stop_string().filter(|_| finished.finish == Finish::Stop);
         let reason = match finished.finish {
-            Finish::Length if finished.tokens.0 < self.max_tokens => {
+            Finish::Length if finished.tokens.0 < self.reply.limit => {
                 "model_context_window_exceeded"
             }
             Finish::Length => "max_tokens",

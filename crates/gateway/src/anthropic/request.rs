@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use utoipa::ToSchema;
 
-use super::turns::{self, Turn};
+use super::turns::{self, SentTurns, Turn};
 use crate::http::error::{ApiError, missing};
 use crate::http::spec::all_of;
 use crate::request::arguments::ObjectArguments;
@@ -14,7 +14,8 @@ use crate::request::json::{self, TextOr, Whole};
 use crate::request::message::TextPart;
 use crate::request::tools::{Function, ResponseFormat, ToolParams};
 use crate::request::unsupported::{
-    IN_COMPLETIONS, IN_MESSAGES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse,
+    IN_COMPLETIONS, IN_MESSAGES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, WITHOUT_LOGPROBS,
+    WITHOUT_SOURCES, refuse, refuse_new_turn,
 };
 use crate::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, stop_strings};
 
@@ -126,7 +127,7 @@ struct OutputConfig {
 pub(super) fn read(
     mut body: Value,
     purpose: Purpose,
-) -> Result<(ChatRequest, ThinkingDisplay), ApiError> {
+) -> Result<(ChatRequest, ThinkingDisplay, SentTurns), ApiError> {
     refuse(&body, IN_MESSAGES)?;
     refuse(&body, OUTSIDE_CHAT_COMPLETIONS)?;
     refuse(&body, IN_COMPLETIONS)?;
@@ -141,11 +142,13 @@ pub(super) fn read(
     };
     let names = FieldNames { messages: "messages", max_tokens: "max_tokens", format: format_field };
     names.require_some(&params.messages)?;
-    let sent = turns::read(params.system, params.messages)?;
+    let (sent, sent_turns) = turns::read(params.system, params.messages)?;
     let first_turn_as_sent = Some(first_turn(&sent).to_vec());
     let mut request =
         ChatRequest { first_turn_as_sent, ..ChatRequest::new(&body, turns::join(sent), names)? };
-    request.start_only_if(refuse(&body, WITHOUT_CHOICES));
+    for fields in [WITHOUT_CHOICES, WITHOUT_SOURCES, WITHOUT_LOGPROBS] {
+        request.start_only_if(refuse(&body, fields));
+    }
     let chat = &mut request.chat;
     if chat.messages.last().is_some_and(|last| last.role == Role::Assistant) {
         chat.last_turn = match purpose {
@@ -161,7 +164,9 @@ pub(super) fn read(
     chat.json_schema = format.map_or(Ok(None), |it| it.json_schema(format_field))?;
     let display = params.thinking.as_ref().and_then(|it| it.display).unwrap_or_default();
     chat.reasoning_effort = params.thinking.map(|it| it.effort(params.output_config.effort).name());
-    Ok((request, display))
+    request.hides_reasoning = display == ThinkingDisplay::Omitted;
+    request.start_only_if(refuse_new_turn(&body, &request.chat));
+    Ok((request, display, sent_turns))
 }
 
 impl CustomTool {

@@ -60,9 +60,10 @@ enum BlockKind {
 pub(super) fn read(
     system: Option<TextOr<TextPart>>,
     turns: Vec<Turn>,
-) -> Result<Vec<Message>, ApiError> {
+) -> Result<(Vec<Message>, SentTurns), ApiError> {
     let system = system.map(TextOr::into_text).filter(|text| !text.is_empty());
     let mut messages = Vec::from_iter(system.map(|text| Message::new(Role::System, text)));
+    let mut ends = vec![0; messages.len()];
     for (turn, Turn { role, content }) in turns.into_iter().enumerate() {
         let role = match role {
             TurnRole::System => Role::System,
@@ -79,17 +80,38 @@ pub(super) fn read(
             let field = |member: &str| format!("messages[{turn}].content[{index}].{member}");
             block.add_to(&mut said, role, field)?;
         }
+        ends.extend((1..=said.len()).map(|count| u32::from(count == said.len())));
         messages.append(&mut said);
     }
-    Ok(messages)
+    let ends = Vec::from_iter(messages.iter().map(|it| it.role).zip(ends));
+    let joined = ends.chunk_by(|earlier, later| are_joined(earlier.0, later.0));
+    let sent = joined.map(|all| (all[0].0, all.iter().map(|it| it.1).sum())).collect();
+    Ok((messages, SentTurns(sent)))
+}
+
+/// For each message of the [joined](join) chat, its role and how many of the client's messages end in it.
+pub(super) struct SentTurns(Vec<(Role, u32)>);
+
+impl SentTurns {
+    /// How many of the client's messages are gone if truncation has dropped so many of the chat's. Those are
+    /// the oldest, apart from the system prompt and the latest question.
+    pub(super) fn lost_with(&self, dropped: u32) -> u32 {
+        let question = self.0.iter().rposition(|it| it.0 == Role::User);
+        let history = self.0.iter().enumerate().skip_while(|(_, it)| it.0 == Role::System);
+        let lost = history.filter(|(index, _)| Some(*index) != question).take(dropped as usize);
+        lost.map(|(_, it)| it.1).sum()
+    }
+}
+
+fn are_joined(earlier: Role, later: Role) -> bool {
+    earlier == later && later != Role::Tool
 }
 
 /// Makes one message of consecutive turns of one role, as Anthropic does.
 pub(super) fn join(messages: Vec<Message>) -> Vec<Message> {
     let mut joined: Vec<Message> = Vec::new();
     for message in messages {
-        match joined.last_mut().filter(|last| last.role == message.role && last.role != Role::Tool)
-        {
+        match joined.last_mut().filter(|last| are_joined(last.role, message.role)) {
             Some(last) => {
                 if !message.content.is_empty() {
                     add_text(last, &message.content);

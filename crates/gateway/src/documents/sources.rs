@@ -13,6 +13,8 @@ use crate::http::error::{ApiError, must_be};
 pub(super) const MAX_PASSAGES: usize = 4;
 /// Begins a stream's label that holds its sources.
 const LABEL_PREFIX: &[u8] = b"sources ";
+/// Ends that label if the caller sent them. It is not UTF-8, so no passage can spell it.
+const REUSED: &[u8] = b"\xffreused";
 
 /// These go before and after the passages. The other wordings that were tried are in journal/documents.md.
 const ROLE: &str = "You are this library's assistant. Answer a question about the library in one or two sentences, \
@@ -29,6 +31,16 @@ pub(crate) struct Sources {
     /// From the best down. Each has the name of its `document`, a `page` or null, and its `text`.
     #[schema(value_type = Vec<Object>)]
     passages: Vec<Passage>,
+}
+
+/// Whether a request that has `reused` these sources, or none, may be given a stream. A repeat may add the sources that
+/// were found for its stream, as the chat page's does. It may not change any, or leave out those that were sent.
+pub(crate) fn fits(reused: Option<&Grounding>, stream: &Opened) -> bool {
+    let recorded = stream.gateways_label();
+    match reused {
+        Some(sent) => sent.label == recorded || sent.label.strip_suffix(REUSED) == Some(recorded),
+        None => !recorded.ends_with(REUSED),
+    }
 }
 
 impl Sources {
@@ -49,6 +61,13 @@ impl Sources {
         };
         let is_small = self.passages.len() <= MAX_PASSAGES && self.passages.iter().all(fits);
         is_small.then_some(self).ok_or_else(|| must_be("reuse_sources", "a reply's `sources`"))
+    }
+
+    /// The [grounding](Self::grounding) of sources that the caller has sent.
+    pub(crate) fn reused_grounding(&self) -> Box<Grounding> {
+        let mut grounding = self.grounding();
+        grounding.label = [&grounding.label, REUSED].concat().into();
+        grounding
     }
 
     /// It all goes into the patron's own turn. The system prompt's KV blocks are shared between patrons, so one

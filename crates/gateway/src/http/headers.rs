@@ -13,6 +13,7 @@ pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 /// Where Anthropic's clients send their key.
 pub(crate) const API_KEY: &str = "x-api-key";
+pub(crate) const ASSISTANT: &str = "x-draftmesh-assistant";
 pub(crate) const CELL: &str = "x-draftmesh-cell";
 pub(crate) const DROPPED_MESSAGES: &str = "x-draftmesh-dropped-messages";
 pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
@@ -49,6 +50,15 @@ pub(crate) fn secret(headers: &HeaderMap) -> Option<&str> {
         scheme.eq_ignore_ascii_case("bearer").then_some(token)
     };
     bearer().or_else(|| headers.get(API_KEY)?.to_str().ok()).map(str::trim)
+}
+
+/// Whether a header that switches something on does so.
+pub(crate) fn switch(headers: &HeaderMap, name: &str) -> Result<bool, ApiError> {
+    match headers.get(name).map(|value| value.as_bytes().to_ascii_lowercase()).as_deref() {
+        None | Some(b"" | b"0" | b"false") => Ok(false),
+        Some(b"1" | b"true") => Ok(true),
+        Some(_) => Err(ApiError::invalid(name, format!("the header `{name}` must be 1 or 0"))),
+    }
 }
 
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiError> {

@@ -2,19 +2,13 @@
 //!
 //! They differ from one reading of a reply to the next, so they are no events, and have no id.
 
-use axum::http::HeaderMap;
 use protocol::serving::Prefill;
 
 use super::sse::{Batch, EventSource};
-use crate::upstream::{PrefillReader, Reply};
+use crate::upstream::PrefillReader;
 
 /// The header with which a client asks for them.
-const PROGRESS: &str = "x-draftmesh-progress";
-
-/// A reader of the figures for `reply`, if its request has asked for them.
-pub(crate) fn asked_for(headers: &HeaderMap, reply: &Reply) -> Option<PrefillReader> {
-    headers.get(PROGRESS).is_some_and(|it| it == "1").then(|| reply.prefill())
-}
+pub(crate) const PROGRESS: &str = "x-draftmesh-progress";
 
 /// A reply's events, after any such comments.
 pub(crate) struct WithProgress<S>(pub(crate) S, pub(crate) Option<PrefillReader>);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::HeaderValue;
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
 use tokio::time::Instant;
@@ -37,15 +37,20 @@ pub(crate) async fn assign(
     let sent = sent.filter(|it| is_acceptable(it));
     let fresh = || format!("req_{:032x}", u128::from_le_bytes(randomness.draw()));
     let id = RequestId { is_clients: sent.is_some(), text: sent.map_or_else(fresh, String::from) };
-    let value = HeaderValue::from_str(&id.text).expect("it is visible ASCII");
-    let is_anthropics = is_anthropics_client(request.headers());
     request.extensions_mut().insert(id);
+    let headers = headers_for(&request);
     let mut response = route.run(request).await;
-    if is_anthropics {
-        response.headers_mut().insert(ANTHROPICS_REQUEST_ID, value.clone());
-    }
-    response.headers_mut().insert(REQUEST_ID, value);
+    response.headers_mut().extend(headers);
     response
+}
+
+/// The headers that give a request's id back to its client.
+pub(crate) fn headers_for(request: &Request) -> HeaderMap {
+    let id = request.extensions().get::<RequestId>().expect("`assign` runs first");
+    let value = HeaderValue::from_str(&id.text).expect("it is visible ASCII");
+    let anthropics = is_anthropics_client(request.headers()).then_some(ANTHROPICS_REQUEST_ID);
+    let names = anthropics.into_iter().chain([REQUEST_ID]).map(HeaderName::from_static);
+    names.map(|name| (name, value.clone())).collect()
 }
 
 fn is_acceptable(id: &str) -> bool {

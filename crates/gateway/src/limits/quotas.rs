@@ -219,6 +219,12 @@ impl Permit {
         Ok(())
     }
 
+    /// Gives back `bytes` that were set aside, and have proved needless.
+    pub(crate) fn release_memory(&self, bytes: usize) {
+        self.reserved_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        self.quotas.table().memory.release(self.account, bytes);
+    }
+
     /// Reserves whatever is still needed for the request to hold `bytes` in all.
     pub(super) fn cover(&self, bytes: usize) -> Result<(), ApiError> {
         self.reserve_memory(bytes.saturating_sub(self.reserved_bytes.load(Ordering::Relaxed)))

@@ -19,7 +19,7 @@ use crate::auth::Caller;
 use crate::erasing::erase_by_key;
 use crate::http::error::ApiError;
 use crate::http::headers::{self, ResumeHeaders};
-use crate::http::progress::{self, WithProgress};
+use crate::http::progress::{PROGRESS, WithProgress};
 use crate::http::sse::{self, Framing};
 use crate::keep_alive::cut_off;
 use crate::opening::{open_all, prepare};
@@ -71,7 +71,7 @@ async fn answer(
     // Free the parsed JSON now. It takes many times the memory of its text, and the reply may take
     // minutes.
     drop(body);
-    let streamed = request.streamed;
+    let (streamed, wants_progress) = (request.streamed, headers::switch(headers, PROGRESS)?);
     let (stream, reading) = prepare(gateway, framing, &caller, headers, &request).await?;
     let replies = open_all(gateway, &caller, request, stream, reading).await?;
     cut_off::note_wait_for(&replies[0]);
@@ -81,7 +81,7 @@ async fn answer(
         CompletionEncoder::new(endpoint, replies[0].stream, &replies[0].opened, output);
     encoder.echoed = replies.iter().map(|reply| reply.echoed.0).sum();
     if streamed {
-        let prefill = progress::asked_for(headers, &replies[0]);
+        let prefill = wants_progress.then(|| replies[0].prefill());
         let events = CompletionEvents(encoder, Choices::new(replies, reading.seen));
         return Ok((stream_headers, sse::respond(WithProgress(events, prefill))).into_response());
     }

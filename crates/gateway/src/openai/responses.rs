@@ -25,14 +25,15 @@ use self::events::{ResponseEvent, ResponseEvents, whole_copies};
 use self::id::ResponseId;
 use self::lookup::{StoredResponse, read_to_end};
 use self::object::{ResponseHead, ResponseObject};
-use self::request::{ResponseRequest, add_conversation};
+use self::request::{ResponseRequest, add_conversation, reasoning_in};
 use self::stored::StoredSettings;
 use crate::auth::Caller;
 use crate::http::error::ApiError;
 use crate::http::headers::{
     LAST_EVENT_ID, ResumeHeaders, idempotency_key, key_to_erase, last_event_id, secret,
-    stream_headers,
+    stream_headers, switch,
 };
+use crate::http::progress::{PROGRESS, WithProgress};
 use crate::http::sse::{self, Framing};
 use crate::opening::memory_estimate::pay_for;
 use crate::opening::{check_model, open, opening};
@@ -56,12 +57,14 @@ pub(crate) async fn create(
         request::read(&json::receive(body, &caller.permit).await?)?;
     let (streamed, background, key) =
         (request.streamed, label.background, idempotency_key(&headers)?);
+    label.cover_rest(request.rest_digest(caller.page.is_some()), &reasoning_in(&inputs));
     framing.check(streamed)?;
     if last_event_id(&headers)?.0 > 0 {
         let message =
             "to resume a response, get it by its id with `stream=true` and `starting_after`";
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
+    let wants_progress = switch(&headers, PROGRESS)?;
     check_model(&gateway, &request, key.is_some()).await?;
     let name = ResponseId::new(&gateway.service, caller.id, key);
     let seals = match secret(&headers).zip(key) {
@@ -96,7 +99,8 @@ pub(crate) async fn create(
     };
     let stream_headers = stream_headers(&head.opened, reply.cell);
     let response = if streamed {
-        sse::respond(ResponseEvents::new(reply, head, 0))
+        let prefill = wants_progress.then(|| reply.prefill());
+        sse::respond(WithProgress(ResponseEvents::new(reply, head, 0), prefill))
     } else if background && !head.opened.ended {
         Json(head.in_progress()).into_response()
     } else {
@@ -118,12 +122,11 @@ async fn start(
     let (mut opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
     let request = &mut opening.request;
     (request.seal, request.label) = (seal, label.encode().into());
-    let context_tokens = gateway.service.context_tokens(request.model.as_deref());
-    let paid = pay_for(&caller.permit, request, context_tokens, whole_copies)?;
+    let paid = pay_for(&gateway.service, &caller.permit, request, whole_copies)?;
     let reading = Reading { repeatable, background: label.background, ..Reading::default() };
     let replies = open(gateway, caller, opening, names, reading).await;
     let replies = replies.map_err(|error| objection.explain(error))?;
-    Ok(paid.add_reasoning(&caller.permit, replies)?.swap_remove(0))
+    Ok(paid.settle(&caller.permit, replies)?.swap_remove(0))
 }
 
 /// The query of a retrieval.
@@ -142,6 +145,7 @@ pub(crate) struct Retrieval {
 pub(crate) async fn retrieve(
     Extension(framing): Extension<Framing>,
     stored: StoredResponse,
+    headers: HeaderMap,
     query: Result<Query<Retrieval>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let Query(query) = query.map_err(|rejection| {
@@ -165,11 +169,12 @@ pub(crate) async fn retrieve(
     }
     let reply = stored.reread(&head, whole_copies(true)).await?;
     let stream_headers = stream_headers(&head.opened, reply.cell);
+    let prefill = switch(&headers, PROGRESS)?.then(|| reply.prefill());
     let mut events = ResponseEvents::new(reply, head, seen);
     if total.is_none() {
         events.skip_seen().await.map_err(beyond_the_end)?;
     }
-    Ok((stream_headers, sse::respond(events)).into_response())
+    Ok((stream_headers, sse::respond(WithProgress(events, prefill))).into_response())
 }
 
 /// End a response, and keep its text so far.

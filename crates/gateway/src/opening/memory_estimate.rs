@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::http::error::ApiError;
 use crate::limits::memory::LARGEST_SHARE;
 use crate::limits::quotas::Permit;
+use crate::service::Service;
 use crate::upstream::{MAX_STEPS, MAX_UNANSWERED, Reply};
 
 /// The most reply tokens that memory is reserved for, however long the model's context is.
@@ -32,7 +33,11 @@ pub(crate) struct ReplySize {
 
 impl ReplySize {
     pub(crate) fn of(chat: &Chat) -> Self {
-        let drawn = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
+        Self::with_default_limit(chat, DEFAULT_MAX_TOKENS)
+    }
+
+    fn with_default_limit(chat: &Chat, limit: u32) -> Self {
+        let drawn = chat.max_tokens.unwrap_or(limit);
         let tokens = drawn.saturating_add(most_echoed(chat)).min(MOST_CHARGED_TOKENS);
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
     }
@@ -88,18 +93,22 @@ pub(crate) fn overhead(messages: &[Message]) -> usize {
     2 * (size_of_val(messages) + calls) + messages.iter().map(Message::detail_bytes).sum::<usize>()
 }
 
-/// Reserves the memory and traffic for opening a completion's choices and reading their replies.
+/// Reserves the memory and traffic for opening a completion's choices and reading their replies. It
+/// allows for the highest limit that an anchor could give them, so that nothing has to be refused once they run.
 pub(crate) fn pay_for(
+    service: &Service,
     permit: &Permit,
     opening: &OpenStream,
-    context_tokens: u32,
     whole_copies: usize,
 ) -> Result<Paid, ApiError> {
     let arguments = opening.chat.template_arguments.as_ref().map_or(0, String::len);
     let (sent, choices) =
         (protocol::encoded_len(opening) + arguments, usize::from(opening.choices));
     let attempts = (1 + MAX_UNANSWERED) * (sent + overhead(&opening.chat.messages));
-    let size = ReplySize::of(&opening.chat).within(context_tokens);
+    let model = opening.model.as_deref();
+    let context_tokens = service.context_tokens(model);
+    let size = ReplySize::with_default_limit(&opening.chat, service.default_limit(model));
+    let size = size.within(context_tokens);
     let bytes = attempts + choices * size.memory(whole_copies);
     if bytes > LARGEST_SHARE {
         let message = "the reply could be too large for a gateway to hold; ask for fewer tokens, \
@@ -109,31 +118,34 @@ pub(crate) fn pay_for(
     // The ledger keeps the prompt once for each choice.
     permit.charge_traffic(choices * sent)?;
     permit.reserve_memory(bytes)?;
-    Ok(Paid { size, context_tokens, whole_copies })
+    Ok(Paid { size, is_default: opening.chat.max_tokens.is_none(), context_tokens, whole_copies })
 }
 
 /// What has been reserved for each reply of a completion.
 pub(crate) struct Paid {
     size: ReplySize,
+    /// The request has set no limit.
+    is_default: bool,
     context_tokens: u32,
     whole_copies: usize,
 }
 
 impl Paid {
-    /// Reserves what more the `replies` need if they may reason, which only an anchor could tell.
-    pub(crate) fn add_reasoning(
+    /// Gives back what the `replies` do not need, now that their limit is known. Only a repeat can need more, if the
+    /// model has changed since its stream began.
+    pub(crate) fn settle(
         self,
         permit: &Permit,
         replies: Vec<Reply>,
     ) -> Result<Vec<Reply>, ApiError> {
-        let Self { size, context_tokens, whole_copies } = self;
-        let more = |reply: &Reply| {
-            let needed = size.in_format(&reply.opened.format).within(context_tokens);
-            needed.memory(whole_copies).saturating_sub(size.memory(whole_copies))
-        };
-        match replies.iter().map(more).sum() {
-            0 => Ok(replies),
-            bytes => permit.reserve_memory(bytes).map(|()| replies),
+        let Self { size, is_default, context_tokens, whole_copies } = self;
+        let tokens = if is_default { replies[0].limit.min(context_tokens) } else { size.tokens };
+        let [reserved, needed] =
+            [size, ReplySize { tokens, ..size }].map(|it| replies.len() * it.memory(whole_copies));
+        match needed > reserved {
+            true => permit.reserve_memory(needed - reserved)?,
+            false => permit.release_memory(reserved - needed),
         }
+        Ok(replies)
     }
 }

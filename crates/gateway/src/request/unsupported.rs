@@ -3,6 +3,7 @@
 //! A test walks the types of OpenAI's and Anthropic's SDKs,
 //! and fails for a field that is neither read, nor refused, nor listed in docs/api.md as ignored.
 
+use model::{Chat, LastTurn};
 use serde_json::Value;
 
 use crate::http::error::ApiError;
@@ -105,6 +106,15 @@ pub(crate) const IN_A_NEW_REQUEST: Fields = &[
 /// The same for what only a completion's choices can hold.
 pub(crate) const WITHOUT_CHOICES: Fields = &[("return_token_ids return_token_origins", FALSE)];
 
+/// The same for what only the reply of Chat Completions reports.
+pub(crate) const WITHOUT_SOURCES: Fields = &[("reuse_sources", NEVER)];
+
+/// The same for what only the Messages API has.
+pub(crate) const OUTSIDE_MESSAGES: Fields = &[("output_config output_format", EMPTY)];
+
+/// The same for an API that has no log probabilities.
+pub(crate) const WITHOUT_LOGPROBS: Fields = &[("top_logprobs", ZERO)];
+
 /// The same for what only a chat template can do.
 pub(crate) const WITHOUT_A_TEMPLATE: Fields =
     &[("reasoning_effort", NEVER), ("tool_choice", &[r#""none""#, r#""auto""#])];
@@ -205,6 +215,14 @@ fn first_harmful(value: &Value, path: &str, harmless: &[&str]) -> Option<String>
     }
     let (name, rest) = path.split_once('.').unwrap_or((path, ""));
     Some(format!(".{name}{}", first_harmful(value.get(name)?, rest, harmless)?))
+}
+
+/// The values that [`OUTSIDE_CHAT_COMPLETIONS`] accepts ask for a new turn, so they are harmless only if `chat` begins one.
+pub(crate) fn refuse_new_turn(body: &Value, chat: &Chat) -> Result<(), ApiError> {
+    match chat.last_turn {
+        LastTurn::Closed => Ok(()),
+        _ => refuse(body, &[("add_generation_prompt continue_final_message", NEVER)]),
+    }
 }
 
 /// `best_of` changes nothing if every one of those replies is returned.

@@ -62,6 +62,14 @@ impl Service {
         longest(self.clusters_serving(model)).or_else(|| longest(self.clusters())).unwrap_or(0)
     }
 
+    /// The highest limit that a new reply of `model` can get if its request sets none.
+    pub(crate) fn default_limit(&self, model: Option<&str>) -> u32 {
+        let of_any_model = model::RequestSettings::default().thinking_max_tokens;
+        let clusters = self.clusters_serving(model);
+        let limits = clusters.iter().map(|it| it.default_limit().unwrap_or(of_any_model));
+        limits.max().unwrap_or(of_any_model)
+    }
+
     /// Whether every anchor that serves would refuse any new request for `model`.
     pub(crate) fn is_full(&self, model: Option<&str>) -> bool {
         self.clusters_serving(model).iter().all(|cluster| cluster.is_full())

@@ -88,6 +88,11 @@ impl Upstream {
         self.router().context_tokens
     }
 
+    /// The highest limit that a reply can get here if its request sets none, unless no anchor has said.
+    pub(crate) fn default_limit(&self) -> Option<u32> {
+        self.router().default_limit()
+    }
+
     /// Ends a stream and the other choices of its completion, and has the ledger forget them,
     /// whether or not they were ever opened.
     pub(crate) async fn erase(

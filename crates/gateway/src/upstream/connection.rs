@@ -54,6 +54,8 @@ pub(super) struct AnchorConnection {
     pub(super) summaries: Vec<(StreamId, Summary)>,
     /// The version of its anchor's ledger, which the anchor states before it serves.
     pub(super) ledger_version: Option<u32>,
+    /// The highest limit that its anchor gives a reply whose request sets none. Release 0.4 does not say.
+    pub(super) default_limit: Option<u32>,
 }
 
 impl AnchorConnection {

@@ -25,6 +25,8 @@ const LONGEST_BACK_OFF: Duration = Duration::from_millis(1600);
 const LONGEST_STALL: Duration = Duration::from_millis(500);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.
 const SEND_TIME_LIMIT: Duration = Duration::from_secs(2);
+/// The first link version that has `FromGateway::RestDigest`.
+const FIRST_WITH_REST_DIGESTS: u8 = 17;
 
 /// Keeps one connection up, for ever.
 pub(super) async fn maintain(
@@ -75,6 +77,7 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
+    let takes_digests = link.version() >= FIRST_WITH_REST_DIGESTS;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -130,6 +133,7 @@ async fn pump(
 
             let grounding = message.grounding_mut().and_then(Option::take);
             let details = message.chat_mut().and_then(|it| it.1.details());
+            let digest = message.rest_digest_mut().and_then(|it| it.filter(|_| takes_digests));
             let send = async {
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process
@@ -138,6 +142,9 @@ async fn pump(
                 }
                 if let Some(grounding) = grounding {
                     sender.send(&FromGateway::Grounding(grounding)).await?;
+                }
+                if let Some(digest) = digest {
+                    sender.send(&FromGateway::RestDigest(digest)).await?;
                 }
                 if let Some(details) = details {
                     sender.send(&FromGateway::Details(details)).await?;

@@ -130,7 +130,8 @@ impl Upstream {
         if opening.chat.echo {
             reply.begin_with_prompt(&opening.chat);
         }
-        let longest = opening.chat.max_tokens.unwrap_or(usual_limit).min(self.context_tokens());
+        reply.limit = opening.chat.max_tokens.unwrap_or(usual_limit);
+        let longest = reply.limit.min(self.context_tokens());
         reply.on_hang_up = match (repeatable, background) {
             (_, true) => HangUp::Ignore,
             (true, false) => HangUp::Count { max_tokens: longest },

@@ -40,6 +40,9 @@ pub(super) enum HangUp {
 pub(crate) struct Reply {
     pub(crate) stream: StreamId,
     pub(crate) opened: Opened,
+    /// The most tokens that it may have, if the context has room for them. It is known only to a reader that has
+    /// sent the request.
+    pub(crate) limit: u32,
     /// The cell that has the stream, unless its cluster is on its own.
     pub(crate) cell: Option<CellId>,
     /// Held for as long as the reply is read.
@@ -156,6 +159,7 @@ impl Reply {
             calls: 0,
             reasoning_tokens: 0,
             opened,
+            limit: u32::MAX,
             cell: None,
             turn: None,
             on_hang_up: HangUp::Ignore,

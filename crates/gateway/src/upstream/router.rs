@@ -149,6 +149,11 @@ impl AnchorRouter {
         BTreeMap::from_iter(self.connections.iter().filter_map(size)).into_values().sum()
     }
 
+    /// The highest that any of its anchors has stated.
+    pub(super) fn default_limit(&self) -> Option<u32> {
+        self.connections.iter().filter(|it| it.is_ours()).filter_map(|it| it.default_limit).max()
+    }
+
     pub(super) fn is_awaited(&self, request_id: u64) -> bool {
         self.unanswered.get(&request_id).is_some_and(|(_, asker)| !asker.is_closed())
     }
@@ -304,6 +309,9 @@ impl AnchorRouter {
                 self.follow_missed_acceptance();
             }
             ToGateway::Declined(_) => {}
+            ToGateway::DefaultLimit(limit) => {
+                self.connections[connection.0].default_limit = Some(limit)
+            }
             ToGateway::Writes(writes) => {
                 self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
                 self.review_losses();

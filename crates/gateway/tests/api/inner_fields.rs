@@ -81,9 +81,16 @@ async fn a_harmful_value_starts_no_stream_but_finds_one_that_was_started_without
             assert_eq!(refusal.error_param().await.1, field);
         }
         assert!(ledger.streams.is_empty());
-        for body in [harmless, harmful] {
-            assert_eq!(ledger.call(&mut rig, route, &[KEY], &body).await.status, 200, "{body}");
+        assert_eq!(ledger.call(&mut rig, route, &[KEY], &harmless).await.status, 200, "{harmless}");
+        if route == RESPONSES {
+            assert_eq!(
+                ledger.call(&mut rig, route, &[KEY], &harmful).await.status,
+                422,
+                "{harmful}"
+            );
+            ledger.store_responses_as_release_0_4();
         }
+        assert_eq!(ledger.call(&mut rig, route, &[KEY], &harmful).await.status, 200, "{harmful}");
     }
 }
 

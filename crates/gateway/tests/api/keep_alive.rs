@@ -145,3 +145,13 @@ async fn a_gateway_that_reaches_no_anchor_tells_its_clients_to_drop_their_connec
     assert_eq!(refused.status, 503);
     assert_eq!(refused.headers["connection"], "close");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_real_answer_has_the_requests_id() {
+    let mut rig = Rig::start().await;
+    let (stream, response) = rig.open(&[ACCEPT], json!({"stream": false})).await;
+    let response = response.await.unwrap();
+    let id = response.headers["x-request-id"].to_str().unwrap().to_owned();
+    rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+    assert_eq!(real_answer(response).await.0["headers"]["x-request-id"], id);
+}

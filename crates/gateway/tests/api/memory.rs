@@ -238,3 +238,18 @@ async fn a_reply_that_may_reason_is_charged_for_its_higher_default_limit() {
     let (open, refusal) = until_refused(&mut rig, &mut ledger, CHAT, &large).await;
     assert!(open.len() <= 15 && refusal.status == 429, "{} are open", open.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_refused_for_memory_has_started_no_stream() {
+    for (max_tokens, least_served) in [(json!(1024), 50), (json!(null), 1)] {
+        let (mut ledger, mut rig) = (Ledger::new(&["a"], None), Rig::start().await);
+        ledger.format.reasoning = model::Reasoning::Possible;
+        rig.say(OWNER, ToGateway::DefaultLimit(8192));
+        settle().await;
+        let large =
+            json!({"n": 16, "logprobs": true, "top_logprobs": 20, "max_tokens": max_tokens});
+        let (open, _) = until_refused(&mut rig, &mut ledger, CHAT, &chat(large)).await;
+        assert!(open.len() >= least_served, "{} are open", open.len());
+        assert_eq!(ledger.streams.len(), 16 * open.len());
+    }
+}

@@ -159,7 +159,7 @@ impl SpecChecker {
             "text": {"format": {"type": "json_object"}}, "reasoning_effort": "low",
             "reasoning": {"effort": "low"}, "previous_response_id": null, "repeat_penalty": 1.1,
             "continue_final_message": false, "add_generation_prompt": true,
-            "reuse_sources": {"date": "2027-03-15", "passages": []},
+            "reuse_sources": null,
             "chat_template_kwargs": {}, "truncation": "auto", "echo": false,
         });
         let format = json!({"type": "json_schema", "schema": object});

@@ -351,6 +351,11 @@ async fn a_response_that_release_0_3_stored_is_found_whatever_its_requests_detai
     const ADDED_BYTES: usize = 10;
     let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
     let first = ledger.call(&mut rig, CREATE, &[KEY], &request(json!({}))).await.json().await;
+    ledger.store_responses_as_release_0_4();
+    assert_eq!(
+        ledger.call(&mut rig, CREATE, &[KEY], &request(json!({}))).await.json().await,
+        first
+    );
     ledger.streams.values_mut().for_each(|(label, _)| label.truncate(label.len() - ADDED_BYTES));
     for fields in details().into_iter().chain([json!({})]) {
         let repeat = ledger.call(&mut rig, CREATE, &[KEY], &request(fields)).await;

@@ -91,3 +91,25 @@ fn a_repeat_finds_its_stream_across_a_change_of_the_version_of_prompts() {
     assert!(!under(V2, Some("Ann")).matches(under(V2, Some("Bob"))));
     assert!(!under(V1, None).matches(crate::Lookup::of(&opening(2)).body));
 }
+
+#[test]
+fn a_resume_is_compared_in_full_and_still_finds_what_an_earlier_release_began() {
+    let body = |name: &str, resuming, rest: Option<u8>| {
+        let mut opening = opening(1);
+        opening.chat.messages[0].name = Some(name.into());
+        (opening.resuming, opening.rest_digest) = (resuming, rest.map(|it| [it; 16]));
+        crate::Lookup::of(&opening).body
+    };
+    let resume = body("Ann", true, Some(1));
+    for (first, is_same) in [
+        (body("Ann", false, Some(1)), true),
+        (body("Ann", false, Some(2)), false),
+        (body("Bob", false, Some(1)), false),
+        (body("Ann", false, None), true),
+        (body("Bob", false, None), false),
+        (body("Bob", true, None), true),
+        (crate::Lookup::of(&opening(2)).body, false),
+    ] {
+        assert_eq!([first.matches(resume), resume.matches(first)], [is_same; 2], "{first:?}");
+    }
+}

@@ -210,15 +210,25 @@ pub enum FromGateway {
         /// What the directory has said, or the default if it has not answered.
         routing: Routing,
     },
+    /// The [`OpenStream::rest_digest`] of the `Open` that follows. From link version 17.
+    RestDigest([u8; 16]),
 }
 
 impl FromGateway {
-    /// The chat of a request that may be tokenized, and that request's id.
+    /// The [`OpenStream::rest_digest`] of a request that opens a stream.
+    pub fn rest_digest_mut(&mut self) -> Option<&mut Option<[u8; 16]>> {
+        match self {
+            Self::Open { opening, .. } | Self::OpenKeyed { opening, .. } => {
+                Some(&mut opening.rest_digest)
+            }
+            _ => None,
+        }
+    }
+
+    /// The chat of a request that may be tokenized or compared, and that request's id.
     pub fn chat_mut(&mut self) -> Option<(u64, &mut Chat)> {
         match self {
-            Self::Open { request_id, opening } | Self::OpenKeyed { request_id, opening, .. }
-                if !opening.resuming =>
-            {
+            Self::Open { request_id, opening } | Self::OpenKeyed { request_id, opening, .. } => {
                 Some((*request_id, &mut opening.chat))
             }
             Self::Tokenize { request_id, task: TokenizerTask::Encode(chat), .. } => {

@@ -80,6 +80,10 @@ pub struct OpenStream {
     /// What the prompt gets from the library's documents. It travels in a message of its own.
     #[serde(skip)]
     pub grounding: Option<Box<Grounding>>,
+    /// For a request that can be repeated, a digest of whatever else its caller has sent that a repeat must not
+    /// change. It travels in a message of its own, and counts from ledger version 23.
+    #[serde(skip)]
+    pub rest_digest: Option<[u8; 16]>,
 }
 
 impl OpenStream {
@@ -101,6 +105,7 @@ impl OpenStream {
             label: Bytes::new(),
             routing: None,
             grounding: None,
+            rest_digest: None,
         }
     }
 

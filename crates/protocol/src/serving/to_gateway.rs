@@ -163,6 +163,8 @@ pub enum ToGateway {
         /// [`Refusal::Erased`] if the ledger has no such text.
         outcome: Result<Bytes, Refusal>,
     },
+    /// The highest limit that this anchor gives a reply whose request sets none. From link version 17.
+    DefaultLimit(u32),
 }
 
 /// How an anchor is doing.

@@ -1,6 +1,7 @@
 //! Promise 1: whatever peers send and the anchor drafts, however passes are batched and prompts are cut, and wherever a
 //! stream is handed over, its tokens are those of `generate`.
 
+mod cached_tokens;
 mod dear_tokens;
 mod echo;
 mod noise;

@@ -12,6 +12,8 @@ use crate::gateways::{BUSY, GatewayService, MAX_UNANSWERED};
 
 /// The most streams that one gateway may follow. It is far more than can run at once.
 const MAX_FOLLOWS: usize = 65_536;
+/// Before this ledger version, some anchor could not compare a digest that covers the whole of a request.
+const FIRST_WITH_WHOLE_DIGESTS: u32 = 23;
 
 impl Connection {
     pub(super) async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
@@ -22,6 +24,10 @@ impl Connection {
         if let Some(grounding) = message.grounding_mut() {
             *grounding = self.grounding.take();
         }
+        if let Some(digest) = message.rest_digest_mut() {
+            let is_in_force = self.service.ledger.version() >= FIRST_WITH_WHOLE_DIGESTS;
+            *digest = self.rest_digest.take().filter(|_| is_in_force);
+        }
         if let Some((_, chat)) = message.chat_mut() {
             // An anchor that cannot follow the settings starts no stream, but can still find one.
             chat.settings = self.service.request_settings().unwrap_or_default();
@@ -29,6 +35,7 @@ impl Connection {
         match message {
             FromGateway::Details(details) => self.details = Some(details),
             FromGateway::Grounding(grounding) => self.grounding = Some(grounding),
+            FromGateway::RestDigest(digest) => self.rest_digest = Some(digest),
             FromGateway::OpenKeyed { .. } => unreachable!("it has just become an `Open`"),
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }

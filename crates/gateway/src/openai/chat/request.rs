@@ -14,7 +14,8 @@ use crate::request::json::{self, Whole, within};
 use crate::request::message::InputMessage;
 use crate::request::tools::{ChatTool, ResponseFormat, ToolParams};
 use crate::request::unsupported::{
-    IN_COMPLETIONS, OUTSIDE_CHAT_COMPLETIONS, WITH_A_TEXT, WITHOUT_A_TEMPLATE, refuse,
+    IN_COMPLETIONS, OUTSIDE_CHAT_COMPLETIONS, OUTSIDE_MESSAGES, WITH_A_TEXT, WITHOUT_A_TEMPLATE,
+    WITHOUT_SOURCES, refuse,
 };
 use crate::request::{
     ChatRequest, CommonParams, FieldNames, ReasoningEffort, template_arguments, top_logprobs,
@@ -147,6 +148,7 @@ pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
         .ok_or_else(|| must_be("prompt", "one string, or one array of token ids; send each prompt of a batch in a request of its own"))?;
     let mut request = read(body, "prompt", messages, params.response_format)?;
     request.start_only_if(refuse(body, WITHOUT_A_TEMPLATE));
+    request.start_only_if(refuse(body, WITHOUT_SOURCES));
     let chat = &mut request.chat;
     (chat.form, chat.echo) = (form, params.echo);
     chat.max_tokens = chat.max_tokens.or(Some(DEFAULT_COMPLETION_TOKENS));
@@ -181,6 +183,7 @@ fn read(
         format: "response_format",
     };
     let mut request = ChatRequest::new(body, messages, names)?;
+    request.start_only_if(refuse(body, OUTSIDE_MESSAGES));
     request.choices = within("n", n.map(|it| it.0), 1..=StreamId::MAX_CHOICES)?.unwrap_or(1);
     request.chat.origins = return_token_origins;
     request.chat.json_schema = format.map_or(Ok(None), |it| it.json_schema("response_format"))?;

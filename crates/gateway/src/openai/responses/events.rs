@@ -323,6 +323,7 @@ mod tests {
             continues: false,
             unsorted_digest: None,
             details_digest: None,
+            rest_digest: None,
             echo: "{}".into(),
             digest: [0; 32],
             size: ReplySize { tokens: 1, logprobs: 0 },

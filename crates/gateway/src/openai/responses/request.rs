@@ -18,7 +18,8 @@ use crate::request::json::{self, TextOr, Whole};
 use crate::request::message::{InputRole, TextPart};
 use crate::request::tools::{Function, ResponseFormat, ToolParams};
 use crate::request::unsupported::{
-    IN_RESPONSES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse,
+    IN_RESPONSES, OUTSIDE_CHAT_COMPLETIONS, OUTSIDE_MESSAGES, WITHOUT_CHOICES, WITHOUT_SOURCES,
+    refuse, refuse_new_turn,
 };
 use crate::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs};
 
@@ -111,7 +112,7 @@ pub(super) enum Input {
         id: String,
         field: String,
     },
-    /// Earlier reasoning. No digest covers its text, which earlier releases did not read.
+    /// Earlier reasoning. Earlier releases did not read its text, so only the digest of the rest covers that.
     Reasoning(#[serde(skip)] String),
 }
 
@@ -253,6 +254,12 @@ fn digested(inputs: &[Input]) -> Vec<&Input> {
     inputs.iter().enumerate().filter(counts).map(|(_, input)| input).collect()
 }
 
+pub(super) fn reasoning_in(inputs: &[Input]) -> Vec<&str> {
+    let texts =
+        inputs.iter().map(|input| if let Input::Reasoning(text) = input { text } else { "" });
+    texts.collect()
+}
+
 pub(super) fn call_message(call: ToolCall) -> Message {
     Message { tool_calls: vec![call], ..Message::new(Role::Assistant, "") }
 }
@@ -303,6 +310,8 @@ impl ResponseParams {
             self.instructions.iter().map(|text| Message::new(Role::System, text)).collect();
         let mut request = ChatRequest::new(body, system, NAMES)?;
         request.start_only_if(refuse(body, WITHOUT_CHOICES));
+        request.start_only_if(refuse(body, WITHOUT_SOURCES));
+        request.start_only_if(refuse(body, OUTSIDE_MESSAGES));
         let (mut echo, chat) = (self.echo(body), &mut request.chat);
         let unsorted_echo = echo.to_string();
         echo["metadata"].sort_all_objects();
@@ -334,6 +343,7 @@ impl ResponseParams {
             digest,
             unsorted_digest,
             details_digest: Some(protocol::digest("draftmesh response details", &chat.details())),
+            rest_digest: None,
             size: ReplySize::of(chat),
             background,
             store,
@@ -341,6 +351,7 @@ impl ResponseParams {
             input: Vec::new(),
             continues: false,
         };
+        request.start_only_if(refuse_new_turn(body, &request.chat));
         Ok((request, settings))
     }
 

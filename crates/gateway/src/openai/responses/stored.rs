@@ -6,8 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::opening::memory_estimate::ReplySize;
 
-/// Ends the label of a response that [continues](StoredSettings::continues) a message.
+/// Marks the label of a response that [continues](StoredSettings::continues) a message.
 const CONTINUES: u8 = 1;
+
+/// Comes before the digest of the rest of the request, at the end of a label.
+const REST: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredSettings {
@@ -24,6 +27,9 @@ pub(crate) struct StoredSettings {
     /// out. A response that release 0.3 stored has none.
     #[serde(skip)]
     pub(super) details_digest: Option<[u8; 8]>,
+    /// A digest of all that those leave out. A response that release 0.4 stored has none.
+    #[serde(skip)]
+    pub(super) rest_digest: Option<[u8; 8]>,
     pub(super) size: ReplySize,
     pub(super) background: bool,
     pub(super) store: bool,
@@ -48,6 +54,7 @@ impl StoredSettings {
         }
         let mut label = protocol::encode(&(self, reasoning, self.details_digest));
         label.extend(self.continues.then_some(CONTINUES));
+        label.extend(self.rest_digest.iter().flat_map(|it| [REST].iter().chain(it)));
         label
     }
 
@@ -60,15 +67,25 @@ impl StoredSettings {
             (reasoning, settings.details_digest) = protocol::decode(rest).ok()?;
             let length = protocol::encoded_len(&(&reasoning, settings.details_digest));
             settings.continues = rest.get(length) == Some(&CONTINUES);
+            let digest =
+                rest.get(length + usize::from(settings.continues)..)?.strip_prefix(&[REST]);
+            settings.rest_digest = digest.and_then(<[u8]>::first_chunk).copied();
             settings.input.iter_mut().zip(reasoning).for_each(|(it, text)| it.reasoning = text);
         }
         Some(settings)
+    }
+
+    /// Adds the rest of its request, and the text of the `reasoning` items in its input.
+    pub(super) fn cover_rest(&mut self, request: [u8; 16], reasoning: &[&str]) {
+        self.rest_digest =
+            Some(protocol::digest("draftmesh rest of a response", &(request, reasoning)));
     }
 
     /// Whether this request is the same as the one that was stored as `first`.
     pub(super) fn repeats(&self, first: &Self) -> bool {
         self.digests().any(|it| it == first.digest)
             && first.details_digest.is_none_or(|it| self.details_digest == Some(it))
+            && first.rest_digest.is_none_or(|it| self.rest_digest == Some(it))
     }
 
     /// The digests that a response to this request may have. A new one gets the first.

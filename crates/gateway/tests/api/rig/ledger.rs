@@ -75,6 +75,11 @@ impl Ledger {
         response
     }
 
+    /// Takes the digest of the rest of the request, and its mark, off each label.
+    pub(crate) fn store_responses_as_release_0_4(&mut self) {
+        self.streams.values_mut().for_each(|(label, _)| label.truncate(label.len() - 9));
+    }
+
     pub(crate) async fn settle(&mut self, rig: &mut Rig) {
         while let heard = rig.all_heard().await
             && !heard.is_empty()
@@ -86,9 +91,10 @@ impl Ledger {
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::RecordEmbeddingModel { .. } => panic!("no embedding model is here"),
-            FromGateway::Grounding(_)
-            | FromGateway::ChangeDocument { .. }
-            | FromGateway::ReadDocument { .. } => panic!("there are no documents"),
+            FromGateway::Grounding(_) => {}
+            FromGateway::ChangeDocument { .. } | FromGateway::ReadDocument { .. } => {
+                panic!("there are no documents")
+            }
             FromGateway::Terminals { .. } => panic!("there are no terminals"),
             FromGateway::OpenKeyed { .. } => panic!("the rig hears it as an `Open`"),
             FromGateway::Route { .. } => panic!("there are no cells"),
@@ -130,7 +136,7 @@ impl Ledger {
                     ToGateway::Tokenized { request_id, outcome: Ok(Default::default()) },
                 );
             }
-            FromGateway::Details(_) | FromGateway::Level { .. } => {}
+            FromGateway::Details(_) | FromGateway::RestDigest(_) | FromGateway::Level { .. } => {}
             FromGateway::ChangeKeys { .. }
             | FromGateway::ChangePage { .. }
             | FromGateway::GetReport { .. }

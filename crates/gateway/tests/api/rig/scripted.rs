@@ -340,8 +340,9 @@ async fn play_anchor(
         if let Some(history) = history.clone() {
             sender.send(&ToGateway::History(history)).await.ok();
         }
+        sender.send(&ToGateway::DefaultLimit(model::DEFAULT_MAX_TOKENS)).await.ok();
         sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
-        let mut details = None;
+        let (mut details, mut digest) = (None, None);
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
@@ -359,10 +360,14 @@ async fn play_anchor(
                     }
                     Ok(FromGateway::Acknowledge { .. }) => {}
                     Ok(FromGateway::Details(next)) => details = Some(next),
+                    Ok(FromGateway::RestDigest(next)) => digest = Some(next),
                     Ok(message) => {
                         let (mut message, _) = message.without_twin();
                         if let Some((details, (_, chat))) = details.take().zip(message.chat_mut()) {
                             chat.add_details(details);
+                        }
+                        if let Some(rest) = message.rest_digest_mut() {
+                            *rest = digest.take();
                         }
                         received.send((anchor, message)).ok();
                     }
