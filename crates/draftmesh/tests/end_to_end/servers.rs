@@ -19,6 +19,8 @@ mod lost_parts;
 mod models;
 mod offers;
 mod outage_reasons;
+mod parted_histories;
+mod pauses;
 mod recoveries;
 mod replacing;
 mod restored_pilots;

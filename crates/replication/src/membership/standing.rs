@@ -38,6 +38,8 @@ pub(crate) struct Standing {
     hold: Mutex<Option<Hold>>,
     pub(crate) floor: Floor,
     needs_commit: AtomicBool,
+    /// See [`service_mark`](super::service_mark).
+    pub(crate) has_heard_of_service: AtomicBool,
     /// It has been removed, and has yet to stop answering.
     pub(super) is_departing: AtomicBool,
     pub(super) is_erased: AtomicBool,
