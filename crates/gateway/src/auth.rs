@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::patrons::eraser_of;
 use crate::http::error::ApiError;
-use crate::http::headers::{NO_SEARCH, REPEATS_PRIVACY, bearer_token};
+use crate::http::headers::{ASSISTANT, NO_SEARCH, REPEATS_PRIVACY, bearer_token, switch};
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
@@ -60,7 +60,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let repeats_privacy = request.headers.get(REPEATS_PRIVACY).is_some_and(|it| it == "1");
         let end_user = end_user::salt_in(&request.headers);
         let unread_privacy = privacy_requests::check_head(request).err();
-        let wants_search = request.headers.get(NO_SEARCH).is_none_or(|it| it != "1");
+        let wants_search = !switch(&request.headers, NO_SEARCH)?;
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
@@ -87,7 +87,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         })?;
         let (id, privacy) = (grant.caller(), grant.limits.privacy);
         let permit = client.admit(grant, kind)?;
-        let page = match request.headers.contains_key("x-draftmesh-assistant") {
+        let page = match switch(&request.headers, ASSISTANT)? {
             true => page_for(request, gateway).await?,
             false => None,
         };

@@ -84,6 +84,10 @@ pub struct OpenStream {
     /// a message of its own. It is no part of the request's body, since a repeat may find the history forgotten.
     #[serde(skip)]
     pub history_privacy: Privacy,
+    /// For a request that can be repeated, a digest of whatever else its caller has sent that a repeat must not
+    /// change. It travels in a message of its own, and counts from ledger version 23.
+    #[serde(skip)]
+    pub rest_digest: Option<[u8; 16]>,
 }
 
 impl OpenStream {
@@ -106,6 +110,7 @@ impl OpenStream {
             routing: None,
             grounding: None,
             history_privacy: Privacy::Open,
+            rest_digest: None,
         }
     }
 

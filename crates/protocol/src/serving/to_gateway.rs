@@ -165,6 +165,8 @@ pub enum ToGateway {
     },
     /// What other gateways have told this anchor. From link version 17 on.
     HistoryNews(Vec<super::HistoryNews>),
+    /// The highest limit that this anchor gives a reply whose request sets none. From link version 17.
+    DefaultLimit(u32),
 }
 
 /// How an anchor is doing.

@@ -340,8 +340,9 @@ async fn play_anchor(
         if let Some(history) = history.clone() {
             sender.send(&ToGateway::History(history)).await.ok();
         }
+        sender.send(&ToGateway::DefaultLimit(model::DEFAULT_MAX_TOKENS)).await.ok();
         sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
-        let (mut details, mut history_privacy) = (None, Default::default());
+        let (mut details, mut digest, mut history_privacy) = (None, None, Default::default());
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
@@ -360,6 +361,7 @@ async fn play_anchor(
                     Ok(FromGateway::Acknowledge { .. } | FromGateway::HistoryNews(_)) => {}
                     Ok(FromGateway::HistoryPrivacy(next)) => history_privacy = next,
                     Ok(FromGateway::Details(next)) => details = Some(next),
+                    Ok(FromGateway::RestDigest(next)) => digest = Some(next),
                     Ok(message) => {
                         let (mut message, _) = message.without_twin();
                         if let Some((details, (_, chat))) = details.take().zip(message.chat_mut()) {
@@ -367,6 +369,9 @@ async fn play_anchor(
                         }
                         if let Some(privacy) = message.history_privacy_mut() {
                             *privacy = std::mem::take(&mut history_privacy);
+                        }
+                        if let Some(rest) = message.rest_digest_mut() {
+                            *rest = digest.take();
                         }
                         received.send((anchor, message)).ok();
                     }
