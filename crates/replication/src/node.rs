@@ -59,12 +59,12 @@ impl Node {
         let mut extensions = self.log.rivalry().added_to(Extensions::default());
         self.log.commits().add_to(&mut extensions);
         self.versions.add_to(&mut extensions);
-        if self.raft.get().is_some() && self.standing.is_sound(self.log.last()) {
-            extensions.0.insert(Report::SOUND, Vec::new());
-        }
-        if self.standing.is_erased() {
-            extensions.0.insert(Report::ERASED, Vec::new());
-        }
+        let marks = [
+            (Report::SOUND, self.raft.get().is_some() && self.standing.is_sound(self.log.last())),
+            (Report::ERASED, self.standing.is_erased()),
+            (Report::LEADER_LOST, self.log.has_lost_its_leader()),
+        ];
+        extensions.0.extend(marks.into_iter().filter(|it| it.1).map(|it| (it.0, Vec::new())));
         Report {
             id: self.settings.id,
             site: self.settings.site.clone(),
