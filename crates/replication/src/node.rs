@@ -16,6 +16,7 @@ use crate::error::FatalError;
 use crate::founding::foundings::Foundings;
 use crate::machine::Salvage;
 use crate::membership::appointment::Appointments;
+use crate::membership::service_mark;
 use crate::membership::standing::Standing;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
@@ -65,6 +66,9 @@ impl Node {
             (Report::LEADER_LOST, self.log.has_lost_its_leader()),
         ];
         extensions.0.extend(marks.into_iter().filter(|it| it.1).map(|it| (it.0, Vec::new())));
+        if self.settings.is_in_service {
+            extensions.0.insert(service_mark::REPORTED, Vec::new());
+        }
         Report {
             id: self.settings.id,
             site: self.settings.site.clone(),

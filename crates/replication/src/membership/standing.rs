@@ -42,6 +42,8 @@ pub(crate) struct Standing {
     /// It has been removed, and has yet to stop answering.
     pub(super) is_departing: AtomicBool,
     pub(super) is_erased: AtomicBool,
+    /// See [`service_mark`](super::service_mark).
+    pub(crate) has_heard_of_service: AtomicBool,
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(super) is_cut_back: watch::Sender<bool>,
     pub(super) served_elsewhere: watch::Sender<Option<Members>>,
