@@ -59,3 +59,7 @@ A member never passes on a vote that names the asker. The first version did, and
 The cost is one snapshot every 150 s for as long as the block lasts. A member of 0.3 does not answer. A path that drops only large packets is no further case, since every link fails on it, and the anchor hears no one.
 
 The tests are `erased_text_leaves_the_log_of_a_replica_that_cannot_follow_but_hears_the_others_serve`, which was expected to fail and passes unchanged, and the four that follow it in `quarantine.rs`.
+
+## Since then
+An anchor that [cannot dial out](bug-1713-anchor-that-cannot-dial-out-keeps-text.md) or [has not rejoined](bug-1714-text-stays-until-an-anchor-may-vote.md) erases too.
+One that waits with a later disk now [pauses the others](bug-1617-rolled-back-anchors-serve-beside-a-later-disk.md), so they erase nothing that it keeps.

@@ -140,7 +140,9 @@ impl fmt::Display for Awaited {
                 switch it off, and otherwise run `draftmesh anchors recover`"
                 .into(),
             Self::Choice(rivals) if rivals.is_empty() => "no client is served until `draftmesh \
-                anchors choose` has finished; if it was interrupted, run it again"
+                anchors choose` has finished; if it was interrupted, run it again. If no one has run \
+                it, an anchor's later disk has shown that the ledger was rolled back, so put the \
+                other later disks back, or run it with the number of this anchor"
                 .into(),
             Self::Choice(rivals) => format!(
                 "the ledger has split: this anchor and {} may each have committed what the other \

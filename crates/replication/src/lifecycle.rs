@@ -28,7 +28,9 @@ use crate::health::Monitor;
 use crate::machine::ErasedMachine;
 use crate::membership::appointment::Appointments;
 use crate::membership::standing::Standing;
-use crate::membership::{controller, departure, deputy, description, handover, rejoin, silence};
+use crate::membership::{
+    controller, departure, deputy, description, handover, lost_writes, rejoin, silence,
+};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::preview::Stored;
@@ -217,6 +219,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
         never = longer_logs::copy_when_stranded(node, raft) => Ok(never),
+        never = lost_writes::spread(node) => Ok(never),
         never = pause::keep_reviewing(node) => Ok(never),
         never = versions::raise::run(node, raft) => Ok(never),
         never = health.ping() => Ok(never),

@@ -1,4 +1,4 @@
-//! Keeps clients away from a ledger while an operator's choice is carried out.
+//! Keeps clients away from a ledger while an operator's choice is carried out, or is needed since it has lost writes.
 //!
 //! A ledger that is given up must confirm nothing after it has been read. The one that is kept must answer nothing
 //! before it has repeated the other's revocations and erasures. A paused replica takes part in Raft as usual, so that
@@ -26,6 +26,9 @@ pub(super) async fn begin(node: &Node, timelines: BTreeSet<u64>) {
 
 /// Returns whether a pause is in force, and tells those who watch for that.
 pub(crate) fn review(node: &Node) -> bool {
+    if node.raft.get().is_some() {
+        begin_if_writes_are_lost(node);
+    }
     let mut is_paused = false;
     // The channel's lock keeps an earlier review from overwriting a later one.
     node.foundings.is_paused.send_if_modified(|announced| {
@@ -34,6 +37,23 @@ pub(crate) fn review(node: &Node) -> bool {
         std::mem::replace(announced, is_paused) != is_paused
     });
     is_paused
+}
+
+/// See [`lost_writes`](crate::membership::lost_writes).
+fn begin_if_writes_are_lost(node: &Node) {
+    let own = node.log.commits().history;
+    let Some(holder) = node.standing.other_copies.take_proof_of_loss(node.log.ledger(), &own)
+    else {
+        return;
+    };
+    node.log.change_rivalry(|rivalry| {
+        if !rivalry.paused_in.iter().any(|it| own.is_unaccepted_since(*it)) {
+            tracing::error!(
+                "the ledger was rolled back: {holder} has confirmed writes that it lacks"
+            );
+            rivalry.paused_in.insert(own.timeline());
+        }
+    });
 }
 
 pub(crate) async fn keep_reviewing(node: &Node) -> Infallible {

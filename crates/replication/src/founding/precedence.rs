@@ -126,6 +126,13 @@ impl Rivalry {
         }
     }
 
+    /// The same for its pauses alone.
+    pub(crate) fn copy_pauses(&mut self, own: Option<LedgerId>, other: &Report) {
+        if own.is_some() && other.summary.ledger() == own {
+            self.paused_in.extend(Self::pauses_in(&other.extensions).into_iter().flatten());
+        }
+    }
+
     /// Undoes [`Self::copy_choices`], for an empty replica that will follow another ledger after all.
     pub(crate) fn forget_choices(&mut self) {
         (self.given_up, self.has_served, self.lately_replaced, self.paused_in) = Default::default();

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::founding::meeting::successor;
+use crate::membership::lost_writes;
 use crate::node::Node;
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
@@ -117,6 +118,7 @@ async fn watch_absent_members(node: &Node) {
 }
 
 fn must_stop(node: &Node, other: &Report) -> bool {
+    lost_writes::hear(node, other);
     let (log, is_served) = (node.log.summary(), node.cluster.status().serving);
     node.log.change_rivalry(|rivalry| {
         rivalry.copy_choices(log.ledger(), other);

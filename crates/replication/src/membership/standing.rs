@@ -7,6 +7,7 @@ use tokio::sync::watch;
 
 use crate::lock;
 use crate::membership::floor::Floor;
+use crate::membership::other_copies::OtherCopies;
 use crate::raft::{LogId, Members};
 
 /// Why a replica takes no part in its ledger until an operator has chosen that one.
@@ -37,6 +38,7 @@ impl Drop for HoldGuard<'_> {
 pub(crate) struct Standing {
     hold: Mutex<Option<Hold>>,
     pub(crate) floor: Floor,
+    pub(crate) other_copies: OtherCopies,
     needs_commit: AtomicBool,
     has_served: AtomicBool,
     /// It has been removed, and has yet to stop answering.

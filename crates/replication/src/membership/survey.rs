@@ -135,8 +135,13 @@ impl<'a> Survey<'a> {
         let sources = sources.chain(self.unsettled.iter().copied());
         asked.extend(sources.filter_map(|id| Some((id, self.best.members.get_node(&id)?.clone()))));
         asked.remove(&node.settings.id);
+        let request = || match self.writes {
+            // They must not go on serving, and may be unable to call this replica.
+            Writes::LostBy(_) => Request::SwapReports(Box::new(node.report())),
+            _ => Request::Report,
+        };
         let calls = asked.iter().map(async |(id, member)| {
-            match node.cluster.connections.get(*id, member).control.call(Request::Report).await {
+            match node.cluster.connections.get(*id, member).control.call(request()).await {
                 Ok(Reply::Report(report)) => Some((*id, *report)),
                 _ => None,
             }
@@ -200,6 +205,7 @@ impl<'a> Survey<'a> {
         let calls = learners.map(async |(id, member)| {
             let call = node.cluster.connections.get(*id, member).control.call(Request::Report);
             let Ok(Ok(Reply::Report(report))) = timeout(LEASE, call).await else { return None };
+            node.standing.other_copies.note(&report);
             let is_apart = report.summary.ledger().is_some_and(|its| its != own);
             let has_lost_disk = report.summary.last.is_none()
                 && member.ever_consulted
@@ -244,6 +250,7 @@ impl<'a> Survey<'a> {
         self.serving = answers.iter().copied().filter(|it| it.serving).cloned().collect();
         self.is_served = self.serving.iter().any(|it| it.summary.ledger() == self.best.ledger());
         self.writes = Writes::of(&own, answers);
+        answers.iter().for_each(|answer| node.standing.other_copies.note(answer));
         let is_in_service = super::service_mark::is_reported(&own, answers);
         node.standing.has_heard_of_service.fetch_or(is_in_service, Ordering::Relaxed);
         let is_listed = self.best.members.get_node(&own.id).is_some();

@@ -8,6 +8,7 @@ use tokio::task::coop::unconstrained;
 
 use crate::elections::longer_logs;
 use crate::founding::orders;
+use crate::membership::lost_writes;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::gate::Gate;
@@ -116,6 +117,7 @@ fn reply<'a>(
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
         Request::SwapReports(its) => {
+            lost_writes::hear(node, &its);
             node.cluster.callers.record_report(*its);
             Some(Reply::Report(Box::new(node.report())))
         }

@@ -379,6 +379,11 @@ impl Cluster {
         Vec::from_iter(replica.crashed().borrow().iter().map(|id| id.0 as usize))
     }
 
+    /// Whether the anchor's owner would keep clients away.
+    pub(crate) fn is_paused(&self, anchor: usize) -> bool {
+        self.world.borrow().hosts[anchor].replica.as_ref().is_some_and(Replica::is_paused)
+    }
+
     pub(crate) fn awaited(&self, anchor: usize) -> Option<Awaited> {
         self.world.borrow().hosts[anchor].replica.as_ref()?.awaited().borrow().clone()
     }

@@ -15,6 +15,7 @@ mod inheritance;
 mod liveness;
 mod lone_anchors;
 mod long_logs;
+mod lost_writes;
 mod membership;
 mod notes;
 mod old_choices;

@@ -19,7 +19,7 @@ pub(crate) fn begin_timeline(cluster: &mut Cluster, id: u64, accepts_loss: bool)
 }
 
 /// Stops every anchor, and puts images back on the three voters. Returns each anchor's later disk.
-fn rolled_back(size: usize, seed: u64) -> (Cluster, Vec<DiskCopy>) {
+pub(crate) fn rolled_back(size: usize, seed: u64) -> (Cluster, Vec<DiskCopy>) {
     let mut cluster = Cluster::serving(size, seed);
     begin_timeline(&mut cluster, 1, false);
     let later = roll_back_after(&mut cluster, write_and_go_on);
@@ -43,7 +43,7 @@ fn roll_back_after(cluster: &mut Cluster, work: fn(&mut Cluster)) -> Vec<DiskCop
     later
 }
 
-fn go_on(cluster: &mut Cluster) {
+pub(crate) fn go_on(cluster: &mut Cluster) {
     cluster.commits_through(&[0, 1, 2]);
     begin_timeline(cluster, 2, false);
     keep(cluster, 1, "since the rollback");
