@@ -50,26 +50,3 @@ Someone who had not written it went through every node that might hold evidence.
 | a gateway | The history that it has seen, which it uses unless its own folder was rolled back. |
 
 So evidence is used wherever it survives, and the argument stands where none does. The fault is listed in [the promises](../../docs/promises.md#what-no-system-could-tell).
-
-## The voters now wait if the third was cut off
-A later reading of the known faults questioned the argument's premise. The harmless history does not have just one lost disk: it also has a partition and a restart. Waiting is wrong after one fault, but may be right after three.
-An independent check of the ledger had meanwhile shown a revoked key working again on real processes.
-
-A replica that has served, and then runs for half a second with no leader, records that beside its last entry. The voters ask for the operator's consent if all of these hold:
-
-- one voter's disk is empty, and they have no witness;
-- a second has that record;
-- the third has restarted, and its log does not end about where the second's does. It has either applied over 16 entries more, so the two went on during the cut, or it is over 2,000 entries behind, as an old image is.
-
-| other rule | verdict |
-|---|---|
-| wait whenever a disk is empty and another voter has restarted | not built: every power cut that kills one disk would need an operator |
-| leave out the comparison of the logs | not built: so would a power cut of two servers, which looks like a partition to the third |
-
-**The cost.** A partition, a lost disk and a restart on three different anchors now need `anchors recover`, which then loses nothing. Two tests had those three faults and required the cluster to return by itself.
-They now give that consent, and still require that nothing acknowledged is lost. The generated faults of the crate pass unchanged.
-
-**What is left.** The argument above still holds for two old copies with no empty disk, for a third anchor that was switched off and not cut off or that has lost its vote, and for a copy that ends within those margins.
-The two older tests show the last case. A witness prevents all of them.
-
-The tests are `an_old_disk_and_an_empty_one_wait_for_the_operator_beside_a_voter_that_was_cut_off_from_them` and `two_voters_that_lose_power_together_return_by_themselves_although_one_disk_is_lost`.

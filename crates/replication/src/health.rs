@@ -204,7 +204,6 @@ impl<'a> Monitor<'a> {
                 continue;
             }
             self.confirm(asked);
-            node.standing.set_served();
             node.log.change_rivalry(|rivalry| rivalry.has_served = true);
             cluster.change_status(|old| Status { serving: old.leader.is_some(), ..old });
         }

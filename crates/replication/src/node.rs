@@ -63,12 +63,9 @@ impl Node {
         let marks = [
             (Report::SOUND, self.raft.get().is_some() && self.standing.is_sound(self.log.last())),
             (Report::ERASED, self.standing.is_erased()),
-            (Report::LEADER_LOST, self.log.has_lost_its_leader()),
+            (service_mark::REPORTED, self.settings.is_in_service),
         ];
         extensions.0.extend(marks.into_iter().filter(|it| it.1).map(|it| (it.0, Vec::new())));
-        if self.settings.is_in_service {
-            extensions.0.insert(service_mark::REPORTED, Vec::new());
-        }
         Report {
             id: self.settings.id,
             site: self.settings.site.clone(),

@@ -2,24 +2,15 @@
 //!
 //! They were a quorum, so they may have committed anything that the log lacks, including their own
 //! replacement. Nothing that is left can rule that out, so an operator must force a recovery.
-//!
-//! One empty disk is usually made up for by the other voters' logs. But if one of those voters was cut off, a single
-//! disk vouches for all that was committed meanwhile, and it may be an old copy. The operator decides that case too.
 
 use std::collections::BTreeSet;
 
-use openraft::LogIdOptionExt;
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
 
 use crate::ancestry::LogSummary;
-use crate::commits::Commits;
-use crate::membership::policy::{any_quorum_resumes, is_locked};
-use crate::raft::MAX_LAG;
+use crate::membership::policy::is_locked;
 use crate::rpc::messages::Report;
-
-/// So many committed entries may still be on their way to a follower when all the other voters lose power.
-const IN_FLIGHT: u64 = 16;
 
 /// What the members that a log lists have said in one round of a survey.
 pub(crate) struct LostDisks<'a> {
@@ -28,7 +19,7 @@ pub(crate) struct LostDisks<'a> {
 }
 
 impl LostDisks<'_> {
-    /// Whether the empty members could have committed an entry by themselves, or with one old disk. That entry may be the
+    /// Whether the empty members could have committed an entry by themselves. That entry may be the
     /// next membership, whose own quorum commits it: one with a member that is about to vote, or
     /// one without a voter, of which half of an even number is a majority. One of two voters is no
     /// quorum, but it makes one with a learner that may since have had its vote back. Locked voters change
@@ -46,34 +37,8 @@ impl LostDisks<'_> {
         let former = self.log.members.nodes().filter(|(_, member)| member.ever_consulted);
         let mut former = former.map(|(id, _)| id).filter(|id| !voters.contains(id));
         (self.is_one_of_two_empty() && former.any(|id| empty.contains(id)))
-            || self.rests_on_one_disk()
             || has_empty_quorum(voters)
             || has_empty_quorum(consulted.map(|(id, _)| *id).collect())
-    }
-
-    /// Whether the empty voters made a quorum with one that has restarted, after the rest had been cut off from them.
-    /// If the restarted one's log ends where theirs do, that quorum has instead failed at that very moment.
-    fn rests_on_one_disk(&self) -> bool {
-        let voters = BTreeSet::from_iter(self.log.members.voter_ids());
-        let has_log = |it: &&Report| {
-            voters.contains(&it.id)
-                && it.summary.ledger() == self.log.ledger()
-                && !self.is_empty(it)
-        };
-        let (cut_off, rest): (Vec<_>, Vec<_>) =
-            self.reports.iter().filter(has_log).partition(|it| it.has_lost_its_leader());
-        let Some(end) = cut_off.iter().map(|it| it.summary.last.next_index()).max() else {
-            return false;
-        };
-        let is_doubtful = |it: &&Report| {
-            let applied = Commits::read(&it.extensions).unwrap_or_default().entries.last();
-            let has_gone_on = applied.next_index() > end + IN_FLIGHT;
-            !it.is_sound() && (has_gone_on || it.summary.last.next_index() + MAX_LAG < end)
-        };
-        let empty = self.empty_voters();
-        (empty > 0 && 2 * (empty + 1) > voters.len())
-            && !any_quorum_resumes(self.log.members.membership())
-            && rest.iter().any(is_doubtful)
     }
 
     /// Whether an empty learner would make that so.

@@ -215,9 +215,6 @@ pub(crate) async fn await_removal(
         _ = status.wait_for(|status| status.leader.is_none()).await;
         sleep(LEADERLESS_FOR).await;
         if status.borrow().leader.is_none() {
-            if node.standing.has_served() {
-                node.log.note_lost_leader();
-            }
             let mut survey = Survey::new(node);
             let asking = async {
                 if survey.round().await?.is_some() {

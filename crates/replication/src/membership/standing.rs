@@ -40,7 +40,6 @@ pub(crate) struct Standing {
     pub(crate) floor: Floor,
     pub(crate) other_copies: OtherCopies,
     needs_commit: AtomicBool,
-    has_served: AtomicBool,
     /// It has been removed, and has yet to stop answering.
     pub(super) is_departing: AtomicBool,
     pub(super) is_erased: AtomicBool,
@@ -72,15 +71,6 @@ impl Standing {
 
     pub(super) fn set_needs_commit(&self, needs_commit: bool) {
         self.needs_commit.store(needs_commit, Ordering::Relaxed);
-    }
-
-    /// Whether this replica has served since it started.
-    pub(super) fn has_served(&self) -> bool {
-        self.has_served.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn set_served(&self) {
-        self.has_served.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn is_departing(&self) -> bool {

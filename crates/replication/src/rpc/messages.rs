@@ -232,12 +232,6 @@ impl Report {
     pub(crate) const SOUND: u32 = 40;
     /// The same for a replica that has been removed, and has erased its disk.
     pub(crate) const ERASED: u32 = 41;
-    /// The same for a replica that ran on after it had lost its leader, and has logged nothing since.
-    pub(crate) const LEADER_LOST: u32 = 42;
-
-    pub(crate) fn has_lost_its_leader(&self) -> bool {
-        self.extensions.0.contains_key(&Self::LEADER_LOST)
-    }
 
     /// Whether it has rejoined and made up for all that its disk may have lacked when it started.
     pub(crate) fn is_sound(&self) -> bool {

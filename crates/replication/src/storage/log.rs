@@ -9,7 +9,6 @@ mod compaction_wait;
 mod continuation;
 #[cfg(feature = "simulation")]
 mod damage;
-mod leader_loss;
 mod ledger;
 mod promotion;
 pub(super) mod writer;

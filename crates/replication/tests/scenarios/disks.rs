@@ -1,10 +1,9 @@
 //! Slow, failing, lost, old and corrupt disks.
 
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
-use protocol::cluster::Awaited;
 use protocol::history::Comparison;
 
-use crate::branches::{force_recovery, keep};
+use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::{Command, Notes};
 use crate::rollbacks::begin_timeline;
@@ -186,7 +185,7 @@ fn a_replica_comes_back_from_any_flipped_bit() {
 }
 
 /// The leader and one follower commit without the other, and then that follower forgets.
-fn forgetting_loses_nothing(forget: fn(&MemoryDisk, &DiskCopy), recovers: fn(&mut Cluster)) {
+fn forgetting_loses_nothing(forget: fn(&MemoryDisk, &DiskCopy)) {
     for seed in 0..5 {
         let mut cluster = Cluster::serving(3, seed);
         let [leader, forgetful, behind] = cluster.roles();
@@ -210,29 +209,18 @@ fn forgetting_loses_nothing(forget: fn(&MemoryDisk, &DiskCopy), recovers: fn(&mu
         assert_eq!(cluster.acknowledged_since(start), []);
 
         cluster.restart_after(leader, |disk| disk.set_delay(ms(2)));
-        recovers(&mut cluster);
+        cluster.recovers();
     }
-}
-
-/// Gives the operator's consent if the voters ask for it, and checks that nothing acknowledged has been lost.
-fn recovers_with_any_consent(cluster: &mut Cluster) {
-    let asks = |it: &Cluster| it.anchors().any(|any| it.awaited(any) == Some(Awaited::Consent));
-    cluster.until(|it| asks(it) || it.anchors().any(|any| it.status(any).serving));
-    if asks(cluster) {
-        force_recovery(cluster);
-        cluster.take_restarts();
-    }
-    cluster.recovers();
 }
 
 #[test]
 fn an_empty_disk_does_not_help_elect_a_replica_that_is_behind() {
-    forgetting_loses_nothing(|disk, _| disk.wipe(), recovers_with_any_consent);
+    forgetting_loses_nothing(|disk, _| disk.wipe());
 }
 
 #[test]
 fn an_old_disk_does_not_help_elect_a_replica_that_is_behind() {
-    forgetting_loses_nothing(MemoryDisk::roll_back, Cluster::recovers);
+    forgetting_loses_nothing(MemoryDisk::roll_back);
 }
 
 /// Anchor 0 is cut off and the disk of 1 is copied. Later 1 starts from that copy, and 2 loses its disk.
@@ -276,48 +264,6 @@ fn an_old_disk_and_an_empty_one_serve_all_that_the_copy_has_under_a_history_that
     for state in cluster.anchors().map(|anchor| cluster.state(anchor)) {
         assert_eq!(state.kept, ["in the copy", "since"]);
         assert_eq!(state.history.unwrap().compare_with(seen.as_ref().unwrap()), Comparison::Lost);
-    }
-}
-
-#[test]
-fn an_old_disk_and_an_empty_one_wait_for_the_operator_beside_a_voter_that_was_cut_off_from_them() {
-    // The copy is made during the cut, or long before it.
-    for is_copy_early in [false, true] {
-        let mut cluster = Cluster::serving(3, 16);
-        cluster.allow_splits();
-        let mut old = cluster.disk(1).copy();
-        cluster.run(if is_copy_early { ms(15_000) } else { ms(0) });
-        cluster.isolate(0);
-        cluster.commits_through(&[1, 2]);
-        cluster.run(ms(1_000));
-        if !is_copy_early {
-            old = cluster.disk(1).copy();
-        }
-        keep(&mut cluster, 1, "on two disks");
-        cluster.restart_after(1, |disk| disk.roll_back(&old));
-        cluster.restart_after(2, MemoryDisk::wipe);
-        cluster.heal();
-        for _ in 0..2 {
-            cluster.always(ms(4_000), |it| it.anchors().all(|any| !it.status(any).serving));
-            assert_eq!(cluster.awaited(2), Some(Awaited::Consent));
-            cluster.restart_after(0, |_| {});
-        }
-        force_recovery(&mut cluster);
-        cluster.commits_through(&[0, 1, 2]);
-    }
-}
-
-#[test]
-fn two_voters_that_lose_power_together_return_by_themselves_although_one_disk_is_lost() {
-    for seed in 0..6 {
-        let mut cluster = Cluster::serving(3, seed);
-        cluster.run(ms(500));
-        let [lost, sound] = [0, 1].map(|place| (seed as usize + place) % 3);
-        [lost, sound].into_iter().for_each(|anchor| cluster.cut_power(anchor));
-        cluster.run(ms(2_000));
-        cluster.restart_after(lost, MemoryDisk::wipe);
-        cluster.start(sound);
-        cluster.recovers();
     }
 }
 
@@ -383,7 +329,7 @@ fn a_forgotten_vote_does_not_bring_back_a_deposed_leader() {
         cluster.run(ms(2_500));
         cluster.heal();
         cluster.start(leader);
-        recovers_with_any_consent(&mut cluster);
+        cluster.recovers();
     }
 }
 
