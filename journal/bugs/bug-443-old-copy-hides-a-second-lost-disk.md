@@ -50,3 +50,30 @@ Someone who had not written it went through every node that might hold evidence.
 | a gateway | The history that it has seen, which it uses unless its own folder was rolled back. |
 
 So evidence is used wherever it survives, and the argument stands where none does. The fault is listed in [the promises](../../docs/promises.md#what-no-system-could-tell).
+
+## An attempt to wait if the third anchor was cut off
+A later reading of the known faults questioned the argument's premise. The harmless history does not have just one lost disk: it also has a partition and a restart. So the voters might wait after those three faults.
+An independent check of the ledger had meanwhile shown a revoked key working again on real processes.
+
+This was built, in commit e4479574, in the narrowest form that still caught that case. A replica that had served, and then ran for half a second with no leader, recorded that on its disk. Three voters asked for `anchors recover` if:
+
+- one disk was empty;
+- a second had that record;
+- the third had restarted, and had either applied over 16 entries more than the second held, or was over 2,000 entries behind it.
+
+| check | result |
+|---|---|
+| the independent check's case | 503, where it had been 200 |
+| a power cut of two servers, with one disk lost | still needed no operator |
+| the crate's generated faults | passed |
+| `an_empty_disk_does_not_help_elect_a_replica_that_is_behind` and `a_forgotten_vote_does_not_bring_back_a_deposed_leader` | **failed**: the cluster never returned |
+| seeds 17 and 29 of the simulation | **failed** in the same way |
+
+Those tests cut one anchor off, empty a second one's disk, and stop the third, whose disk is sound. They require service once the third is back, as the promises do: an anchor with a lost disk returns by itself.
+The three disks and everything that the anchors hear are then the same as in this bug, so no rule can pass both. Waiting only if the emptied anchor was the last leader might have passed, but only by luck: a leader's image is just as stale as a follower's.
+
+The commit was reverted. It would have replaced a loss that needs a restored image, which the manual forbids, with an outage after faults that need no mistake. It also left most of the bug: two old copies, or a third anchor that was off and not cut off, still looked harmless.
+The operator who was asked would have known only what the manual already tells them.
+
+A witness prevents the loss, and a later disk that returns now [pauses the ledger](bug-1617-rolled-back-anchors-serve-beside-a-later-disk.md).
+`an_old_disk_and_an_empty_one_serve_nothing_beside_a_voter_that_was_cut_off_from_them` is expected to fail.

@@ -267,6 +267,16 @@ fn an_old_disk_and_an_empty_one_serve_all_that_the_copy_has_under_a_history_that
     }
 }
 
+/// The journal's page on an old copy that hides a second lost disk says why this stays open.
+#[test]
+#[should_panic(expected = "they serve without the write")]
+fn an_old_disk_and_an_empty_one_serve_nothing_beside_a_voter_that_was_cut_off_from_them() {
+    let mut cluster = with_an_old_disk_and_an_empty_one(|cluster| keep(cluster, 1, "on two disks"));
+    cluster.run(ms(4_000));
+    let serves = cluster.anchors().any(|anchor| cluster.status(anchor).serving);
+    assert!(!serves, "they serve without the write");
+}
+
 #[test]
 fn a_restarted_replica_serves_only_once_it_has_caught_up() {
     let mut cluster = Cluster::serving(3, 11);

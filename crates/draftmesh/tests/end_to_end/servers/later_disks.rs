@@ -39,7 +39,7 @@ async fn no_client_is_served_beside_a_later_disk_until_a_choice_has_repeated_its
     servers[2].start();
     for server in &servers[..2] {
         let health = async || server.http("GET /health", "", "").await.1.to_string();
-        until(async || health().await.contains("was rolled back")).await;
+        until(async || health().await.contains("draftmesh anchors choose")).await;
         assert_eq!(server.http(&format!("GET {erased}"), &key, "").await.0, 503);
     }
     servers[0].run("anchors choose 0 --yes --replies keep").await;
