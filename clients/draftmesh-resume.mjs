@@ -57,6 +57,10 @@ function onlyHttp1(fetch, { dispatcher = globalThis[Symbol.for("undici.globalDis
   return { dispatcher: dispatcher.compose(interceptor) };
 }
 
+/** The path is set and not parsed, since one that begins with `//` would name another host. */
+const onGateway = (gateway, pathname, search) =>
+  Object.assign(new URL(gateway), { pathname, search });
+
 const isEvents = (response) =>
   response.headers.get("content-type")?.startsWith("text/event-stream");
 
@@ -173,7 +177,7 @@ class Call {
     for (;;) {
       try {
         [this.gateway, this.attempt] = [this.shared.gateways[0], new AbortController()];
-        const url = new URL(this.url.pathname + this.url.search, this.gateway);
+        const url = onGateway(this.gateway, this.url.pathname, this.url.search);
         this.signals = [this.init.signal, this.attempt.signal, this.closed.signal].filter(Boolean);
         const init = { ...this.init, headers: this.headers, signal: AbortSignal.any(this.signals) };
         const response = await this.unlessSilent(this.fetch(url, init), this.uploadMs());
@@ -225,9 +229,8 @@ class Call {
     for (const gateway of others.length ? others : [this.gateway]) {
       const signal = AbortSignal.timeout(HEALTH_MS);
       const init = { ...this.init, method: "GET", headers: {}, body: undefined, signal };
-      const answer = await this.fetch(new URL(path + NOT_A_BALANCER, gateway), init).catch(
-        () => null,
-      );
+      const url = onGateway(gateway, path, NOT_A_BALANCER);
+      const answer = await this.fetch(url, init).catch(() => null);
       answer?.arrayBuffer().catch(() => {});
       if (answer && !RETRIED_STATUSES.includes(answer.status)) throw new Outage();
     }

@@ -35,7 +35,8 @@ async function outcome(script) {
   let [made, text, cancellations, first] = [0, "", ""];
   const refusedKeys = new Set();
   const fetch = async (url, { method, headers, body, signal }) => {
-    if (url.pathname === "/health") return new Response("", { status: attempts[0].health });
+    if (!["one", "two"].includes(url.host)) cancellations += ` astray at ${url.host}`;
+    if (url.pathname.endsWith("/health")) return new Response("", { status: attempts[0].health });
     if (method === "DELETE" && refusedKeys.has(headers.get("idempotency-key"))) {
       cancellations += " DELETE of an old key";
       return new Response(null, { status: 204 });

@@ -82,7 +82,9 @@ class Script:
         return httpx.MockTransport(lambda request: self.answer(request, limits.max_connections))
 
     def answer(self, request, max_connections):
-        if request.url.path == "/health":
+        if request.url.host not in ("one", "two"):
+            self.cancellations += f" astray at {request.url.host}"
+        if request.url.path.endswith("/health"):
             return httpx.Response(self.attempts[0].get("health", 200))
         key = request.headers.get("idempotency-key")
         if request.method == "DELETE" and key in self.refused_keys:
