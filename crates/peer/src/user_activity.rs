@@ -92,7 +92,7 @@ impl Activity {
         if self.lacks_a_watcher()? {
             return Err(io::Error::other("`draftmesh-peer watch-input` is not running"));
         }
-        Ok(touches.values().any(|it| it.age + it.noticed.elapsed() < self.idle_after))
+        Ok(touches.values().any(|it| it.age.saturating_add(it.noticed.elapsed()) < self.idle_after))
     }
 
     #[cfg(unix)]

@@ -3,10 +3,11 @@
 //! Each file has a subfolder, and each piece is named by its index. Nothing that is read here is trusted, and
 //! whatever goes wrong with the folder only means that pieces come from elsewhere.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
-#[cfg(unix)]
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+mod subfolder;
+#[cfg(all(test, unix))]
+mod tests;
+
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,6 +18,7 @@ use protocol::pieces::Digest;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
+use self::subfolder::Subfolder;
 use super::sealing::{self, TAG_BYTES};
 use super::tally::Times;
 
@@ -41,11 +43,14 @@ impl SharedFolder {
 
     /// Those of `files` whose last piece is here, and so probably all the others.
     pub(super) async fn find(&self, files: &[ModelFile]) -> Vec<Digest> {
-        let last =
-            |&file: &ModelFile| (file.digest, self.piece(file, file.pieces().saturating_sub(1)));
+        let last = |&file: &ModelFile| {
+            (file.digest, self.subfolder(file), file.pieces().saturating_sub(1))
+        };
         let lasts = Vec::from_iter(files.iter().map(last));
-        let find =
-            move || Ok(lasts.into_iter().filter(|it| it.1.exists()).map(|it| it.0).collect());
+        let find = move || {
+            let here = lasts.into_iter().filter(|(_, path, last)| open_piece(path, *last).is_ok());
+            Ok(here.map(|it| it.0).collect())
+        };
         self.run(find).await.unwrap_or_default()
     }
 
@@ -53,22 +58,18 @@ impl SharedFolder {
     pub(super) async fn note_use(&self, file: ModelFile) {
         let (folder, subfolder) = (self.path.clone(), self.subfolder(file));
         self.run(move || {
-            if !subfolder.exists() {
-                // The folder itself is not made, since it may be a drive that has yet to be mounted.
-                fs::create_dir(&subfolder)
-                    .or_else(|error| subfolder.exists().then_some(()).ok_or(error))?;
-                // Other terminals may have other accounts, so they get what the operator gave them on the folder.
-                #[cfg(unix)]
-                set_mode(&subfolder, folder.metadata()?.mode() & 0o777);
-            }
-            write_whole(&subfolder.join(LAST_USE), &[])?;
+            let subfolder = Subfolder::open_or_make(&subfolder)?;
+            subfolder.write_whole(LAST_USE, &[])?;
             // Both times are by the drive's clock, so a terminal whose own is wrong deletes nothing.
-            let used_at = |subfolder: &Path| subfolder.join(LAST_USE).metadata()?.modified();
+            let used_at = |it: &Subfolder| it.open_file(LAST_USE)?.metadata()?.modified();
             let now = used_at(&subfolder)?;
-            for other in folder.read_dir()?.flatten().map(|entry| entry.path()) {
-                let is_ours = other.extension().is_some_and(|it| it == EXTENSION);
-                if is_ours && used_at(&other).is_ok_and(|then| then + KEPT_FOR < now) {
-                    fs::remove_dir_all(other).ok();
+            let unused_for = |it: &Subfolder| now.duration_since(used_at(it).ok()?).ok();
+            for path in folder.read_dir()?.flatten().map(|entry| entry.path()) {
+                if path.extension().is_some_and(|it| it == EXTENSION)
+                    && let Ok(other) = Subfolder::open(&path)
+                    && unused_for(&other) > Some(KEPT_FOR)
+                {
+                    other.delete().ok();
                 }
             }
             Ok(())
@@ -78,8 +79,8 @@ impl SharedFolder {
 
     /// A sealed piece, if it is here.
     pub(super) async fn read(&self, file: ModelFile, index: u32) -> Option<Vec<u8>> {
-        let (path, length) = (self.piece(file, index), file.piece_bytes(index) + TAG_BYTES);
-        let read = move || match File::open(path) {
+        let (path, length) = (self.subfolder(file), file.piece_bytes(index) + TAG_BYTES);
+        let read = move || match open_piece(&path, index) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             opened => {
                 let mut sealed = Vec::with_capacity(length);
@@ -97,12 +98,12 @@ impl SharedFolder {
         digest: Digest,
         piece: Vec<u8>,
     ) -> Times {
-        let path = self.piece(file, index);
+        let path = self.subfolder(file);
         let write = move || {
             let began = Instant::now();
             let sealed = sealing::seal(digest, piece);
             let hashing = began.elapsed();
-            write_whole(&path, &sealed)?;
+            Subfolder::open_or_make(&path)?.write_whole(&index.to_string(), &sealed)?;
             Ok(Times { hashing, disk: began.elapsed() - hashing, ..Times::default() })
         };
         self.run(write).await.unwrap_or_default()
@@ -110,10 +111,6 @@ impl SharedFolder {
 
     fn subfolder(&self, file: ModelFile) -> PathBuf {
         self.path.join(format!("{}.{EXTENSION}", blake3::Hash::from(file.digest)))
-    }
-
-    fn piece(&self, file: ModelFile, index: u32) -> PathBuf {
-        self.subfolder(file).join(index.to_string())
     }
 
     async fn run<T: Send + 'static>(
@@ -141,17 +138,6 @@ impl SharedFolder {
     }
 }
 
-/// A network drive may have no such permissions.
-#[cfg(unix)]
-fn set_mode(path: &Path, mode: u32) {
-    fs::set_permissions(path, fs::Permissions::from_mode(mode)).ok();
-}
-
-/// Writes a file that any terminal can read, and that none sees until it is whole.
-fn write_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut new = tempfile::NamedTempFile::new_in(path.parent().expect("it is in a subfolder"))?;
-    #[cfg(unix)]
-    set_mode(new.path(), 0o644);
-    new.write_all(bytes)?;
-    Ok(new.persist(path).map(drop)?)
+fn open_piece(subfolder: &Path, index: u32) -> io::Result<std::fs::File> {
+    Subfolder::open(subfolder)?.open_file(&index.to_string())
 }
