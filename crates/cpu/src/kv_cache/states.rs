@@ -146,8 +146,11 @@ impl States {
     }
 
     /// Folds a text's first `length` tokens if `least` of them are unfolded, or if the last one's span has no
-    /// state yet.
+    /// state yet. A text that has been cut back may have all of them folded, and its next token too.
     pub(super) fn settle(&mut self, table: &[BlockId], length: usize, least: usize) {
+        if self.resumable(table, length) < length {
+            return;
+        }
         let (_, mut folded) = self.newest(table, length);
         let spans = |tokens: usize| tokens.div_ceil(self.span_tokens);
         if length - folded >= least || spans(length) > spans(folded) {

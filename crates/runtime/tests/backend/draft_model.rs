@@ -31,6 +31,24 @@ fn a_recurrent_one_does_so_too_though_its_text_is_cut_back_into_earlier_spans() 
     foresees_every_branch(hybrid("qwen35", &FORMATS), 250);
 }
 
+/// A prompt that is repeated is such a text, and a translated drafter never asks for the empty path.
+#[test]
+fn a_recurrent_one_drafts_after_a_text_that_is_cut_back_to_where_its_state_stands() {
+    let file = hybrid("qwen35", &FORMATS).write();
+    let (mut target, mut draft_model) = (load(file.path()), load_draft(file.path()));
+    let span = model::Model::block_tokens(&target);
+    let (text, path) = (random_text(0, 2 * span + 40), vec![Token(50)]);
+    for keep in [text.len() - 1, 2 * span + 1, 2 * span, span, span - 1] {
+        draft_model.prefill(0, &text);
+        draft_model.prefill(keep, &[]);
+        let logits = logits_after(&mut target, &[&text[..keep], &path].concat(), 0);
+        let expected =
+            DraftToken::candidates(&logits.into(), &mut SAMPLING.into(), &path, keep + 1);
+        let found = draft_model.draft(std::slice::from_ref(&path), &mut SAMPLING.into());
+        assert_eq!(found, [expected], "{keep}");
+    }
+}
+
 fn foresees_every_branch(recipe: Recipe, first_tokens: usize) {
     let file = recipe.write();
     let (mut target, mut draft_model) = (load(file.path()), load_draft(file.path()));
