@@ -26,7 +26,7 @@ use tokio::task::JoinSet;
 pub(crate) use self::links::Receiving;
 use self::links::{Outbox, Pacer};
 use self::metrics::TransferMetrics;
-pub(crate) use self::shared_memory::HostFile;
+pub(crate) use self::shared_memory::{DeleteOnExit, HostFile};
 use crate::now;
 
 /// The longest that one message may occupy a link. An urgent fetch waits no longer than this behind

@@ -48,7 +48,7 @@ use tokio::time::sleep;
 pub use self::draft_models::DraftModels;
 pub use self::error::Error;
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
-use self::kv_transfer::{HostFile, KvTransfer, Receiving};
+use self::kv_transfer::{DeleteOnExit, HostFile, KvTransfer, Receiving};
 pub use self::main_loop::ModelThread;
 use self::main_loop::{PassSettings, StatusClient};
 use self::maintenance::Maintenance;
@@ -131,6 +131,7 @@ pub struct Anchor {
     /// The anchor's tasks. Each should run for ever, and returns an error if it stops.
     parts: JoinSet<Error>,
     supply: Arc<SupplyReporter>,
+    _kv_copies: Option<DeleteOnExit>,
 }
 
 impl Anchor {
@@ -167,7 +168,8 @@ impl Anchor {
         let cache_tokens = cache_tokens - cache_tokens % block_tokens;
         let mut cache = KvCache::new(fingerprint, model.block_tokens(), kv_cache.tokens)
             .with_host_memory(kv_cache.host_tokens);
-        settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
+        let kv_copies =
+            settings.host_file.and_then(|path| restore_copies(&mut cache, &path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
         let privacy = PeerAccess { privacy: policy.privacy, ..PeerAccess::FULL };
         let configured = settings.ledger.anchors.values().cloned().collect();
@@ -294,7 +296,7 @@ impl Anchor {
             status,
             registry,
         ));
-        Ok(Self { ledger, parts, supply })
+        Ok(Self { ledger, parts, supply, _kv_copies: kv_copies })
     }
 
     /// Its replica of the ledger.
@@ -336,15 +338,17 @@ async fn exit_with(ledger: &Ledger, refusal: ModelRefusal) -> Error {
 
 /// Restores the copies of KV blocks that an earlier run left in shared memory. If the file cannot
 /// be used, the anchor still works, and keeps copies in its own memory.
-fn restore_copies(cache: &mut KvCache, path: &Path, model: Fingerprint) {
-    match HostFile::open(path, model) {
-        Ok((file, prefixes)) => cache.restore_host_memory(Box::new(file), prefixes, now()),
-        Err(error) => tracing::warn!(
+fn restore_copies(cache: &mut KvCache, path: &Path, model: Fingerprint) -> Option<DeleteOnExit> {
+    let warn = |error: &std::io::Error| {
+        tracing::warn!(
             "copies of the KV cache will not outlive a crash, since {} cannot be used: {error}; \
              set --shared-memory",
             path.display()
-        ),
-    }
+        );
+    };
+    let (file, prefixes, deletion) = HostFile::open(path, model).inspect_err(warn).ok()?;
+    cache.restore_host_memory(Box::new(file), prefixes, now());
+    Some(deletion)
 }
 
 /// After a change of model, deletes the other model once most anchors have joined with this one's.

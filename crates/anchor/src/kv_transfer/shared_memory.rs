@@ -5,7 +5,11 @@
 //! anchor comes back with all that it had. A machine that loses power loses the file too, but then
 //! takes longer to boot than the others need to mirror everything again.
 //!
-//! The file is a preamble and then slots of equal size, each with a header and one block.
+//! The file is a preamble and then slots of equal size, each with a header and one block. A slot whose header
+//! is all zeros holds nothing else, at every moment, so a crash never hides a part of a block.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File, OpenOptions};
@@ -28,6 +32,9 @@ const STALE_AFTER: Duration = Duration::from_secs(300);
 /// partly written one is recognised.
 const RECORD_BYTES: usize = 160;
 const HASH_BYTES: usize = 16;
+/// The header of a free slot, and that of one which is being filled or erased.
+const EMPTY: [u8; RECORD_BYTES] = [0; RECORD_BYTES];
+const CHANGING: [u8; RECORD_BYTES] = [0xff; RECORD_BYTES];
 
 /// A block's stream, its index there, its digest, its parent's digest, and its checksum.
 type Header = (StreamId, usize, BlockDigest, Option<BlockDigest>, [u8; 32]);
@@ -35,9 +42,12 @@ type Header = (StreamId, usize, BlockDigest, Option<BlockDigest>, [u8; 32]);
 /// For each stream, the digests of its first blocks that are in the file, in order.
 pub(crate) type Prefixes = BTreeMap<StreamId, Vec<BlockDigest>>;
 
-/// An open file. Dropping this deletes it, so only a crash leaves one behind.
+/// Deletes the file when it is dropped, so only a crash leaves one behind. It is apart from the [`HostFile`],
+/// which belongs to a thread that the program does not wait for as it exits.
+pub(crate) struct DeleteOnExit(PathBuf);
+
+/// An open file.
 pub(crate) struct HostFile {
-    path: PathBuf,
     file: File,
     model: Fingerprint,
     /// Zero until the first block has been seen.
@@ -53,16 +63,19 @@ pub(crate) struct HostFile {
 
 impl HostFile {
     /// Opens or makes the file, and says what an earlier run with this model left in it.
-    pub(crate) fn open(path: &Path, model: Fingerprint) -> io::Result<(Self, Prefixes)> {
+    pub(crate) fn open(
+        path: &Path,
+        model: Fingerprint,
+    ) -> io::Result<(Self, Prefixes, DeleteOnExit)> {
         remove_stale_files(path)?;
-        let (file, path) = (lock(path)?, path.to_owned());
+        let (file, deletion) = (lock(path)?, DeleteOnExit(path.into()));
         let (slots, free, overflow) = Default::default();
-        let mut host = Self { path, file, model, block_bytes: 0, slots, free, end: 0, overflow };
+        let mut host = Self { file, model, block_bytes: 0, slots, free, end: 0, overflow };
         let headers = host.read_headers()?;
         let prefixes = prefixes(&headers);
         let held: HashSet<_> = prefixes.values().flatten().collect();
         headers.keys().filter(|digest| !held.contains(digest)).for_each(|it| host.remove(it));
-        Ok((host, prefixes))
+        Ok((host, prefixes, deletion))
     }
 
     fn read_headers(&mut self) -> io::Result<HashMap<BlockDigest, Header>> {
@@ -79,7 +92,12 @@ impl HostFile {
                     self.slots.insert(digest, (self.end, checksum));
                     headers.insert(digest, header);
                 }
-                None => self.free.push(self.end),
+                None => {
+                    if record != EMPTY {
+                        self.erase(self.end);
+                    }
+                    self.free.push(self.end);
+                }
             }
             self.end += 1;
             reader.seek_relative(self.block_bytes as i64)?;
@@ -102,9 +120,18 @@ impl HostFile {
         if bytes.len() != self.block_bytes {
             return Err(io::ErrorKind::InvalidInput.into());
         }
+        self.file.write_all_at(&CHANGING, self.offset(slot))?;
         self.file.write_all_at(bytes, self.offset(slot) + RECORD_BYTES as u64)?;
         let header: Header = (*stream, *index, *digest, parent, *checksum);
         self.file.write_all_at(&seal(protocol::encode(&header)), self.offset(slot))
+    }
+
+    /// Errors can be ignored: where the file system has no room for zeros, it had none for the block.
+    fn erase(&self, slot: u64) {
+        let offset = self.offset(slot);
+        _ = self.file.write_all_at(&CHANGING, offset);
+        _ = self.file.write_all_at(&vec![0; self.block_bytes], offset + RECORD_BYTES as u64);
+        _ = self.file.write_all_at(&EMPTY, offset);
     }
 }
 
@@ -112,6 +139,7 @@ impl BlockStore for HostFile {
     fn put(&mut self, block: Block, parent: Option<BlockDigest>) {
         let slot = self.free.last().copied().unwrap_or(self.end);
         if self.write(slot, &block, parent).is_err() {
+            self.erase(slot);
             return self.overflow.put(block, parent);
         }
         self.end += u64::from(self.free.pop().is_none());
@@ -131,16 +159,15 @@ impl BlockStore for HostFile {
     fn remove(&mut self, digest: &BlockDigest) {
         self.overflow.remove(digest);
         if let Some((slot, _)) = self.slots.remove(digest) {
-            let zeros = vec![0; RECORD_BYTES + self.block_bytes];
-            _ = self.file.write_all_at(&zeros, self.offset(slot));
+            self.erase(slot);
             self.free.push(slot);
         }
     }
 }
 
-impl Drop for HostFile {
+impl Drop for DeleteOnExit {
     fn drop(&mut self) {
-        _ = fs::remove_file(&self.path);
+        _ = fs::remove_file(&self.0);
     }
 }
 
@@ -201,86 +228,4 @@ fn remove_stale_files(own: &Path) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs::Permissions;
-    use std::os::unix::fs::PermissionsExt;
-    use std::time::SystemTime;
-
-    use super::*;
-
-    const MODEL: Fingerprint = Fingerprint([1; 16]);
-
-    fn digest(name: u8) -> BlockDigest {
-        BlockDigest([name; 32])
-    }
-
-    fn copy(name: u8) -> BlockCopy {
-        BlockCopy::new(&digest(name), vec![name; 300])
-    }
-
-    /// Writes two streams that share block 1, runs `then`, and leaves the file as a crash would.
-    fn crashed(folder: &Path, then: impl FnOnce(&mut HostFile)) -> PathBuf {
-        let (mut host, _) = HostFile::open(&folder.join("running"), MODEL).unwrap();
-        for (stream, index, name) in [(u128::MAX, 0, 1), (u128::MAX, 1, 2), (8, 1, 3)] {
-            let (stream, parent) = (StreamId(stream), (index > 0).then_some(digest(1)));
-            host.put(Block { stream, index, digest: digest(name), copy: copy(name) }, parent);
-        }
-        then(&mut host);
-        let name = folder.join("crashed");
-        fs::copy(&host.path, &name).unwrap();
-        name
-    }
-
-    #[test]
-    fn after_a_crash_each_stream_has_its_blocks_but_for_those_that_were_erased() {
-        let folder = tempfile::tempdir().unwrap();
-        let name = crashed(folder.path(), |host| host.remove(&digest(2)));
-        let (host, prefixes) = HostFile::open(&name, MODEL).unwrap();
-        assert_eq!(prefixes[&StreamId(8)], [digest(1), digest(3)]);
-        assert_eq!(prefixes[&StreamId(u128::MAX)], [digest(1)]);
-        assert_eq!(host.get(&digest(3)), copy(3));
-        assert!(!fs::read(&host.path).unwrap().windows(8).any(|bytes| bytes == [2; 8]));
-        drop(host);
-        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0, "an orderly exit leaves nothing");
-    }
-
-    #[test]
-    fn nothing_is_restored_for_another_model_or_after_a_torn_header() {
-        let folder = tempfile::tempdir().unwrap();
-        let name = crashed(folder.path(), |_| {});
-        assert!(HostFile::open(&name, Fingerprint([2; 16])).unwrap().1.is_empty());
-        let tear =
-            |host: &mut HostFile| host.file.write_all_at(&[0; 40], host.offset(0) + 60).unwrap();
-        let (host, prefixes) = HostFile::open(&crashed(folder.path(), tear), MODEL).unwrap();
-        assert!(prefixes.is_empty() && host.slots.is_empty());
-    }
-
-    #[test]
-    fn the_stale_file_of_an_anchor_that_never_came_back_is_deleted_and_no_other() {
-        let folder = tempfile::tempdir().unwrap();
-        let leave = |name, age| {
-            let file = lock(&folder.path().join(name)).unwrap();
-            file.set_modified(SystemTime::now() - age).unwrap();
-            file
-        };
-        drop((leave("stale.kv", 2 * STALE_AFTER), leave("fresh.kv", Duration::ZERO)));
-        drop(leave("other.txt", 2 * STALE_AFTER));
-        let _running = leave("idle.kv", 2 * STALE_AFTER);
-        drop(HostFile::open(&folder.path().join("new.kv"), MODEL).unwrap());
-        assert!(!folder.path().join("stale.kv").exists());
-        assert_eq!(fs::read_dir(&folder).unwrap().count(), 3);
-    }
-
-    #[test]
-    fn a_file_that_others_can_write_or_that_is_in_use_is_refused() {
-        let folder = tempfile::tempdir().unwrap();
-        let name = crashed(folder.path(), |_| {
-            assert!(HostFile::open(&folder.path().join("running"), MODEL).is_err());
-        });
-        fs::set_permissions(&name, Permissions::from_mode(0o666)).unwrap();
-        assert!(HostFile::open(&name, MODEL).is_err());
-    }
 }

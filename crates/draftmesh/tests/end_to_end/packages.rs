@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 #[test]
 fn the_version_is_later_than_every_release_so_that_package_managers_install_it() {
@@ -32,4 +33,25 @@ fn advice(are_services_enabled: bool) -> String {
 fn a_package_that_is_installed_after_its_removal_says_how_to_start_the_services_at_boot() {
     assert!(advice(false).contains("systemctl enable --now draftmesh-anchor draftmesh-gateway"));
     assert!(advice(true).contains("systemctl restart draftmesh-anchor draftmesh-gateway"));
+}
+
+#[test]
+fn the_package_deletes_the_kv_blocks_of_an_anchor_that_crashed_and_did_not_come_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let leave = |name: &str, minutes: u64| {
+        let file = fs::File::create(folder.path().join(name)).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(60 * minutes)).unwrap();
+        file
+    };
+    let names = ["crashed.draftmesh-kv", "restarting.draftmesh-kv", "idle.draftmesh-kv", "other"];
+    let files = Vec::from_iter(names.iter().zip([7, 0, 7, 7]).map(|(name, age)| leave(name, age)));
+    files[2].lock().unwrap();
+
+    let unit = include_str!("../../../../deploy/debian/draftmesh-kv-cleanup.service");
+    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    // systemd expands no wildcard, and so neither may the shell.
+    let status =
+        Command::new("sh").args(["-fc", command]).env("SHARED_MEMORY", folder.path()).status();
+    assert!(status.unwrap().success());
+    assert_eq!(names.map(|name| folder.path().join(name).exists()), [false, true, true, true]);
 }
