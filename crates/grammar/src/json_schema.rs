@@ -3,14 +3,17 @@
 
 mod equivalents;
 mod escapes;
+pub(super) mod formats;
 mod key_patterns;
 mod numbers;
+mod pattern_syntax;
 mod relaxing;
 mod strings;
 mod subschemas;
 
 use std::collections::HashSet;
 
+use model::PromptVersion;
 use serde_json::{Map, Value, json};
 
 pub(super) use self::relaxing::{COSTLY_KINDS, CostlyKind, Keywords};
@@ -49,19 +52,26 @@ struct Faults<'a> {
 }
 
 impl JsonSchema {
-    /// Fails if the adjusted schema cannot be read again, as when rewriting has nested it too deeply.
-    pub(super) fn new(schema: Map<String, Value>, is_strict: bool) -> serde_json::Result<Self> {
+    /// Fails if a strict schema's pattern could be misread, or if rewriting has nested it too deeply to be read.
+    pub(super) fn new(
+        schema: Map<String, Value>,
+        is_strict: bool,
+        version: PromptVersion,
+    ) -> Result<Self, String> {
         let mut root = Value::Object(schema);
         subschemas::rebase_references(&mut root);
         equivalents::rewrite(&mut root);
         // This comes first, since a keyword that is left out may be the reason to leave an object open.
         close_objects(&mut root);
+        if version >= PromptVersion::V3 {
+            respell_patterns(&mut root, is_strict)?;
+        }
         key_patterns::replace_exhausted(&mut root);
         if !is_strict {
             relaxing::drop_known_faults(&mut root);
         }
         let text = root.to_string();
-        serde_json::from_str::<Value>(&text)?;
+        serde_json::from_str::<Value>(&text).map_err(|error| error.to_string())?;
         Ok(Self { text, is_strict })
     }
 
@@ -136,6 +146,18 @@ impl<'a> Faults<'a> {
             .or_else(|| count_fault(schema))
             .or_else(|| self.lacks_unicode_escapes.then(|| escapes::fault(schema))?)
     }
+}
+
+/// A schema that is not strict loses any pattern that could be misread.
+fn respell_patterns(root: &mut Value, is_strict: bool) -> Result<(), String> {
+    let mut refusal = None;
+    subschemas::change_all(root, |schema| {
+        while let Err(Fault { keyword, reason }) = pattern_syntax::respell(schema) {
+            relaxing::drop_keyword(schema, keyword);
+            refusal.get_or_insert(reason);
+        }
+    });
+    refusal.filter(|_| is_strict).map_or(Ok(()), Err)
 }
 
 /// A grammar cannot keep a key from being repeated, so it can count only one that is not required.

@@ -265,7 +265,8 @@ impl GrammarService {
         relaxations: &[Relaxation],
     ) -> Result<Response, Refusal> {
         let (json_schema, tools) = (specification.json_schema.as_deref(), specification.tools());
-        let mut source = Source::new(json_schema, &tools, &specification.format)?;
+        let mut source =
+            Source::new(json_schema, &tools, &specification.format, specification.version)?;
         relaxations.iter().try_for_each(|relaxation| source.relax(relaxation))?;
         let text = source.text()?;
         match self.try_out(&text) {

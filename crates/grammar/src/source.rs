@@ -11,12 +11,12 @@ use serde_json::{Map, Value, json};
 
 use super::gemma_arguments;
 use super::json_schema::{
-    COSTLY_KINDS, JsonSchema, Keywords, WHITE_SPACE, forbid_other_properties, literal,
+    COSTLY_KINDS, JsonSchema, Keywords, WHITE_SPACE, forbid_other_properties, formats, literal,
 };
 use super::tagged_arguments::tagged_arguments_rule;
 use model::{
-    Arguments, CallFormat, CallId, Reasoning, ReplyFormat, Tool, ToolChoice, Tools, Unservable,
-    harmony,
+    Arguments, CallFormat, CallId, PromptVersion, Reasoning, ReplyFormat, Tool, ToolChoice, Tools,
+    Unservable, harmony,
 };
 
 /// The largest grammar. It is limited because a grammar is stored in the ledger and sent to every
@@ -77,6 +77,10 @@ impl<'a> Schema<'a> {
             Self::Answer(schema) => schema,
             Self::Arguments(tool) => &tool.parameters,
         }
+    }
+
+    fn is_strict(&self, tools: &Tools) -> bool {
+        !matches!(self, Self::Arguments(tool) if !tools.is_strict(tool))
     }
 
     fn parse(&self) -> Result<Map<String, Value>, Refusal> {
@@ -146,12 +150,21 @@ impl<'a> Source<'a> {
         json_schema: Option<&'a str>,
         tools: &'a Tools,
         format: &ReplyFormat,
+        version: PromptVersion,
     ) -> Result<Self, Refusal> {
         tools.offered.iter().try_for_each(|tool| check_is_object(tool, tools.is_strict(tool)))?;
+        let schemas = Schema::all(json_schema, tools);
+        // This reads the whole schemas, since some formats of calls write a string with no JSON value.
+        for schema in
+            schemas.iter().filter(|it| version >= PromptVersion::V3 && it.is_strict(tools))
+        {
+            let fault = formats::fault(&schema.parse()?.into());
+            fault.map_or(Ok(()), |reason| Err(schema.refuse(reason)))?;
+        }
         let (mut values, mut origins) = (Vec::new(), Vec::new());
         let mut add = |origin: Schema<'a>, schema| {
-            let is_strict = !matches!(origin, Schema::Arguments(tool) if !tools.is_strict(tool));
-            values.push(JsonSchema::new(schema, is_strict).map_err(|error| origin.refuse(error)));
+            let value = JsonSchema::new(schema, origin.is_strict(tools), version);
+            values.push(value.map_err(|reason| origin.refuse(reason)));
             origins.push(origin);
             format!("json{}", values.len() - 1)
         };
@@ -166,7 +179,7 @@ impl<'a> Source<'a> {
         for (value, origin) in values.iter().zip(&origins) {
             value.fault().map_or(Ok(()), |reason| Err(origin.refuse(reason)))?;
         }
-        Ok(Self { rules, values, origins, schemas: Schema::all(json_schema, tools) })
+        Ok(Self { rules, values, origins, schemas })
     }
 
     /// Fails if memory was short and nothing costly can be left out.

@@ -1,6 +1,6 @@
 //! All that a reply's grammar is written from, in the form in which a worker is sent it.
 
-use model::{Chat, ReplyFormat, Tool, Tools};
+use model::{Chat, PromptVersion, ReplyFormat, Tool, Tools};
 use serde::{Deserialize, Serialize};
 
 /// A request's schemas, still as the caller's text, and how the model spells its reply.
@@ -11,6 +11,8 @@ pub struct Specification {
     /// The encoding of [`Tools`] leaves out which of them are strict.
     strict: Vec<String>,
     pub(super) format: ReplyFormat,
+    /// Anchors of two releases must write one grammar for a request, so new rules come with a new version.
+    pub(super) version: PromptVersion,
 }
 
 impl Specification {
@@ -28,7 +30,13 @@ impl Specification {
             strict: Vec::new(),
         };
         let (json_schema, strict) = (chat.json_schema.clone(), strict.clone());
-        Self { json_schema, tools, strict, format: format.clone() }
+        Self {
+            json_schema,
+            tools,
+            strict,
+            format: format.clone(),
+            version: chat.settings.prompt_version,
+        }
     }
 
     pub(super) fn tools(&self) -> Tools {

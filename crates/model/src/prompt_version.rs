@@ -3,9 +3,11 @@
 use std::fmt;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
+
 /// The rules by which a chat becomes a prompt. A version never changes once it has been released, so
 /// any correction that alters a prompt begins a new one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PromptVersion {
     /// The rules of release 0.2.0, for the fixed chats in a [`model_id`](crate::model_id). No caller's
     /// chat gets them.

@@ -58,7 +58,7 @@ fn a_costly_schema_is_refused_whatever_its_shape() {
         forces_megabytes_after(3),
         json!({"const": "ab ".repeat(20_000)}),
         json!({"type": "string", "pattern": "^[a-z ]*[aeiou ][a-z ]{40}$"}),
-        json!({"pattern": r"(?i)[\x00-\x{10FFFF}]".repeat(2000)}),
+        json!({"pattern": r"(?i)[\x00-\u{10FFFF}]".repeat(2000)}),
         json!({"patternProperties": many(3000)}),
         json!({"allOf": [{"multipleOf": 65_521}, {"multipleOf": 65_519}, {"multipleOf": 65_497}]}),
     ] {

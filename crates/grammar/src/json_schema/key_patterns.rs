@@ -197,7 +197,7 @@ impl Lister {
 }
 
 /// Makes a property fit `values` too. However many are added, the schema grows only one level deeper.
-fn add_constraint(property: &mut Value, values: Value) {
+pub(super) fn add_constraint(property: &mut Value, values: Value) {
     let only_combines = property.as_object().is_some_and(|it| it.len() == 1);
     match property.get_mut("allOf") {
         Some(Value::Array(parts)) if only_combines => parts.push(values),

@@ -59,7 +59,7 @@ pub(super) fn drop_known_faults(root: &mut Value) {
 }
 
 /// Also drops the keyword that applies to whatever this one leaves over, since it would apply to more.
-fn drop_keyword(schema: &mut Map<String, Value>, keyword: &str) {
+pub(super) fn drop_keyword(schema: &mut Map<String, Value>, keyword: &str) {
     schema.shift_remove(keyword);
     match keyword {
         "properties" | "patternProperties" => schema.shift_remove("additionalProperties"),

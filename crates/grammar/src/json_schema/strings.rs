@@ -6,6 +6,8 @@ use regex_syntax::ast::{
 };
 use serde_json::{Map, Value, json};
 
+use super::key_patterns::add_constraint;
+
 /// When llguidance writes a class as JSON, and the class holds every control character, it adds `\"`
 /// and `\\` whether or not the class holds those. Leaving out this control character, which no one
 /// wants in a reply, prevents that.
@@ -21,24 +23,35 @@ const REAL_DAY: &str = "^(.{5}(1|0[^2]|02-([01]|2[0-8]))|..(0[48]|[2468][048]|[1
 /// Matches a date unless it is in the year 0, which many libraries refuse.
 const REAL_YEAR: &str = "^0{0,3}[1-9]";
 
-/// Narrows the schema's patterns and format until llguidance allows no string outside them.
-pub(super) fn narrow(schema: &mut Map<String, Value>) {
+/// Changes the schema's pattern for values, and its patterns for keys.
+pub(super) fn change_patterns(
+    schema: &mut Map<String, Value>,
+    of_value: impl Fn(&str) -> String,
+    of_key: impl Fn(&str) -> String,
+) {
     if let Some(Value::String(pattern)) = schema.get_mut("pattern") {
-        *pattern = narrow_value(pattern);
+        *pattern = of_value(pattern);
     }
     if let Some(Value::Object(patterns)) = schema.get_mut("patternProperties") {
-        let narrowed = std::mem::take(patterns).into_iter();
-        *patterns = narrowed.map(|(pattern, schema)| (narrow_key(&pattern), schema)).collect();
+        for (pattern, values) in std::mem::take(patterns) {
+            // Two patterns may come to be spelt alike.
+            add_constraint(patterns.entry(of_key(&pattern)).or_insert(Value::Null), values);
+        }
     }
     // A reference may lead through one of those patterns.
     if let Some(Value::String(reference)) = schema.get_mut("$ref") {
         let mut is_pattern = false;
         let segments = reference.split('/').map(|segment| {
             let was_pattern = std::mem::replace(&mut is_pattern, segment == "patternProperties");
-            if was_pattern { narrow_key(segment) } else { segment.into() }
+            if was_pattern { of_key(segment) } else { segment.into() }
         });
         *reference = segments.collect::<Vec<_>>().join("/");
     }
+}
+
+/// Narrows the schema's patterns and format until llguidance allows no string outside them.
+pub(super) fn narrow(schema: &mut Map<String, Value>) {
+    change_patterns(schema, narrow_value, narrow_key);
     // A sixtieth second is valid only at the end of a day in UTC, so it is left out altogether.
     let pattern = |pattern| json!({"pattern": pattern});
     let further = match schema.get("format").and_then(Value::as_str) {

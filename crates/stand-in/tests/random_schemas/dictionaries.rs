@@ -76,8 +76,8 @@ fn no_comma_follows_the_last_key_although_another_part_requires_it() {
         ("^a$", &["a"][..]),
         ("^(?i:a)$", &["a", "A"]),
         ("^((?i)[a-b])c$", &["ac", "bc", "Ac", "Bc"]),
-        (r"^[^\x00-`c-\x{10FFFF}]$", &["a", "b"]),
-        (r"^[\p{Lu}&&A-B]$", &["A", "B"]),
+        (r"^[^\x00-`c-\u{10FFFF}]$", &["a", "b"]),
+        (r"^[^\P{Lu}C-\u{10FFFF}]$", &["A", "B"]),
     ];
     for (pattern, keys) in patterns {
         let closed =

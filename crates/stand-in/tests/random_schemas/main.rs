@@ -3,6 +3,7 @@
 
 mod dictionaries;
 mod schemas;
+mod strings;
 mod tools;
 mod white_space;
 
