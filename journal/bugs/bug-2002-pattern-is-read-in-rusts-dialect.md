@@ -12,6 +12,8 @@
 
 A stream's grammar is recorded with it, so no running or stored reply changes. New requests get these rules with version 3 of prompts, so that two releases never write different grammars for one request.
 
+The same random patterns were then run again. Of 2,211 that were served, none that is valid with the flag `u` got a wrong reply. Node.js still rejected a reply to 31 that it can compile only without that flag. The 25 that were read involve `\p{L}`, `\u{41}` or a character beyond 16 bits, which keep the meaning that they have with it.
+
 **Options that lost.** Reading `\A` as the letter A, as JavaScript does without the flag `u`, would be correct and would surprise everyone who wrote it. Keeping Python's meaning would break the reply for any validator that does read it so.
 
 **Cost.** A strict schema with `\A`, `\z` or `[[:alpha:]]` now gets 400, and most of those errors say what to write instead.
