@@ -10,7 +10,7 @@ use protocol::cells::operating::CellsError;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
 use protocol::keys::KeyAction;
-use protocol::server_requests::{Reply, Request};
+use protocol::server_requests::{OLD_COPY, Reply, Request};
 use secrets::Folder;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -60,7 +60,9 @@ pub(crate) async fn serve(
     while let Ok(request) = requests.recv().await {
         let reply = answer(request, folder.clone(), &ledger, directory.as_ref()).await;
         let reply = reply.unwrap_or_else(|error| Reply::Failed(error.to_string()));
-        if replies.send(&reply).await.is_err() {
+        let sent = replies.send(&reply).await;
+        link::without_stalling(true, || drop(reply));
+        if sent.is_err() {
             return;
         }
     }
@@ -105,6 +107,9 @@ async fn answer(
         Request::ReadModelSettings => Ok(Reply::ModelSettings(ledger.model_settings())),
         Request::ReadGateways => Ok(Reply::Revocations(ledger.reported_revocations())),
         _ if !ledger.has_joined() => Err(unavailable().into()),
+        Request::ReadLedger { .. } | Request::ReadLedgerId { .. } if *ledger.paused().borrow() => {
+            Err(unavailable().into())
+        }
         Request::ReadLedger { .. } | Request::ReadLedgerId { .. } | Request::Change(_)
             if directory.is_some() && !ledger.is_directory_whole() =>
         {
@@ -117,9 +122,7 @@ async fn answer(
                 own.replaces(known.ledger) || own.ledger == known.ledger && !own.precedes(known)
             };
             if !known.as_ref().is_none_or(is_current) {
-                let reason = "its ledger is an old copy, or is not the one that this secrets folder \
-                    was used with; run this on another server";
-                return Err(reason.into());
+                return Err(OLD_COPY.into());
             }
             let export = match request {
                 Request::ReadLedger { .. } => ledger.export(),
@@ -151,7 +154,9 @@ async fn answer(
         }
         Request::Change(change) => {
             let outcome = ledger.change_keys_as_server(change.clone()).await;
-            let outcome = outcome.map_err(|_| unavailable())?;
+            // A paused ledger may have been read for the last time, and be about to be deleted.
+            let outcome = outcome.ok().filter(|_| !*ledger.paused().borrow());
+            let outcome = outcome.ok_or_else(unavailable)?;
             Ok(Reply::Changed(match directory {
                 Some(directory) => directory.confirm(&change.action, outcome).await,
                 None => outcome,

@@ -28,7 +28,7 @@ pub use delays::Delays;
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use handshake::VERSIONS;
 pub use links::{Incoming, Links};
-pub use long_messages::LongMessages;
+pub use long_messages::{LongMessages, without_stalling};
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
@@ -39,7 +39,7 @@ pub use round_trips::RoundTrips;
 pub use simulation::Simulated;
 pub use tls::{
     ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, SERVER_NAME, ToAnchors,
-    certificate_in, earliest_date,
+    certificate_in, cluster_part, earliest_date, with_cluster_part,
 };
 
 /// Why a link could not be made, or is of no more use.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use link::{Delays, Link, Links, MAX_MESSAGE_BYTES};
@@ -139,6 +140,16 @@ impl<M: Machine> Replica<M> {
         self.node.condition.set_vetoed(is_vetoed);
     }
 
+    /// Whether an operator's choice is being carried out. The replica's owner must serve no client meanwhile.
+    pub fn is_paused(&self) -> bool {
+        crate::founding::pause::review(&self.node)
+    }
+
+    /// Watches that. It changes before the operator is told that a pause has begun.
+    pub fn paused(&self) -> watch::Receiver<bool> {
+        self.node.foundings.is_paused.subscribe()
+    }
+
     /// The latest committed membership, while this replica serves.
     pub fn membership(&self) -> Option<MembershipId> {
         let ledger = self.ledger().filter(|_| self.node.cluster.status().serving)?;
@@ -147,9 +158,10 @@ impl<M: Machine> Replica<M> {
         Some(MembershipId { ledger, term, index, replaced: self.replaced() })
     }
 
-    /// Whether the ledger's latest recovery has recorded that it belongs to a service of several cells.
-    pub fn was_recovered_in_service(&self) -> bool {
+    /// Whether the ledger's latest recovery, or another member, has said that it belongs to a service of several cells.
+    pub fn has_heard_of_service(&self) -> bool {
         service_mark::is_marked(self.node.applier.members().membership())
+            || self.node.standing.has_heard_of_service.load(Ordering::Relaxed)
     }
 
     /// Whether this replica is the only voter, and has no other to ask when it starts.
