@@ -21,6 +21,9 @@ use crate::Export;
 
 /// An anchor answers well within this time, even if it has no quorum.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+/// The same where it must read all the keys from its disk. An anchor that has failed is noticed by its silence, and
+/// asking again too soon would only queue a second reading behind the first.
+const READING_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// An anchor gave no answer, for this reason.
 #[derive(Debug, thiserror::Error)]
@@ -60,7 +63,12 @@ impl Connection {
             self.requests.send(request).await?;
             self.replies.recv().await
         };
-        let reply = self.long_messages.timeout(ANSWER_TIMEOUT, exchange).await;
+        let reads_disk = matches!(
+            request,
+            Request::ReadFolder | Request::CloseFolder | Request::ReadHoldings(_)
+        );
+        let limit = if reads_disk { READING_TIMEOUT } else { ANSWER_TIMEOUT };
+        let reply = self.long_messages.timeout(limit, exchange).await;
         let outcome = match reply.unwrap_or(Err(link::Error::Silent)) {
             Ok(Reply::Failed(reason)) => Err(reason),
             Ok(reply) => expect(reply).ok_or("it answered another question".into()),
