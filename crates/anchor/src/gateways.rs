@@ -4,6 +4,7 @@ pub(crate) mod announcements;
 mod chat_levels;
 mod connection;
 mod fair_queue;
+mod history_relay;
 mod key_news;
 pub(crate) mod pause;
 mod request_tokenizer;
@@ -19,6 +20,7 @@ use protocol::serving::Refusal;
 use tokio::task::JoinSet;
 
 pub use self::connection::serve;
+pub use self::history_relay::HistoryRelay;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use crate::main_loop::StatusClient;
 use crate::terminals::Terminals;
@@ -40,6 +42,8 @@ pub struct GatewayService {
     pub model_name: String,
     /// The length of that model's context.
     pub context_tokens: u32,
+    /// The highest limit that it gives a reply whose request sets none.
+    pub default_limit: u32,
     /// The size of its KV cache.
     pub cache_tokens: u64,
     /// The SIMD instructions that a real model runs with, for the operator.
@@ -54,6 +58,8 @@ pub struct GatewayService {
     pub status_client: StatusClient,
     /// The terminals that it has heard from.
     pub terminals: Arc<Terminals>,
+    /// Passes each gateway's news of open histories to the others.
+    pub histories: HistoryRelay,
 }
 
 impl GatewayService {

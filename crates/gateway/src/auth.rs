@@ -13,11 +13,11 @@ use tokio::time::Instant;
 
 pub(crate) use self::patrons::eraser_of;
 use crate::http::error::ApiError;
-use crate::http::headers::{REPEATS_PRIVACY, bearer_token};
+use crate::http::headers::{ASSISTANT, NO_SEARCH, REPEATS_PRIVACY, bearer_token, switch};
 use crate::limits::connections::ClientConnection;
 use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
-use crate::request::privacy_requests;
+use crate::request::{end_user, privacy_requests};
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 
@@ -34,6 +34,8 @@ pub(crate) struct Caller {
     pub(crate) privacy: Privacy,
     /// It has undertaken to ask for this turn's privacy in all later turns too, as the chat page does.
     pub(crate) repeats_privacy: bool,
+    /// The cache salt for the user that its headers name.
+    pub(crate) end_user: Option<String>,
     /// The refusal of a request for privacy in its query or its headers, where none is read.
     pub(crate) unread_privacy: Option<ApiError>,
     pub(crate) kind: RequestKind,
@@ -41,6 +43,8 @@ pub(crate) struct Caller {
     /// Set if the operator's system prompt, from these settings, is put before its chats. That is
     /// always so for a patron, and for an API key if the request asks for it.
     pub(crate) page: Option<Arc<KnownPage>>,
+    /// Whether the page's documents are searched for its question.
+    pub(crate) wants_search: bool,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -54,7 +58,9 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         gateway.check_no_loss()?;
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         let repeats_privacy = request.headers.get(REPEATS_PRIVACY).is_some_and(|it| it == "1");
+        let end_user = end_user::salt_in(&request.headers);
         let unread_privacy = privacy_requests::check_head(request).err();
+        let wants_search = !switch(&request.headers, NO_SEARCH)?;
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
@@ -63,10 +69,12 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
                 arrived,
                 privacy: Privacy::Open,
                 repeats_privacy,
+                end_user,
                 unread_privacy,
                 kind,
                 permit,
                 page,
+                wants_search,
             });
         }
         let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
@@ -79,20 +87,33 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         })?;
         let (id, privacy) = (grant.caller(), grant.limits.privacy);
         let permit = client.admit(grant, kind)?;
-        let page = match request.headers.contains_key("x-draftmesh-assistant") {
+        let page = match switch(&request.headers, ASSISTANT)? {
             true => page_for(request, gateway).await?,
             false => None,
         };
-        Ok(Self { id, arrived, privacy, repeats_privacy, unread_privacy, kind, permit, page })
+        Ok(Self {
+            id,
+            arrived,
+            privacy,
+            repeats_privacy,
+            end_user,
+            unread_privacy,
+            kind,
+            permit,
+            page,
+            wants_search,
+        })
     }
 }
 
 /// The page's settings, if the request is of a kind that can begin a chat.
 async fn page_for(request: &Parts, gateway: &Gateway) -> Result<Option<Arc<KnownPage>>, ApiError> {
-    match request.method {
-        Method::POST => gateway.service.page().await.map(Some).map_err(|_| gateway.unavailable()),
-        _ => Ok(None),
+    if request.method != Method::POST {
+        return Ok(None);
     }
+    let page = gateway.service.page().await.map_err(|_| gateway.unavailable())?;
+    patrons::check_consent(request, &page)?;
+    Ok(Some(page))
 }
 
 /// Someone who sent an operator key that is in force, as far as this gateway has heard. That is

@@ -67,6 +67,6 @@ async fn as_served(
     let (account, model) = (caller.permit.account(), model.clone());
     let mut request =
         OpenStream { account, model, ..OpenStream::new(StreamId(0), caller.id, chat) };
-    ground(&gateway.documents, page, &mut request).await?;
+    ground(&gateway.documents, page, caller.wants_search, &mut request).await?;
     Ok(request.grounded_chat())
 }

@@ -10,14 +10,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use ledger::{Committed, Follower, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
-use protocol::StreamId;
 use protocol::report::{Report, Supplement};
-use protocol::serving::{FromGateway, Prefill, Refusal, Status, ToGateway};
+use protocol::serving::{FromGateway, HistoryNews, Prefill, Refusal, Status, ToGateway};
+use protocol::{Privacy, StreamId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::announcements::Announcements;
 use super::chat_levels::ChatLevels;
+use super::history_relay::RelayLink;
 use super::pause::Pause;
 use super::window::Window;
 use super::{GatewayService, SEND_TIMEOUT, next_result};
@@ -25,6 +26,7 @@ use super::{GatewayService, SEND_TIMEOUT, next_result};
 /// How often a gateway is told that its request is still in the tokenizer. It is well within the
 /// time after which a gateway would ask a second anchor.
 const SAY_WORKING_EVERY: Duration = Duration::from_millis(100);
+const FIRST_TO_HEAR_DEFAULT_LIMIT: u8 = 17;
 
 /// Why a gateway's link ended.
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +46,7 @@ enum CloseReason {
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (ledger, version) = (service.ledger.clone(), link.version());
+    let takes_history_news = version >= HistoryNews::LINK_VERSION;
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
@@ -51,6 +54,9 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
     let announcements = Announcements::new(ledger.clone(), status);
     let mut connection = Connection {
+        histories: service.histories.join(),
+        takes_history_news,
+        history_privacy: Privacy::Open,
         service,
         sender,
         announcements,
@@ -66,11 +72,12 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         process: None,
         details: None,
         grounding: None,
+        rest_digest: None,
     };
     let reason = tokio::select! {
         biased;
         () = ledger.until_gateway_is_outdated(version) => CloseReason::Outdated,
-        Err(reason) = connection.run(receiver) => reason,
+        Err(reason) = connection.run(receiver, version) => reason,
     };
     tracing::info!(%reason, "a gateway's link ended");
 }
@@ -99,13 +106,23 @@ struct Connection {
     details: Option<model::ChatDetails>,
     /// The same for its grounding.
     grounding: Option<Box<protocol::documents::Grounding>>,
+    /// The same for the level that its history allows.
+    history_privacy: Privacy,
+    histories: RelayLink,
+    takes_history_news: bool,
+    /// The same for the digest of the rest of its request.
+    rest_digest: Option<[u8; 16]>,
 }
 
 impl Connection {
     async fn run(
         &mut self,
         mut receiver: link::Receiver<FromGateway>,
+        version: u8,
     ) -> Result<std::convert::Infallible, CloseReason> {
+        if version >= FIRST_TO_HEAR_DEFAULT_LIMIT {
+            self.send(ToGateway::DefaultLimit(self.service.default_limit)).await?;
+        }
         let mut prefills = self.service.status_client.prefills.subscribe();
         let pause = Pause::of(&self.service.ledger);
         let mut pause_changed = pin!(pause.changed());
@@ -167,6 +184,9 @@ impl Connection {
                 Ok(()) = prefills.changed() => {
                     let latest = prefills.borrow_and_update().clone();
                     self.send_prefills(latest).await?;
+                }
+                news = self.histories.next(), if self.takes_history_news => {
+                    self.send(ToGateway::HistoryNews(news)).await?;
                 }
                 () = sleep_until(deadline), if !is_open => {
                     next_probe.ok_or(CloseReason::NotReading)?;

@@ -10,6 +10,7 @@ mod earlier_release;
 mod embedding_models;
 mod events;
 mod forgetting;
+mod histories;
 mod leases;
 mod lost_changes;
 mod lost_chats;

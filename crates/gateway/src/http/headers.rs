@@ -13,8 +13,11 @@ pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
 /// Where Anthropic's clients send their key.
 pub(crate) const API_KEY: &str = "x-api-key";
+pub(crate) const AGREED_TERMS: &str = "x-draftmesh-agreed-terms";
+pub(crate) const ASSISTANT: &str = "x-draftmesh-assistant";
 pub(crate) const CELL: &str = "x-draftmesh-cell";
 pub(crate) const DROPPED_MESSAGES: &str = "x-draftmesh-dropped-messages";
+pub(crate) const NO_SEARCH: &str = "x-draftmesh-no-search";
 pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
 pub(crate) const REPEATS_PRIVACY: &str = "x-draftmesh-repeats-privacy";
 pub(crate) const REPLY_TAG: &str = "x-draftmesh-reply";
@@ -51,6 +54,15 @@ pub(crate) fn secret(headers: &HeaderMap) -> Option<&str> {
     bearer().or_else(|| headers.get(API_KEY)?.to_str().ok()).map(str::trim)
 }
 
+/// Whether a header that switches something on does so.
+pub(crate) fn switch(headers: &HeaderMap, name: &str) -> Result<bool, ApiError> {
+    match headers.get(name).map(|value| value.as_bytes().to_ascii_lowercase()).as_deref() {
+        None | Some(b"" | b"0" | b"false") => Ok(false),
+        Some(b"1" | b"true") => Ok(true),
+        Some(_) => Err(ApiError::invalid(name, format!("the header `{name}` must be 1 or 0"))),
+    }
+}
+
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiError> {
     match headers.get(IDEMPOTENCY_KEY).map(HeaderValue::as_bytes) {
         Some(key) if key.is_empty() || key.len() > MAX_KEY_BYTES => {
@@ -85,12 +97,11 @@ pub(crate) fn stream_headers(
     let always = [
         ("x-draftmesh-seed", opened.seed.to_string()),
         ("x-draftmesh-anchor", opened.owner.0.to_string()),
+        (PRIVACY, opened.privacy.applied().to_string()),
         (REPLY_TAG, reply_tag(opened)),
         ("cache-control", "no-store".to_owned()),
     ];
-    let in_a_service = |cell: CellId| {
-        [(CELL, cell.0.to_string()), (PRIVACY, opened.privacy.applied().to_string())]
-    };
+    let in_a_service = |cell: CellId| [(CELL, cell.0.to_string())];
     let dropped = Some(opened.dropped_messages()).filter(|&count| count > 0);
     (always, cell.map(in_a_service), dropped.map(|count| [(DROPPED_MESSAGES, count)]))
 }

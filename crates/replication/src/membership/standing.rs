@@ -7,6 +7,7 @@ use tokio::sync::watch;
 
 use crate::lock;
 use crate::membership::floor::Floor;
+use crate::membership::other_copies::OtherCopies;
 use crate::raft::{LogId, Members};
 
 /// Why a replica takes no part in its ledger until an operator has chosen that one.
@@ -37,12 +38,13 @@ impl Drop for HoldGuard<'_> {
 pub(crate) struct Standing {
     hold: Mutex<Option<Hold>>,
     pub(crate) floor: Floor,
+    pub(crate) other_copies: OtherCopies,
     needs_commit: AtomicBool,
-    /// See [`service_mark`](super::service_mark).
-    pub(crate) has_heard_of_service: AtomicBool,
     /// It has been removed, and has yet to stop answering.
     pub(super) is_departing: AtomicBool,
     pub(super) is_erased: AtomicBool,
+    /// See [`service_mark`](super::service_mark).
+    pub(crate) has_heard_of_service: AtomicBool,
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(super) is_cut_back: watch::Sender<bool>,
     pub(super) served_elsewhere: watch::Sender<Option<Members>>,
