@@ -14,7 +14,6 @@ use draftmesh_sandbox::{Entry, Limits, Pool, Service, Stopped, Worker};
 use rustix::process::{
     DumpableBehavior, Pid, Signal, dumpable_behavior, getpriority_process, kill_process,
 };
-use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 const LIMITS: Limits = Limits::new(Duration::from_millis(200), 8 << 20);
@@ -351,24 +350,35 @@ fn a_long_call_is_not_taken_for_a_hang() {
     worker().call(Order::Crawl(Duration::from_secs(12)), limits).unwrap();
 }
 
+/// Confines a thread, or with 0 this one, to a `core`, or else to the present one. Returns the core.
+#[expect(unsafe_code)]
+fn pin(thread: i32, core: Option<usize>) -> usize {
+    // SAFETY: zeros are a valid `cpu_set_t`, and the pointer is valid for the call.
+    unsafe {
+        let core = core.unwrap_or(libc::sched_getcpu().try_into().unwrap());
+        let mut cores = std::mem::zeroed();
+        libc::CPU_SET(core, &mut cores);
+        assert_eq!(libc::sched_setaffinity(thread, size_of_val(&cores), &cores), 0);
+        core
+    }
+}
+
 /// Bugs 1634 and 1108. The worker shares one core with busy threads, as every core is shared on a crowded machine.
 #[test]
 #[should_panic(expected = "it was taken for hung")]
 fn a_costly_call_that_waits_for_an_idle_core_is_not_taken_for_a_hang() {
     const BUSY_THREADS: usize = 16;
-    let mut worker = pool(usize::MAX).take(0).unwrap();
-    let mut core = CpuSet::new();
-    core.set(sched_getcpu());
-    sched_setaffinity(Pid::from_raw(process_of(&mut worker)), &core).unwrap();
+    let pool = pool(usize::MAX);
+    let mut worker = pool.take(0).unwrap();
+    let core = pin(process_of(&mut worker), None);
     let (silence, timeout) = (Duration::from_millis(500), Some(Duration::from_secs(600)));
     let limits = Limits { priority_time: Duration::ZERO, silence, timeout, ..LIMITS };
     let (all_busy, is_over) = (Barrier::new(BUSY_THREADS + 1), AtomicBool::new(false));
     let keep_busy = || {
-        let pinned = sched_setaffinity(None, &core);
+        pin(0, Some(core));
         all_busy.wait();
         let end = Instant::now() + Limits::SILENCE;
         while !is_over.load(Relaxed) && Instant::now() < end {}
-        pinned.unwrap();
     };
     let outcome = std::thread::scope(|scope| {
         (0..BUSY_THREADS).for_each(|_| _ = scope.spawn(keep_busy));

@@ -46,7 +46,7 @@ fn totals_once_the_second_cell_is_forgotten(mut service: Service) -> Value {
 #[test]
 #[should_panic(expected = "the repeat was refused")]
 fn a_response_can_be_deleted_again_after_its_cell_has_been_removed() {
-    with_one_gateway().run(async {
+    let status = with_one_gateway().run(async {
         let id = in_the_second_cell(Request::response(1)).await.id().await;
         let deletion = Request::new(&format!("DELETE /v1/responses/{id}"));
         for _ in 0..2 {
@@ -55,8 +55,9 @@ fn a_response_can_be_deleted_again_after_its_cell_has_been_removed() {
         change(1, CellChange::Remove).await;
         until(|service| service.layout.has_forgotten(CellId(1))).await;
         until_linked(0, 3).await;
-        assert_eq!(deletion.insist(0).await.status, 200, "the repeat was refused");
+        deletion.insist(0).await.status
     });
+    assert_eq!(status, 200, "the repeat was refused");
 }
 
 /// Bug 1615.
@@ -79,7 +80,8 @@ fn restored_totals_outlast_the_cell_that_took_them_or_their_day_is_named() {
     let mut service = with_one_gateway();
     service.run(async {
         sleep(OVER_A_ROUND).await;
-        let lines = Lines::from_iter([("", Subject::Patrons, Tally { chats: 7, ..Tally::default() })]);
+        let lines =
+            Lines::from_iter([("", Subject::Patrons, Tally { chats: 7, ..Tally::default() })]);
         let sheet = Sheet::new(SheetId { day: Day(20_270_314), ledger: 1 }, 1, &lines);
         let mut cell = Reading::of_first(&links(), &addresses(1), None).await.unwrap();
         cell.usage(usage::Request::Keep(vec![sheet])).await.unwrap();

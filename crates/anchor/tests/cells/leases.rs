@@ -272,12 +272,12 @@ fn a_key_can_use_all_its_places_while_a_cell_is_lost() {
     let mut service = Service::joined();
     service.run(async { sleep(Duration::from_secs(2)).await });
     service.cut_power(nodes(1));
-    service.run(async {
+    let outcomes = service.run(async {
         sleep(Duration::from_secs(20)).await;
-        let outcomes = join_all((0..6).map(|stream| start(0, 6, stream))).await;
-        assert!(outcomes.contains(&Ok(())), "the other cell serves: {outcomes:?}");
-        assert_eq!(outcomes, vec![Ok(()); 6], "the key was refused within its limit");
+        join_all((0..6).map(|stream| start(0, 6, stream))).await
     });
+    assert!(outcomes.contains(&Ok(())), "the other cell serves: {outcomes:?}");
+    assert_eq!(outcomes, vec![Ok(()); 6], "the key was refused within its limit");
 }
 
 /// Whether a stream of the key with one place gets a token in the next second.
@@ -310,6 +310,6 @@ fn a_cell_that_is_recovered_from_an_old_disk_runs_no_stream_whose_place_has_move
     service.run(async {
         sleep(Duration::from_secs(5)).await;
         assert!(is_running(0, 2).await, "the stream that has the place goes on");
-        assert!(!is_running(1, 1).await, "the key has two streams running");
     });
+    assert!(!service.run(is_running(1, 1)), "the key has two streams running");
 }

@@ -25,7 +25,8 @@ async fn a_stream_that_a_stock_sdk_resumes_is_guarded_against_a_hidden_cut() {
     const CHAT: &str = "POST /v1/chat/completions";
     let (mut rig, mut ledger) = (Rig::start().await, Ledger::new(&["a", "b", "third"], None));
     let request: Value = serde_json::from_slice(&body(serde_json::json!({}))).unwrap();
-    let headers = [("x-stainless-lang", "python"), ("idempotency-key", "k"), ("last-event-id", "1")];
+    let headers =
+        [("x-stainless-lang", "python"), ("idempotency-key", "k"), ("last-event-id", "1")];
     let first = ledger.call(&mut rig, CHAT, &headers[..2], &request).await;
     assert!(!could_end_quietly(first).await, "a new stream is guarded");
     ledger.settle(&mut rig).await;
@@ -53,7 +54,8 @@ async fn a_client_gets_its_whole_reply_although_its_packets_were_lost_for_over_a
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (accepted, _) = listener.accept().unwrap();
         let body = String::from_utf8(body(serde_json::json!({}))).unwrap();
-        let head = "POST /v1/chat/completions HTTP/1.1\r\nauthorization: Bearer key\r\nconnection: close";
+        let head =
+            "POST /v1/chat/completions HTTP/1.1\r\nauthorization: Bearer key\r\nconnection: close";
         let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
         client.write_all(request.as_bytes()).unwrap();
         // The paused clock would not wait for the request to arrive.

@@ -100,7 +100,8 @@ async fn keys_share_a_reranker_by_its_time_however_long_their_queries_are() {
     let (queue, mut jobs) = RerankQueue::new("ranker", NonZeroUsize::MIN);
     queue.model.set_loaded(Some(MINI));
     let rig = Rig::with(|settings| settings.reranker = Some(queue)).await;
-    for (key, query, count) in [("key", "long ".repeat(20_000), 100), ("other-key", "a".into(), 10)] {
+    for (key, query, count) in [("key", "long ".repeat(20_000), 100), ("other-key", "a".into(), 10)]
+    {
         let body = json!({"query": query, "documents": vec!["b"; count]}).to_string();
         rig.send("POST /v1/rerank", &[("authorization", &format!("Bearer {key}"))], body.into());
         sleep(Duration::from_secs(1)).await;

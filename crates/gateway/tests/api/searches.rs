@@ -55,8 +55,10 @@ impl Library {
 
     /// Gives out documents until a request comes, and returns its last message as the model would read it.
     async fn next_prompt(&mut self) -> String {
+        let mut preamble = String::new();
         loop {
             match self.rig.hear().await {
+                (_, FromGateway::Grounding(grounding)) => preamble = grounding.preamble,
                 (anchor, FromGateway::ReadDocument { request_id, digest, .. }) => {
                     let outcome = Ok(self.texts[&digest].clone().into());
                     self.rig.say(anchor, ToGateway::DocumentPart { request_id, outcome });
@@ -65,7 +67,7 @@ impl Library {
                 (anchor, FromGateway::Open { request_id, opening }) => {
                     let outcome = Err(Refusal::Erased);
                     self.rig.say(anchor, ToGateway::Opened { request_id, outcome });
-                    return opening.grounded_chat().messages.last().unwrap().content.clone();
+                    return preamble + &opening.chat.messages.last().unwrap().content;
                 }
                 _ => {}
             }

@@ -108,9 +108,10 @@ async fn a_row_has_all_its_keys_use_or_is_marked_although_a_batch_had_too_many_k
     let (queue, mut jobs) = EmbeddingQueue::new("mini", NonZeroUsize::MIN);
     queue.model.set_loaded(Some(MINI));
     hear_from_anchor(&queue, Vec::new());
-    let mut rig =
-        Rig::with(|it| (it.name, it.embeddings, it.keys) = (Some("gateway".into()), Some(queue), keys))
-            .await;
+    let mut rig = Rig::with(|it| {
+        (it.name, it.embeddings, it.keys) = (Some("gateway".into()), Some(queue), keys)
+    })
+    .await;
     let mut lines = Lines::default();
     for batch in [vec![0], (0..=Lines::MAX).rev().collect()] {
         for number in batch {

@@ -49,26 +49,3 @@ fn a_recovery_is_planned_although_its_first_links_are_silent() {
     plan(&mut cluster).expect("a second try succeeds");
     assert_eq!(first.take().unwrap().err(), None, "it gave up after one try");
 }
-
-#[test]
-fn probe_twice() {
-    for seed in 0..10 {
-        let mut cluster = Cluster::new(3, seed);
-        if seed % 2 == 0 {
-            cluster.anchors().for_each(|it| cluster.configure(it, |it| it.compact_every = ms(300_000)));
-        }
-        cluster.recovers();
-        let [leader, follower] = cluster.roles();
-        for n in 0..20 {
-            crate::branches::keep(&mut cluster, leader, &format!("{n:02}").repeat(100_000));
-        }
-        cluster.run(ms(if seed % 2 == 0 { 100 } else { 4_500 }));
-        cluster.restart_after(follower, |disk| disk.wipe());
-        cluster.run(ms(2));
-        cluster.set_firewall(follower, NARROW);
-        let a = cluster.until(|it| it.members(follower)[0].contains(&follower) && it.state(follower).kept.len() == 20);
-        let b = cluster.until(|it| it.status(follower).serving);
-        println!("seed {seed}: {a:?} {b:?}");
-        cluster.take_restarts();
-    }
-}

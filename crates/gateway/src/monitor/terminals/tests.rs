@@ -179,3 +179,22 @@ fn a_terminal_that_is_only_awaited_is_in_touch_with_no_anchor() {
     let list = merger.finish(&grants.to_vec().into()).select(&Filter::default());
     assert_eq!((list.terminals[0].anchor, list.terminals[0].last_seen), (None, 10));
 }
+
+/// Bug 2027. The terminal had a row under each of its branch's two join tokens in a cell that has left.
+#[test]
+#[should_panic(expected = "the terminal's count fell")]
+fn a_terminal_keeps_what_it_supplied_under_each_join_token_when_its_cell_leaves() {
+    let old = Grant::new("east", Kind::JoinToken, KeyLimits::default(), "stolen").revoked();
+    let grants = [old, token("east")];
+    let supplied = |hands_over: bool| {
+        let rows = grants.iter().zip([3, 4]).map(|(grant, tokens)| {
+            let mut row = gone(grant, "desk", tokens);
+            row.terminal.tokens = if hands_over { 0 } else { tokens };
+            row.terminal.inherited_tokens.extend(hands_over.then_some((CellId(7), tokens)));
+            row
+        });
+        merge(rows, &grants).select(&Filter::default()).terminals[0].tokens_supplied
+    };
+    assert_eq!(supplied(false), 7);
+    assert_eq!(supplied(true), 7, "the terminal's count fell");
+}
