@@ -378,7 +378,9 @@ fn a_costly_call_that_waits_for_an_idle_core_is_not_taken_for_a_hang() {
         pin(0, Some(core));
         all_busy.wait();
         let end = Instant::now() + Limits::SILENCE;
-        while !is_over.load(Relaxed) && Instant::now() < end {}
+        while !is_over.load(Relaxed) && Instant::now() < end {
+            std::hint::spin_loop();
+        }
     };
     let outcome = std::thread::scope(|scope| {
         (0..BUSY_THREADS).for_each(|_| _ = scope.spawn(keep_busy));
