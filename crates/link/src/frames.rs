@@ -373,19 +373,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_exchange_gets_the_time_that_its_long_messages_take_and_no_more() {
-        let [(near, mut relay_near), (mut relay_far, far)] =
-            [(); 2].map(|()| tokio::io::duplex(1 << 16));
-        // It carries 4 Mbit/s each way.
-        tokio::spawn(async move {
-            let (mut buffer, mut back) = (vec![0; 50_000], vec![0; 50_000]);
-            loop {
-                sleep(KEEP_ALIVE).await;
-                tokio::select! {
-                    Ok(length) = relay_near.read(&mut buffer) => relay_far.write_all(&buffer[..length]).await.unwrap(),
-                    Ok(length) = relay_far.read(&mut back) => relay_near.write_all(&back[..length]).await.unwrap(),
+        let [(near, relay_near), (relay_far, far)] = [(); 2].map(|()| tokio::io::duplex(1 << 16));
+        let [(from_near, to_near), (from_far, to_far)] =
+            [relay_near, relay_far].map(tokio::io::split);
+        // The relay carries 4 Mbit/s each way.
+        for (mut from, mut to) in [(from_near, to_far), (from_far, to_near)] {
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 50_000];
+                while let Ok(length @ 1..) = from.read(&mut buffer).await {
+                    to.write_all(&buffer[..length]).await.unwrap();
+                    sleep(KEEP_ALIVE).await;
                 }
-            }
-        });
+            });
+        }
         let [near, far] =
             [near, far].map(|io| Link::new(Box::new(io), Purpose::Keys, 17, Delays::default()));
         let long_messages = near.long_messages();
