@@ -25,8 +25,9 @@ Older entries use names that have since changed, which [a table below](#old-word
 18. Two ledgers are never merged, and no wall clock decides between them. An operator chooses one. ([two-ledgers.md](two-ledgers.md))
 19. Only the ledger changes keys. It takes them from a secrets folder only when it is founded. ([keys.md](keys.md))
 20. A large service is many cells and a directory, whose claims keep each request in one cell. ([directory.md](directory.md))
-21. Each release runs beside the one before it, and a new feature waits until every server has it. ([rolling-versions.md](rolling-versions.md))
+21. Each release runs beside the one before it, and its new version waits for every server and gateway. ([rolling-versions.md](rolling-versions.md), [versions-in-force.md](versions-in-force.md))
 22. A whole cluster can run on one thread in simulated time, so that a seed replays any failure. ([simulation.md](simulation.md))
+23. Peers are shown a history only if it is known to have been open to them. ([known-histories.md](known-histories.md))
 
 The other entries follow by topic, and those whose design has been superseded say so. Where any entry differs from the manual, the manual is right.
 
@@ -108,6 +109,8 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits, and in which format.
 
 ## Serving clients
+- [whole-chats.md](whole-chats.md): how a prompt is checked for every message of its chat.
+- [reading-files.md](reading-files.md): reading a file as its reader sees it, and the libraries for PDF and HTML that were compared.
 - [clients-requests.md](clients-requests.md): taking requests as real clients write them, and other servers' fields.
 - [fields-at-every-depth.md](fields-at-every-depth.md): how a test makes sure that every field of the SDKs is honoured, refused or listed as ignored.
 - [templates.md](templates.md): following a model's chat template, and keeping callers from forging control tokens.
@@ -150,6 +153,7 @@ The other entries follow by topic, and those whose design has been superseded sa
 - [health.md](health.md): detecting anchors that have only partly failed, replacing a dead leader quickly, and detecting replicas whose states differ.
 
 ## Cells
+- [copies-in-parts.md](copies-in-parts.md): how keys and documents reach a cell in parts, so that no revocation waits behind them.
 - [leases.md](leases.md): how a key's and a join token's limits hold for all cells together, and why no lease times out.
 - [sites.md](sites.md): one cluster on three sites: where the votes go, what a lost site costs, and the round trips of a first token.
 - [operating-cells.md](operating-cells.md): setting up cells, revoking certificates and changing models across them, and what watching 120 anchors costs.
