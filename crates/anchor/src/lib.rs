@@ -230,12 +230,14 @@ impl Anchor {
             anchor: id,
             model_name,
             context_tokens: model.context_tokens() as u32,
+            default_limit: tokenizer.highest_default_limit(),
             cache_tokens,
             instructions,
             ledger: ledger.clone(),
             tokenizer,
             status_client,
             terminals: terminals.clone(),
+            histories: Default::default(),
         };
         let terminal_limits = Arc::new(TerminalLimits::new(borrower));
         let other_cells = Arc::<OtherCells>::default();

@@ -53,13 +53,24 @@ function emptyByCopyEvent() {
   return isDone;
 }
 
-/** Writing at any other time would make the browser ask the next patron for a permission. */
-async function mayWrite() {
-  if (navigator.userActivation?.isActive ?? true) return true;
-  /** @type {any} Only Chromium knows this permission. */
+/** The state of the permission to write with no key or click just before. Only Chromium has one. */
+async function permission() {
+  /** @type {any} */
   const wanted = { name: "clipboard-write", allowWithoutGesture: true };
-  return (await navigator.permissions.query(wanted).catch(() => null))?.state === "granted";
+  return (await navigator.permissions?.query(wanted).catch(() => null))?.state;
 }
+
+/** Whether the page can empty the clipboard once the patron has walked away. */
+export const canEmptyUnattended = async () => (await permission()) === "granted";
+
+/** Makes the browser ask the patron for that, unless it has been decided. Resolves once it has. */
+export async function askToEmptyUnattended() {
+  // One permission covers this and reading, and only a read asks for it. What is read is not used.
+  if ((await permission()) === "prompt") await navigator.clipboard?.readText().catch(() => null);
+}
+
+/** Writing at any other time would make the browser ask the next patron for the permission. */
+const mayWrite = async () => (navigator.userActivation?.isActive ?? true) || canEmptyUnattended();
 
 async function emptyIfDue() {
   if (!isDue() || !(await mayWrite())) return;

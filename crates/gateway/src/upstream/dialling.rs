@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
-use protocol::Address;
-use protocol::serving::{FromGateway, ToGateway};
+use protocol::serving::{FromGateway, HistoryNews, ToGateway};
+use protocol::{Address, Privacy};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -25,6 +25,8 @@ const LONGEST_BACK_OFF: Duration = Duration::from_millis(1600);
 const LONGEST_STALL: Duration = Duration::from_millis(500);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.
 const SEND_TIME_LIMIT: Duration = Duration::from_secs(2);
+/// The first link version that has `FromGateway::RestDigest`.
+const FIRST_WITH_REST_DIGESTS: u8 = 17;
 
 /// Keeps one connection up, for ever.
 pub(super) async fn maintain(
@@ -75,6 +77,8 @@ async fn pump(
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
+    let knows_histories = link.version() >= HistoryNews::LINK_VERSION;
+    let takes_digests = link.version() >= FIRST_WITH_REST_DIGESTS;
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
@@ -130,7 +134,17 @@ async fn pump(
 
             let grounding = message.grounding_mut().and_then(Option::take);
             let details = message.chat_mut().and_then(|it| it.1.details());
+            if matches!(message, FromGateway::HistoryNews(_)) && !knows_histories {
+                continue;
+            }
+            let history_privacy = message.history_privacy_mut().map(|it| *it);
+            let history_privacy =
+                history_privacy.filter(|&it| knows_histories && it > Privacy::Open);
+            let digest = message.rest_digest_mut().and_then(|it| it.filter(|_| takes_digests));
             let send = async {
+                if let Some(privacy) = history_privacy {
+                    sender.send(&FromGateway::HistoryPrivacy(privacy)).await?;
+                }
                 if let FromGateway::Publish(report) = &message
                     && let Some(process) = report.process
                 {
@@ -138,6 +152,9 @@ async fn pump(
                 }
                 if let Some(grounding) = grounding {
                     sender.send(&FromGateway::Grounding(grounding)).await?;
+                }
+                if let Some(digest) = digest {
+                    sender.send(&FromGateway::RestDigest(digest)).await?;
                 }
                 if let Some(details) = details {
                     sender.send(&FromGateway::Details(details)).await?;

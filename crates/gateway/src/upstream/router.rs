@@ -14,7 +14,7 @@ use link::RoundTrips;
 use protocol::cells::Routing;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, ToGateway};
+use protocol::serving::{CellLoad, FromGateway, HistoryNews, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, ClusterId, Site, StreamId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -30,7 +30,7 @@ use super::shared::Shared;
 use super::transcript::Transcript;
 
 /// The channel on which a request hears what became of each of its attempts.
-type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
+pub(super) type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 
 pub(super) struct AnchorRouter {
     connections: Vec<AnchorConnection>,
@@ -147,6 +147,11 @@ impl AnchorRouter {
     pub(super) fn cache_tokens(&self) -> u64 {
         let size = |it: &AnchorConnection| Some((it.serving()?, it.status.as_ref()?.cache_tokens));
         BTreeMap::from_iter(self.connections.iter().filter_map(size)).into_values().sum()
+    }
+
+    /// The highest that any of its anchors has stated.
+    pub(super) fn default_limit(&self) -> Option<u32> {
+        self.connections.iter().filter(|it| it.is_ours()).filter_map(|it| it.default_limit).max()
     }
 
     pub(super) fn is_awaited(&self, request_id: u64) -> bool {
@@ -304,6 +309,9 @@ impl AnchorRouter {
                 self.follow_missed_acceptance();
             }
             ToGateway::Declined(_) => {}
+            ToGateway::DefaultLimit(limit) => {
+                self.connections[connection.0].default_limit = Some(limit)
+            }
             ToGateway::Writes(writes) => {
                 self.connections[connection.0].history.iter_mut().for_each(|it| it.writes = writes);
                 self.review_losses();
@@ -335,6 +343,9 @@ impl AnchorRouter {
             }
             ToGateway::Summaries(summaries) => self.connections[connection.0].summaries = summaries,
             ToGateway::Prefills(prefills) => self.follows.note_prefills(prefills),
+            ToGateway::HistoryNews(news) => {
+                news.iter().for_each(|it| self.shared.known_histories.hear(it))
+            }
             ToGateway::Load(load) => self.load = Some(load),
             ToGateway::ChangingModel(is_changing) => self.is_changing_model = is_changing,
             ToGateway::Anchors(listed) => self.handle_listing(listed),
@@ -431,6 +442,15 @@ impl AnchorRouter {
                 .take(1)
                 .for_each(send),
             None => linked.filter(|it| it.outbox.is_some()).for_each(send),
+        }
+    }
+
+    /// Has one serving anchor pass `news` on to the other gateways, beginning the search at `first`.
+    pub(super) fn share(&mut self, news: HistoryNews, first: usize) {
+        let has_room = |it: &ConnectionId| self.connections[it.0].has_room();
+        let relay = serving(&self.connections, first).find(has_room);
+        if let Some(ConnectionId(index)) = relay {
+            self.connections[index].send(FromGateway::HistoryNews(news));
         }
     }
 

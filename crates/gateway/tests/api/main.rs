@@ -3,6 +3,7 @@
 //! The network is in memory and the clock is tokio's paused one, so the times here are exact.
 
 mod attachments;
+mod attempts;
 mod backups;
 mod cells;
 mod chat_details;
@@ -15,6 +16,8 @@ mod documents;
 mod echo;
 mod embeddings;
 mod failover;
+mod fields;
+mod histories;
 mod hostile;
 mod inner_fields;
 mod keep_alive;
@@ -33,6 +36,7 @@ mod pages;
 mod pauses;
 mod real_memory;
 mod replies;
+mod reported;
 mod request_ids;
 mod requests;
 mod rerank;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use model::{Chat, ChatDetails};
 use serde::{Deserialize, Serialize};
 
-use super::{OpenStream, SealKey, StreamAction, TokenizerTask};
+use super::{HistoryNews, OpenStream, SealKey, StreamAction, TokenizerTask};
 #[cfg(doc)]
 use super::{Opened, Refusal, ToGateway};
 use crate::cells::{RouteRequest, Routing};
@@ -14,7 +14,7 @@ use crate::keys::{Grant, KeyChange};
 use crate::page::PageChange;
 use crate::report::GatewayReport;
 use crate::terminals::{ListRequest, ListSource};
-use crate::{AccountId, CallerId, ChatTurn, Position, StreamId, usage};
+use crate::{AccountId, CallerId, ChatTurn, Position, Privacy, StreamId, usage};
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,15 +210,29 @@ pub enum FromGateway {
         /// What the directory has said, or the default if it has not answered.
         routing: Routing,
     },
+    /// The [`OpenStream::history_privacy`] of the `Open` that follows. From link version 17.
+    HistoryPrivacy(Privacy),
+    /// News for the anchor to pass on to its other gateways. There is no answer. From link version 17.
+    HistoryNews(HistoryNews),
+    /// The [`OpenStream::rest_digest`] of the `Open` that follows. From link version 17.
+    RestDigest([u8; 16]),
 }
 
 impl FromGateway {
-    /// The chat of a request that may be tokenized, and that request's id.
+    /// The [`OpenStream::rest_digest`] of a request that opens a stream.
+    pub fn rest_digest_mut(&mut self) -> Option<&mut Option<[u8; 16]>> {
+        match self {
+            Self::Open { opening, .. } | Self::OpenKeyed { opening, .. } => {
+                Some(&mut opening.rest_digest)
+            }
+            _ => None,
+        }
+    }
+
+    /// The chat of a request that may be tokenized or compared, and that request's id.
     pub fn chat_mut(&mut self) -> Option<(u64, &mut Chat)> {
         match self {
-            Self::Open { request_id, opening } | Self::OpenKeyed { request_id, opening, .. }
-                if !opening.resuming =>
-            {
+            Self::Open { request_id, opening } | Self::OpenKeyed { request_id, opening, .. } => {
                 Some((*request_id, &mut opening.chat))
             }
             Self::Tokenize { request_id, task: TokenizerTask::Encode(chat), .. } => {

@@ -18,7 +18,8 @@ use crate::request::json::{self, TextOr, Whole};
 use crate::request::message::{InputRole, TextPart};
 use crate::request::tools::{Function, ResponseFormat, ToolParams};
 use crate::request::unsupported::{
-    IN_RESPONSES, OUTSIDE_CHAT_COMPLETIONS, WITHOUT_CHOICES, refuse,
+    IN_RESPONSES, OUTSIDE_CHAT_COMPLETIONS, OUTSIDE_MESSAGES, WITHOUT_CHOICES, WITHOUT_SOURCES,
+    refuse, refuse_new_turn,
 };
 use crate::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs};
 
@@ -111,7 +112,7 @@ pub(super) enum Input {
         id: String,
         field: String,
     },
-    /// Earlier reasoning. No digest covers its text, which earlier releases did not read.
+    /// Earlier reasoning. Earlier releases did not read its text, so only the digest of the rest covers that.
     Reasoning(#[serde(skip)] String),
 }
 
@@ -165,7 +166,7 @@ pub(super) fn read(body: &Value) -> Result<(ChatRequest, StoredSettings, Vec<Inp
 pub(super) fn add_conversation(
     request: &mut ChatRequest,
     settings: &mut StoredSettings,
-    Conversation { messages, earlier_privacy, quoted_privacy }: Conversation,
+    Conversation { messages, earlier_privacy, quoted_privacy, has_stored_history }: Conversation,
 ) -> Result<(), ApiError> {
     if settings.store {
         settings.input = messages.clone();
@@ -173,7 +174,7 @@ pub(super) fn add_conversation(
     request.chat.messages.extend(messages);
     settings.continues = settings.store && request.chat.continues(Default::default()) == Ok(true);
     request.privacy = request.privacy.max(quoted_privacy);
-    request.earlier_privacy = earlier_privacy;
+    (request.earlier_privacy, request.has_stored_history) = (earlier_privacy, has_stored_history);
     NAMES.require_some(&request.chat.messages)
 }
 
@@ -185,6 +186,8 @@ pub(super) struct Conversation {
     pub(super) earlier_privacy: Privacy,
     /// The strictest level of the others, which this chat must now take on.
     pub(super) quoted_privacy: Privacy,
+    /// It is a previous response and one new question.
+    pub(super) has_stored_history: bool,
 }
 
 /// Gathers items into messages. The Responses API lists a reply's reasoning, text and calls as separate
@@ -253,6 +256,12 @@ fn digested(inputs: &[Input]) -> Vec<&Input> {
     inputs.iter().enumerate().filter(counts).map(|(_, input)| input).collect()
 }
 
+pub(super) fn reasoning_in(inputs: &[Input]) -> Vec<&str> {
+    let texts =
+        inputs.iter().map(|input| if let Input::Reasoning(text) = input { text } else { "" });
+    texts.collect()
+}
+
 pub(super) fn call_message(call: ToolCall) -> Message {
     Message { tool_calls: vec![call], ..Message::new(Role::Assistant, "") }
 }
@@ -303,6 +312,8 @@ impl ResponseParams {
             self.instructions.iter().map(|text| Message::new(Role::System, text)).collect();
         let mut request = ChatRequest::new(body, system, NAMES)?;
         request.start_only_if(refuse(body, WITHOUT_CHOICES));
+        request.start_only_if(refuse(body, WITHOUT_SOURCES));
+        request.start_only_if(refuse(body, OUTSIDE_MESSAGES));
         let (mut echo, chat) = (self.echo(body), &mut request.chat);
         let unsorted_echo = echo.to_string();
         echo["metadata"].sort_all_objects();
@@ -334,6 +345,7 @@ impl ResponseParams {
             digest,
             unsorted_digest,
             details_digest: Some(protocol::digest("draftmesh response details", &chat.details())),
+            rest_digest: None,
             size: ReplySize::of(chat),
             background,
             store,
@@ -341,6 +353,7 @@ impl ResponseParams {
             input: Vec::new(),
             continues: false,
         };
+        request.start_only_if(refuse_new_turn(body, &request.chat));
         Ok((request, settings))
     }
 
