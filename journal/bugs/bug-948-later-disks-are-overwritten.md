@@ -113,7 +113,10 @@ If it was confirmed, it must be made. If it was not, its caller was told that it
 So when a leader's entries or snapshot replace entries that a replica has not applied, the log's writer first syncs those commands to a `repeat-*` file. The replica proposes them again, and deletes the file.
 That holds for entries of any release. Entries that the sender of a snapshot is known to have applied are left out.
 
-**What it costs.** One more sync when such a command is replaced, which is rare. An erasure or a revocation that got 503 now takes effect more often, and may do so when a failed anchor returns, much later.
+The first version repeated them however late. A review found that unsafe: a revocation names its key by name, so it could hit a new key of that name, and an erasure could hit a later reply with the same `Idempotency-Key`.
+So the leader now repeats a revocation only if no change of keys or of the page has been answered since it was first sent, and an erasure only if too few entries have followed for a tombstone to have expired. Otherwise it logs that it has not, and the write is lost as before.
+
+**What it costs.** One more sync when such a command is replaced, which is rare. An erasure or a revocation that got 503 now takes effect more often, and may do so when a failed anchor returns.
 A revoked key works from the rollback until that anchor returns, since no one else knows of it.
 
 **What is left.** Other writes in those entries are still dropped: a new key, a setting, or a reply's tokens. Repeating one that was never confirmed could undo a later change or give a second reply, so the argument above stands for them.

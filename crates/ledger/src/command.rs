@@ -11,6 +11,7 @@ use protocol::cells::enrolment::{CellUpdate, CopyStatus, ModelReport, NamedModel
 use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
+use protocol::changes::ChangeCount;
 use protocol::cluster::LedgerId;
 use protocol::documents::DocumentChange;
 use protocol::export::{Export, ServerChange};
@@ -157,6 +158,16 @@ impl Command {
                 | Self::ChangeKeys(KeyChange { action: KeyAction::Revoke(_), .. })
                 | Self::ChangeKeysAsServer(ServerChange { action: KeyAction::Revoke(_), .. })
         )
+    }
+
+    /// Whether a withdrawal can only hit what it was meant for, in a ledger that has answered these `changes` and has
+    /// logged `entries_since` it. A key's name is free once it is revoked, and a reply's id once its tombstone expires.
+    pub(crate) fn may_be_repeated(&self, changes: ChangeCount, entries_since: u64) -> bool {
+        match self {
+            Self::ChangeKeys(change) => change.id.after == changes,
+            Self::ChangeKeysAsServer(change) => change.after == changes,
+            _ => !crate::may_forget_erasure_within(entries_since),
+        }
     }
 
     /// Whether this is a write that has no chat's text, and does not depend on a command that has.
@@ -441,3 +452,20 @@ pub struct TerminalClaim {
 
 /// The places that one anchor holds. A token with none is left out.
 pub type TerminalCounts = BTreeMap<JoinTokenId, u32>;
+
+#[cfg(test)]
+mod repeat_tests {
+    use super::*;
+
+    #[test]
+    fn a_withdrawal_is_not_repeated_once_its_name_or_id_may_have_been_used_again() {
+        let action = KeyAction::Revoke("app".into());
+        let revoke =
+            Command::ChangeKeysAsServer(ServerChange { after: ChangeCount(4), nonce: 1, action });
+        assert!(revoke.may_be_repeated(ChangeCount(4), u64::MAX));
+        assert!(!revoke.may_be_repeated(ChangeCount(6), 2));
+        let erase = Command::Act(StreamId(1), StreamAction::Erase, AccountId::default(), None);
+        assert!(erase.may_be_repeated(ChangeCount(6), 2));
+        assert!(!erase.may_be_repeated(ChangeCount(6), 1_000_000));
+    }
+}

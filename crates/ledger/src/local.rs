@@ -284,6 +284,10 @@ impl replication::Machine for Applier {
         command.is_a_withdrawal()
     }
 
+    fn may_repeat(&self, command: &Command, entries_since: u64) -> bool {
+        command.may_be_repeated(self.0.state().settings().change_count(), entries_since)
+    }
+
     fn history(&self) -> Option<protocol::history::History> {
         Some(self.0.state().history().clone())
     }

@@ -130,6 +130,11 @@ impl Applier {
         lock(&self.applied).machine.partners()
     }
 
+    /// For a command that was logged at `index`.
+    pub(crate) fn may_repeat(&self, command: &[u8], index: u64) -> bool {
+        lock(&self.applied).machine.may_repeat(command, self.count().saturating_sub(index))
+    }
+
     pub(crate) fn has_own_model(&self) -> bool {
         lock(&self.applied).machine.has_own_model()
     }

@@ -73,9 +73,15 @@ pub trait Machine: Send + 'static {
     }
 
     /// Whether a command that is dropped from a log, and may yet have been confirmed, is to be proposed again. It must
-    /// hold no chat's text, only take something away, and do no harm if it comes late or twice.
+    /// hold no chat's text, and only take something away.
     fn is_worth_repeating(_command: &Self::Command) -> bool {
         false
+    }
+
+    /// Whether such a command still means what it did when it was logged, `entries_since` entries ago. The name in it
+    /// may have been given to something else. Only the leader is asked.
+    fn may_repeat(&self, _command: &Self::Command, _entries_since: u64) -> bool {
+        true
     }
 
     /// The state's history, if it keeps one. A disk that has writes which the others have gone on without is
@@ -184,6 +190,7 @@ pub(crate) trait ErasedMachine: Send {
     fn set_version(&mut self, version: u32);
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
+    fn may_repeat(&self, command: &[u8], entries_since: u64) -> bool;
     fn has_own_model(&self) -> bool;
     fn partners(&self) -> Vec<Vec<Address>>;
     fn history(&self) -> Option<History>;
@@ -214,6 +221,10 @@ impl<M: Machine> ErasedMachine for M {
 
     fn may_vote(&self, learner: AnchorId) -> bool {
         Machine::may_vote(self, learner)
+    }
+
+    fn may_repeat(&self, command: &[u8], entries_since: u64) -> bool {
+        decode(command).is_ok_and(|it| Machine::may_repeat(self, &it, entries_since))
     }
 
     fn has_own_model(&self) -> bool {

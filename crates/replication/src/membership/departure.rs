@@ -48,12 +48,15 @@ pub(super) async fn prepare(node: &Node) -> Option<()> {
     }
     let saved = on_disk(&node.disk, dropped::to_repeat).await.ok()?;
     entries.extend(saved.into_iter().flat_map(|(_, entries)| entries));
-    for command in dropped::commands(&entries).filter(|it| (node.salvage.repeats)(&it.bytes)) {
+    for (command, index) in
+        dropped::commands(&entries).filter(|it| (node.salvage.repeats)(&it.0.bytes))
+    {
         let calls = survey.voters().into_iter().map(|(id, member)| {
             let voter = node.cluster.connections.get(id, &member).bulk;
-            timeout(PROPOSAL_TIMEOUT, voter.call(Request::Propose(command.clone())))
+            timeout(PROPOSAL_TIMEOUT, voter.call(Request::Repeat(command.clone(), index)))
         });
-        join_all(calls).await.into_iter().find(|reply| matches!(reply, Ok(Ok(_))))?.ok();
+        // The text must go even if this fails, as under a leader of release 0.4. The command stays in a file.
+        join_all(calls).await;
     }
     Some(())
 }

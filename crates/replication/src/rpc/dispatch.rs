@@ -153,6 +153,18 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }
         }
+        Request::Repeat(command, logged_at) => {
+            let read @ Reply::Committed { index, .. } = reads::confirm(raft).boxed().await? else {
+                return None;
+            };
+            node.applier.reaches(index).await;
+            if !node.applier.may_repeat(&command.bytes, logged_at) {
+                tracing::warn!("a dropped revocation or erasure is too old to be repeated safely");
+                return Some(read);
+            }
+            let written = raft.client_write(command).boxed().await.ok()?;
+            Reply::Committed { index: written.log_id.index, outcome: written.data }
+        }
         Request::ReadIndex => reads::confirm(raft).await?,
         Request::SecondedRead(by, ballot) => {
             reads::confirm_seconded(cluster, log, raft, by, ballot).boxed().await?

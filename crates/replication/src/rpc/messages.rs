@@ -109,6 +109,8 @@ pub(crate) enum Request {
     SwapReports(Box<Report>),
     /// From the leader to a replica that does not call it, and so cannot ask for digests.
     Confirmed(Confirmation),
+    /// Proposes a command that was dropped from this index of a log, unless the machine says that it is too late.
+    Repeat(Command, u64),
 }
 
 impl Request {
@@ -116,7 +118,7 @@ impl Request {
     pub(super) fn on_link(self, version: u8) -> Option<Self> {
         match self {
             Self::SwapReports(_) if version < FIRST_ONE_WAY_LINK => Some(Self::Report),
-            Self::Confirmed(_) if version < FIRST_ONE_WAY_LINK => None,
+            Self::Confirmed(_) | Self::Repeat(..) if version < FIRST_ONE_WAY_LINK => None,
             request => Some(request),
         }
     }

@@ -98,9 +98,10 @@ impl Dropped {
     }
 }
 
-pub(crate) fn commands(entries: &[Entry]) -> impl Iterator<Item = &Command> {
+/// Each comes with its index.
+pub(crate) fn commands(entries: &[Entry]) -> impl Iterator<Item = (&Command, u64)> {
     entries.iter().filter_map(|entry| match &entry.payload {
-        EntryPayload::Normal(command) => Some(command),
+        EntryPayload::Normal(command) => Some((command, entry.log_id.index)),
         _ => None,
     })
 }

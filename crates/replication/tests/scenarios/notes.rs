@@ -87,6 +87,9 @@ impl Agreed {
 /// A text that stands for a chat's. Any other that is kept stands for a revocation or a setting.
 pub(crate) const CHAT: &str = "what a patron asked";
 
+/// A text that stands for a new key, which has the name of one that was to be revoked.
+pub(crate) const NAME_REUSED: &str = "a new key of the same name";
+
 /// Damage to a state that a replay in the same run repeats.
 pub(crate) const LASTING_DAMAGE: &str = "lasting damage";
 
@@ -144,6 +147,10 @@ impl Machine for Notes {
 
     fn is_worth_repeating(command: &Command) -> bool {
         matches!(command, Command::Revoke(_))
+    }
+
+    fn may_repeat(&self, _: &Command, _: u64) -> bool {
+        !self.state.lock().unwrap().kept.iter().any(|text| text == NAME_REUSED)
     }
 
     fn history(&self) -> Option<History> {

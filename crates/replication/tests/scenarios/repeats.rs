@@ -2,8 +2,9 @@
 
 use draftmesh_replication::{Disk, MemoryDisk};
 
+use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
-use crate::notes::Command;
+use crate::notes::{Command, NAME_REUSED};
 use crate::rollbacks::begin_timeline;
 
 const KEY: &str = "a key that has leaked";
@@ -66,4 +67,14 @@ fn a_crash_at_any_write_only_delays_the_repeat() {
         cluster.restart_after(LEARNER, MemoryDisk::repair);
         is_repeated(&mut cluster);
     }
+}
+
+#[test]
+fn a_revocation_is_not_repeated_once_another_key_has_its_name() {
+    let mut cluster = lose_a_revocation(true);
+    keep(&mut cluster, 0, NAME_REUSED);
+    cluster.start(LEARNER);
+    cluster.commits_through(&[LEARNER]);
+    cluster.always(ms(2_000), |it| it.state(0).kept == [NAME_REUSED]);
+    assert!(!cluster.disk(LEARNER).list().unwrap().concat().contains("repeat-"));
 }
