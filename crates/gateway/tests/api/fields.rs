@@ -225,3 +225,16 @@ async fn a_repeat_cannot_change_its_sources_or_leave_them_out() {
         assert_eq!(response.await.unwrap().status, status);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a repeat has switched the search")]
+async fn a_repeat_cannot_switch_the_search_off() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    for (is_off, status) in [("0", 200), ("1", 422), ("0", 200)] {
+        let headers =
+            [("idempotency-key", "once"), (ASSISTANT, "1"), ("x-draftmesh-no-search", is_off)];
+        let response =
+            ledger.call(&mut rig, "POST /v1/responses", &headers, &plain("responses", "")).await;
+        assert_eq!(response.status, status, "a repeat has switched the search");
+    }
+}
