@@ -431,3 +431,35 @@ fn a_key_that_holds_just_over_a_third_of_the_cache_may_use_nearly_all_that_is_le
     let Usage { reserved_tokens, capacity_tokens, .. } = cluster.usage();
     assert!(held > capacity_tokens / 3 && reserved_tokens > capacity_tokens / 100 * 99);
 }
+
+/// Bug 1651.
+#[test]
+#[should_panic(expected = "too few streams were admitted")]
+fn six_hundred_chats_that_set_no_max_tokens_are_admitted() {
+    let admitted = |max_tokens| {
+        Cluster::new().submit_all((0..600).map(|stream| {
+            let mut opening = opening_by(CallerId(stream as u64 % 4), stream);
+            opening.chat.max_tokens = Some(max_tokens);
+            request_with(&opening, vec![Token(stream as u32); 700])
+        }))
+    };
+    assert_eq!(admitted(MAX_TOKENS), 600);
+    let admitted = admitted(model::DEFAULT_MAX_TOKENS);
+    assert!(admitted >= 600, "too few streams were admitted: {admitted}");
+}
+
+/// Bug 1771. The scheduler counts each token that it scores as three of prefill.
+#[test]
+#[should_panic(expected = "an admitted prompt would wait")]
+fn an_echoed_prompt_that_could_not_start_within_five_seconds_is_refused() {
+    let mut cluster = Cluster::measured();
+    let admitted = cluster.submit_all((0..64).map(|stream| {
+        let mut echoed = Request::clone(&of_length(stream, AccountId(1), 8000).generation);
+        (echoed.extras.echo, echoed.logprobs) = (true, Some(0));
+        StreamRequest::new(&opening(stream), echoed, 0)
+    }));
+    assert!(admitted >= 3, "an idle anchor refused an echoed prompt");
+    let ahead = cluster.loads().into_iter().max().unwrap() - 1;
+    let wait_s = (ahead * 3 * 8000) as f32 / MEASURED.prefill_tokens_per_s;
+    assert!(wait_s <= 5.0, "an admitted prompt would wait {wait_s} s to start");
+}

@@ -351,3 +351,36 @@ fn streams_that_share_their_prompts_in_pairs_all_fit_on_the_survivors() {
     assert_eq!(waiting_after_a_crash(1), 0);
     assert_eq!(waiting_after_a_crash(2), 0, "admitted streams have no room after one crash");
 }
+
+/// Bug 1780. Long prompts keep coming, so each owner always has a few whose copies have yet to arrive.
+#[test]
+#[should_panic(expected = "had no room on their standby")]
+fn soon_after_an_anchors_return_long_chats_are_mirrored_to_standbys_that_have_room_for_them() {
+    let open = |cluster: &mut Cluster, streams: Range<u128>| {
+        for stream in streams {
+            let opening = opening_by(CallerId(stream as u64), stream);
+            cluster.submit(request_with(&opening, vec![Token(stream as u32); 4_200])).unwrap();
+            cluster.advance(false);
+        }
+    };
+    let mut cluster = Cluster::measured();
+    open(&mut cluster, 0..160);
+    cluster.crash(2);
+    cluster.advance(false);
+    cluster.join(2);
+    for _ in 0..300 {
+        cluster.run(TICK, &[0, 1, 2]);
+        for owner in 0..3 {
+            let copied = cluster.state.streams_of(AnchorId(owner)).skip(2);
+            let copied = copied.filter_map(|(id, it)| Some((id, it.placement.standby?))).collect();
+            cluster.send(owner, |heartbeat| heartbeat.mirrored = copied);
+        }
+    }
+    let mirrored = cluster.state.streams_of(AnchorId(1)).filter(|(_, it)| it.mirrored);
+    let standbys = Vec::from_iter(mirrored.map(|(id, it)| (id.0, it.placement.standby.unwrap().0)));
+    assert!(standbys.len() > 40, "only {} streams were mirrored", standbys.len());
+    cluster.crash(1);
+    let displaced = standbys.iter().filter(|&&(stream, standby)| cluster.owner(stream) != standby);
+    let (displaced, all) = (displaced.count(), standbys.len());
+    assert!(displaced == 0, "{displaced} of {all} mirrored streams had no room on their standby");
+}
