@@ -5,13 +5,16 @@
 use std::io;
 use std::time::Duration;
 
+use draftmesh_anchor::DraftModels;
 use draftmesh_anchor::peers::{self, JoinRules, PeerEvent};
 use futures::{SinkExt, StreamExt};
 use link::{Identity, Io, Listener, Network, Tcp};
 use model::{DraftToken, Fingerprint, Token};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use prometheus_client::registry::Registry;
+use protocol::download::Holding;
 use protocol::drafting::*;
+use protocol::pieces::{self, FromTerminal, Purpose, REPLY_TAG};
 use protocol::{Address, JobId, Position};
 use secrets::{Keyring, Kind};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
@@ -45,8 +48,12 @@ struct Anchor {
 
 impl Anchor {
     fn new(max_peers: usize) -> Self {
+        Self::offering(None, max_peers)
+    }
+
+    fn offering(models: Option<DraftModels>, max_peers: usize) -> Self {
         let (backlog, pipes) = mpsc::unbounded_channel();
-        Self { backlog, events: serve(Box::new(Pipes(pipes)), max_peers) }
+        Self { backlog, events: serve(Box::new(Pipes(pipes)), max_peers, models) }
     }
 
     fn connect(&self) -> DuplexStream {
@@ -83,7 +90,11 @@ impl Anchor {
     }
 }
 
-fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEvent> {
+fn serve(
+    listener: Box<dyn Listener>,
+    max_peers: usize,
+    models: Option<DraftModels>,
+) -> mpsc::Receiver<PeerEvent> {
     let keyring =
         Keyring::default().with(Kind::JoinToken, &hello().join_token).with(Kind::JoinToken, "west");
     let rules = JoinRules {
@@ -95,7 +106,7 @@ fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEv
         terminal_limits: Default::default(),
         terminals: Default::default(),
         other_cells: Default::default(),
-        draft_models: None,
+        draft_models: models.map(Into::into),
     };
     let (sender, events) = mpsc::channel(8);
     tokio::spawn(peers::serve(listener, rules, sender, &mut Registry::default()));
@@ -442,6 +453,52 @@ async fn drafts_that_were_not_asked_for_never_reach_the_pass_loop_and_are_hardly
     assert!(sent < 12, "{sent}");
 }
 
+/// Opens a download session for the file with these `contents`, once the anchor offers it.
+async fn download_session(anchor: &Anchor, contents: &[u8]) -> Socket {
+    let request = pieces::Request {
+        files: vec![blake3::hash(contents).into()],
+        in_folder: Vec::new(),
+        purpose: Purpose::First,
+        shares: false,
+        home: None,
+        may_be_referred: false,
+    };
+    let question = protocol::encode(&(hello().join_token, VERSION, Holding::Nothing, request));
+    for _ in 0..600 {
+        let mut socket = client_async("ws://anchor/draft-model", anchor.connect()).await.unwrap().0;
+        socket.send(Message::binary(question.clone())).await.unwrap();
+        if socket.next().await.unwrap().unwrap().into_data()[0] == REPLY_TAG {
+            return socket;
+        }
+        // A new file must settle by the real clock.
+        std::thread::sleep(SECOND / 10);
+    }
+    panic!("the file was never offered");
+}
+
+/// Bug 1773.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reports had no price")]
+async fn a_download_sessions_reports_are_read_no_faster_than_a_joined_peers_drafts() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, b"weights").unwrap();
+    let models = DraftModels::new(vec![file.path().into()], 100.try_into().unwrap());
+    let anchor = Anchor::offering(Some(models), 1);
+    let (mut sink, stream) = download_session(&anchor, b"weights").await.split();
+    tokio::spawn(stream.count());
+    let report = Message::binary(protocol::encode(&FromTerminal::Progress(Default::default())));
+    let mut sent = 0_usize;
+    let flood = async {
+        while sent < 100_000 && sink.send(report.clone()).await.is_ok() {
+            sent += 1;
+        }
+    };
+    timeout(2 * SECOND, flood).await.ok();
+    let reports = sent.saturating_sub(PIPE_BYTES / frame(0, &report.into_data()).len());
+    let drafts = messages_taken(1, draft(1, 0, 1, 0.5)).await[0];
+    assert!(reports <= drafts, "the reports had no price: it read {reports}, and {drafts} drafts");
+}
+
 #[tokio::test(start_paused = true)]
 async fn many_flooders_share_one_limit_evenly() {
     let taken = messages_taken(600, draft(8, 8, MAX_CHOICES, 0.5)).await;
@@ -506,7 +563,7 @@ async fn a_whole_county_can_connect_at_once() {
     setrlimit(Resource::RLIMIT_NOFILE, most.min(10_240), most).unwrap();
     let listener = Tcp.listen(&"127.0.0.1:0".into()).await.unwrap();
     let address = listener.address().unwrap();
-    let mut events = serve(listener, PEERS);
+    let mut events = serve(listener, PEERS, None);
     for address in vec![address; PEERS] {
         tokio::spawn(async move {
             let io = Tcp.connect(&address).await.unwrap();

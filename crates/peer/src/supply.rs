@@ -376,3 +376,6 @@ impl Offers<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

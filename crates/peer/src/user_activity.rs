@@ -138,6 +138,21 @@ mod tests {
         assert!(activity.was_recent().unwrap_err().to_string().contains("is not running"));
     }
 
+    /// Bug 1779.
+    #[test]
+    #[cfg(unix)]
+    #[should_panic(expected = "the restarted peer took the machine to be free")]
+    fn nothing_can_be_told_after_a_restart_either_if_the_watcher_has_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || Activity::new(folder.path().into(), IDLE_AFTER);
+        let (before, lock) = (start(), File::open(folder.path()).unwrap());
+        lock.lock_shared().unwrap();
+        assert!(!before.was_recent().unwrap());
+        lock.unlock().unwrap();
+        assert!(before.was_recent().is_err());
+        assert!(start().was_recent().is_err(), "the restarted peer took the machine to be free");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn input_pauses_a_peer_for_the_whole_time_however_the_date_is_set() {
         let folder = tempfile::tempdir().unwrap();

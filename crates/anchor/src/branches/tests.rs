@@ -260,3 +260,72 @@ fn a_file_that_no_terminal_can_load_is_fetched_by_only_a_few() {
     let fetches = fetches.count();
     assert!(fetches <= 16, "terminals went on fetching it, and {fetches} of 40 did");
 }
+
+/// Bug 1774. Each turn that is given costs a search of all the branches, on the thread that serves every peer.
+#[test]
+#[should_panic(expected = "turns went to sessions that were ending")]
+fn sessions_that_end_together_cost_one_round_of_turns() {
+    let mut scene = Scene::new();
+    let terminals = Vec::from_iter((0..150).map(|token| scene.first(token, false)));
+    assert!(terminals.iter().all(|it| it.order() != Order::Leave), "some were not needed");
+    let before = scene.branches.counter;
+    for terminal in &terminals {
+        scene.branches.end(terminal.id, scene.now);
+        scene.branches.review(scene.now);
+    }
+    let turns = (scene.branches.counter - before) as usize;
+    assert!(turns <= scene.branches.max_turns, "{turns} turns went to sessions that were ending");
+}
+
+/// Bug 1775. Each of the first token's terminals is sent the whole file seven times.
+#[test]
+#[should_panic(expected = "one token kept every turn")]
+fn a_join_token_whose_downloads_never_end_gives_a_turn_to_another() {
+    let mut scene = Scene::new();
+    let mut ask = |network: u32| {
+        let id = branch(1, &format!("10.0.{network}.1"));
+        scene.ask_in(id, &[SMALL], &request(Purpose::First, false)).unwrap()
+    };
+    let greedy = Vec::from_iter((0..8).map(&mut ask));
+    assert!(greedy.iter().all(Terminal::has_turn));
+    let other = scene.first(2, false);
+    let has_had_turn = (0..700).any(|_| {
+        for terminal in &greedy {
+            scene.branches.note_sent(terminal.id, PIECE_BYTES as usize, scene.now);
+        }
+        scene.wait(SECOND);
+        other.has_turn()
+    });
+    assert!(has_had_turn, "one token kept every turn");
+}
+
+/// Bug 1775.
+#[test]
+#[should_panic(expected = "the claims kept another token's terminal from fetching")]
+fn terminals_that_claim_to_have_a_file_and_never_join_soon_stop_counting_as_peers() {
+    let mut scene = Scene::new();
+    for session in 0..200 {
+        let id = branch(1, &format!("10.0.{}.1", session % 4));
+        let request = Request { in_folder: vec![SMALL.digest], ..request(Purpose::First, false) };
+        let claimant = scene.ask_in(id, &[SMALL], &request).unwrap();
+        scene.report(&claimant, Progress { pieces: SMALL.pieces(), ..fetching() });
+    }
+    scene.run(0, 0, DrafterUse::default());
+    let is_needed = scene.ask(2, Purpose::First, false).is_some();
+    assert!(is_needed, "the claims kept another token's terminal from fetching");
+}
+
+/// Bug 1779. No neighbour is ever sent to these addresses.
+#[test]
+#[should_panic(expected = "were told to keep their ports open")]
+fn at_most_three_terminals_stay_to_serve_a_file_on_addresses_that_are_not_private() {
+    let mut scene = Scene::new();
+    let servers = [(); 6].map(|()| scene.ask(1, Purpose::Serve, true).unwrap());
+    for _ in 0..10 {
+        for (host, server) in servers.iter().enumerate() {
+            scene.report(server, serving(&format!("203.0.113.{host}:7402"), 100));
+        }
+    }
+    let staying = servers.iter().filter(|it| it.order() != Order::Leave).count();
+    assert!(staying <= 3, "{staying} terminals were told to keep their ports open");
+}

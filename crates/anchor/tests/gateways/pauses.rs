@@ -61,9 +61,11 @@ async fn longest_pause(gateway: &mut Gateway, begun: Replies, since: Instant) ->
     longest.take()
 }
 
-fn pause_after_a_crash(link_gbit: f64) -> Duration {
-    let mut cluster =
-        Cluster::start_with(move |it| it.kv_cache.link_tokens_per_s = link_rate(link_gbit));
+/// Each anchor has its own `--link-gbit`, and the last one crashes.
+fn pause_after_a_crash(link_gbit: [f64; 3]) -> Duration {
+    let mut cluster = Cluster::start_with(move |it| {
+        it.kv_cache.link_tokens_per_s = link_rate(link_gbit[it.ledger.id.0 as usize]);
+    });
     let begun = begin(&mut cluster, 400, 200, 150);
     cluster.cut_power(2);
     cluster.with_gateway(0, async |gateway| {
@@ -77,14 +79,23 @@ fn pause_after_a_crash(link_gbit: f64) -> Duration {
 
 #[test]
 fn on_a_fast_network_one_anchors_crash_pauses_replies_for_under_a_second() {
-    let pause = pause_after_a_crash(25.0);
+    let pause = pause_after_a_crash([25.0; 3]);
     assert!(pause < Duration::from_secs(1), "replies paused for {pause:?}");
 }
 
 #[test]
 fn on_gigabit_ethernet_one_anchors_crash_pauses_replies_for_under_a_second() {
-    let pause = pause_after_a_crash(0.8);
+    let pause = pause_after_a_crash([0.8; 3]);
     assert!(pause < Duration::from_secs(1), "replies paused for {pause:?}");
+}
+
+/// Bug 1630. The simulated network has no limit, so the owner's own pacing stands for a slow link. Its standbys
+/// have the default setting, and can tell the link's rate only from the copies that reach them.
+#[test]
+#[should_panic(expected = "the standbys relied on the link")]
+fn on_a_link_that_is_slower_than_its_setting_a_crash_pauses_replies_for_under_a_second() {
+    let pause = pause_after_a_crash([25.0, 25.0, 0.8]);
+    assert!(pause < Duration::from_secs(1), "the standbys relied on the link, and took {pause:?}");
 }
 
 /// Bug 435. The pause depends on when the leader's turn comes, so every order is tried.

@@ -37,8 +37,17 @@ fn besiege<const N: usize>(
     crowds: [Crowd; N],
     is_short: bool,
 ) -> [(f64, f64); N] {
+    besiege_and_count_drops(processors, crowds, is_short).0
+}
+
+/// Also returns how many peers were dropped after those two minutes.
+fn besiege_and_count_drops<const N: usize>(
+    processors: usize,
+    crowds: [Crowd; N],
+    is_short: bool,
+) -> ([(f64, f64); N], f64) {
     let (mut budget, period) = (Budget::new(processors), REVIEW_EVERY.as_secs_f64());
-    let (mut joined, mut outcomes) = ([0.0; N], [(0.0, 0.0_f64); N]);
+    let (mut joined, mut outcomes, mut late_drops) = ([0.0; N], [(0.0, 0.0_f64); N], 0.0);
     for review in 0..3_000 {
         let mut room = match budget.admission() {
             Admission::Open => 50.0,
@@ -65,6 +74,7 @@ fn besiege<const N: usize>(
         let took = ThreadTime { ran, waited: ran * u32::from(is_short) };
         let excess = budget.review(REVIEW_EVERY, took, reading).unwrap_or(0.0);
         let dropped = excess * joined.iter().sum::<f64>();
+        late_drops += if review < 1_200 { 0.0 } else { dropped };
         if let Some(peers) = joined.iter_mut().find(|peers| **peers > 0.0) {
             *peers -= dropped.min(*peers);
         }
@@ -72,7 +82,7 @@ fn besiege<const N: usize>(
             *fewest = if review < 1_200 { peers } else { fewest.min(peers) };
         }
     }
-    outcomes
+    (outcomes, late_drops)
 }
 
 #[test]
@@ -146,4 +156,14 @@ fn peers_that_serve_only_some_replies_get_under_a_sixth_of_a_machine_that_three_
 fn no_peer_is_dropped_while_processors_are_idle_or_peers_are_within_their_share() {
     assert_eq!(besiege(2, [flood(3_000.0, 3e-4)], false)[0].1, 3_000.0);
     assert_eq!(besiege(8, [flood(3_000.0, 5e-5)], true)[0].1.round(), 3_000.0);
+}
+
+/// Bug 1552. Each terminal that is dropped dials again, and its handshake adds to the debt.
+#[test]
+#[should_panic(expected = "it went on admitting terminals and dropping them")]
+fn an_anchor_on_two_busy_cores_admits_only_the_terminals_that_it_can_keep() {
+    let idle = Crowd { size: 2_400.0, each: HONEST.each, ..Crowd::default() };
+    let ([(_, fewest)], dropped) = besiege_and_count_drops(2, [idle], true);
+    assert!(fewest > HONEST.size, "it kept only {fewest} terminals");
+    assert!(dropped < 1.0, "it went on admitting terminals and dropping them: {dropped:.0} times");
 }

@@ -7,7 +7,6 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
-const SECONDS: f64 = 100.0;
 /// The speed of the line that a shaper's burst leaves at.
 const LINE_BYTES_PER_S: f64 = 1e9 / 8.0;
 
@@ -23,6 +22,10 @@ struct Link {
     lateness_ms: f64,
     /// How many downloads cross it at once, each with its own pacer.
     downloads: usize,
+    /// What a change of route adds to every round trip, from the tenth second on.
+    detour_ms: f64,
+    /// How long the downloads last.
+    seconds: u64,
 }
 
 const BRANCH: Link = Link {
@@ -32,6 +35,8 @@ const BRANCH: Link = Link {
     patrons: 0.0,
     lateness_ms: 0.0,
     downloads: 1,
+    detour_ms: 0.0,
+    seconds: 100,
 };
 
 #[derive(Debug)]
@@ -40,6 +45,8 @@ struct Outcome {
     share: f64,
     /// The share that they took in their busiest second.
     peak_share: f64,
+    /// The share that they took in their last minute.
+    last_share: f64,
     /// The longest that a packet would have waited, for all but one in a hundred of the chunks.
     queue_ms: f64,
 }
@@ -54,7 +61,7 @@ impl Link {
         let mut answers = VecDeque::<(f64, usize, u64)>::new();
         let (mut now, mut free_at, mut next_packet, mut total) = (0.0_f64, 0.0_f64, 0.0, 0.0);
         let (mut queues, mut seconds) = (Vec::new(), BTreeMap::<u64, f64>::new());
-        while now < SECONDS {
+        while now < self.seconds as f64 {
             let chunks = pacers.iter().enumerate().filter_map(|(id, it)| Some((it.next()?, id)));
             let next = chunks
                 .min()
@@ -75,7 +82,8 @@ impl Link {
             free_at = free_at.max(now) + bytes as f64 / rate;
             let queue =
                 (free_at - self.burst_bytes / rate - now).max(bytes as f64 / LINE_BYTES_PER_S);
-            let answered = now + queue + (self.round_trip_ms + exponential(self.lateness_ms)) / 1e3;
+            let round_trip_ms = self.round_trip_ms + if now < 10.0 { 0.0 } else { self.detour_ms };
+            let answered = now + queue + (round_trip_ms + exponential(self.lateness_ms)) / 1e3;
             let answered = answers.back().map_or(answered, |last| last.0.max(answered));
             answers.push_back((answered, id, pacers[id].note_sent(bytes, at(now))));
             queues.push(queue * 1e3);
@@ -84,7 +92,10 @@ impl Link {
         }
         queues.sort_by(f64::total_cmp);
         let outcome = Outcome {
-            share: total / rate / SECONDS,
+            share: total / rate / self.seconds as f64,
+            last_share: seconds.range(self.seconds - 60..).map(|it| it.1).sum::<f64>()
+                / rate
+                / 60.0,
             peak_share: seconds.into_values().fold(0.0, f64::max) / rate,
             queue_ms: queues[queues.len() * 99 / 100],
         };
@@ -169,4 +180,14 @@ fn a_download_takes_a_quarter_of_the_link_despite_jitter_of_10_ms() {
 fn the_downloads_for_two_models_together_take_under_half_of_the_link() {
     let Outcome { share, .. } = Link { downloads: 2, ..BRANCH }.download();
     assert!(share < 0.5, "they took over half of the link: {share}");
+}
+
+/// Bug 1778.
+#[test]
+#[should_panic(expected = "the download still crawled")]
+fn a_download_regains_its_share_within_ten_minutes_if_its_round_trip_grows_for_good() {
+    let far = Link { round_trip_ms: 30.0, ..BRANCH }.download();
+    assert!(far.last_share >= 0.4, "{far:?}");
+    let Outcome { last_share, .. } = Link { detour_ms: 20.0, seconds: 600, ..BRANCH }.download();
+    assert!(last_share >= 0.4, "the download still crawled, and took {last_share} of the link");
 }

@@ -166,3 +166,16 @@ fn only_the_latest_departures_are_remembered() {
     }
     assert_eq!([0, 1].map(|secret| is_proven_with(&mut scene, credentials(secret))), [false, true]);
 }
+
+/// Bug 1776.
+#[test]
+#[should_panic(expected = "it shed its strike")]
+fn a_quarantined_peer_that_reconnects_with_its_session_keeps_its_strikes() {
+    let mut scene = Scene::new(0);
+    let peer = add_proven(&mut scene, 1);
+    scene.peers.pool.quarantine(peer, crate::reputation::Failure::Inaccurate, None, scene.now);
+    assert_eq!(scene.peer(peer).strikes, 1);
+    scene.peers.leave(peer);
+    let peer = connect(&mut scene, credentials(1));
+    assert_eq!(scene.peer(peer).strikes, 1, "it shed its strike by reconnecting");
+}
