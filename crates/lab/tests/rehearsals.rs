@@ -4,10 +4,11 @@
 use std::path::Path;
 use std::time::Duration;
 
-use cost::Cost;
+use cost::{Cost, Curve};
+use draftmesh_lab::bench::ttft_limits_ms;
 use draftmesh_lab::fleet::{Behaviour, Class, Fleet};
 use draftmesh_lab::load::Traffic;
-use draftmesh_lab::rehearsal::{Outcome, Rehearsal, Timing};
+use draftmesh_lab::rehearsal::{Measured, Outcome, Rehearsal, Timing};
 use draftmesh_lab::workload::{Dataset, Requests};
 use speculation::Policy;
 
@@ -592,4 +593,127 @@ fn streams_that_rest_beside_long_prompts_pause_for_under_a_second() {
     let outcome = with_fleet("600-sibling", &mixture).run();
     assert!(outcome.counts.resting > 0, "no stream rested");
     assert!(outcome.longest_gap < Duration::from_secs(1), "{:?}", outcome.longest_gap);
+}
+
+/// Bug 1768. These prompts have no system prompt.
+#[test]
+#[should_panic(expected = "no chat was counted")]
+fn the_chats_that_peers_read_are_counted_whatever_their_prompts() {
+    let (dataset, max_reply_tokens) =
+        (Some(Dataset::Around { prompt: 100, reply: 100 }), Some(100));
+    let requests = Requests { dataset, max_reply_tokens, ..Requests::default() };
+    let outcome = with_fleet("pilot", &Rehearsal { requests, ..alone(1, 5) }).run();
+    assert!(outcome.counts.draft_accepted > 0, "the peer never drafted");
+    assert!(outcome.chats_read[0] > 0, "no chat was counted, although the peer drafted for some");
+}
+
+/// Bug 1772.
+#[test]
+#[should_panic(expected = "the peers slowed the slowest replies")]
+fn peers_that_abuse_their_trust_keep_promise_4_among_a_few_clients_of_whom_half_are_private() {
+    let cost = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmark/cost-cpu-1.7b.json");
+    let requests =
+        Requests { max_reply_tokens: Some(32), private_share: 0.5, ..Requests::default() };
+    let mut debtors = fleet("attacks/debtor");
+    debtors.peers[0].count = 24;
+    let attacked = Rehearsal {
+        traffic: Traffic::Closed { clients: 12, turns: 3 },
+        requests,
+        fleet: Some(debtors),
+        cost: Cost::load(cost).unwrap(),
+        policy: Policy::default(),
+        seed: 35,
+        ..alone(12, 200)
+    };
+    let plain = Rehearsal { fleet: None, ..attacked.clone() };
+    let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
+    assert!(slowdown <= 1.2, "the peers slowed the slowest replies {slowdown:.3} times");
+}
+
+/// One anchor with a mixture of experts on eight cores, whose passes vary by up to this share, and 32 clients.
+fn busy_mixture(noise: f64, seed: u64) -> Rehearsal {
+    let curve = |passes: &[(usize, u64)]| {
+        Curve::new(passes.iter().map(|&(tokens, ms)| (tokens, Duration::from_millis(ms))))
+    };
+    let target = curve(&[(1, 40), (16, 235), (32, 310), (48, 360), (136, 585), (512, 1_700)]);
+    let draft_model = curve(&[(1, 11), (16, 15), (32, 22), (128, 70), (512, 260)]);
+    let measured = Measured {
+        agreement: 0.69,
+        recording: None,
+        target: target.with_noise(noise),
+        draft_model,
+    };
+    let mut peers = fleet("fleet-600-sibling");
+    peers.peers = vec![Class { count: 40, agreement: 0.69, ..peers.peers.remove(0) }];
+    let dataset = Some(Dataset::Around { prompt: 240, reply: 400 });
+    Rehearsal {
+        anchors: 1,
+        requests: Requests { dataset, hides_lengths: true, ..Requests::default() },
+        fleet: Some(peers),
+        cost: Cost { cache_tokens: 400_000, ..Cost::FREE },
+        measured: Some(measured.into()),
+        policy: Policy::default(),
+        seed,
+        ..alone(32, 64)
+    }
+}
+
+/// Bug 1408.
+#[test]
+#[should_panic(expected = "noise cost the anchor most of its peers' gain")]
+fn an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain() {
+    let gain = |noise, seed| {
+        let mesh = busy_mixture(noise, seed);
+        let own_drafts = Rehearsal { fleet: None, ..mesh.clone() };
+        speed_ups(&own_drafts.run(), &mesh.run())[1] - 1.0
+    };
+    let steady = gain(0.0, 1);
+    assert!(steady > 0.05, "the peers gained only {steady:.3} on a steady machine");
+    for seed in 1..=4 {
+        let noisy = gain(0.15, seed);
+        assert!(
+            noisy > steady / 2.0,
+            "noise cost the anchor most of its peers' gain, and left {noisy:.3} of {steady:.3}"
+        );
+    }
+}
+
+/// One anchor's third of the peak, with its third of these peers, and the default policy.
+fn third_of_the_peak(mut peers: Fleet, streams: usize) -> Rehearsal {
+    peers.peers.iter_mut().for_each(|class| class.count /= 3);
+    Rehearsal { anchors: 1, fleet: Some(peers), policy: Policy::default(), ..alone(133, streams) }
+}
+
+/// Bug 1420.
+#[test]
+#[should_panic(expected = "the cap came on late")]
+fn after_a_minute_peers_that_add_nothing_to_own_drafts_read_one_chat_in_fifty() {
+    let sibling = third_of_the_peak(fleet("fleet-600-sibling"), 300);
+    let (own_drafts, both) = (Rehearsal { fleet: None, ..sibling.clone() }.run(), sibling.run());
+    let [speed_up, _] = speed_ups(&own_drafts, &both);
+    assert!(speed_up < 1.03, "these peers are useful, and gain {speed_up:.3}");
+    let early = both.arrivals.iter().filter(|it| it.as_secs() < 60).count() as u64;
+    let (read, allowed) = (both.chats_read[0], early + (both.chats - early) / 50);
+    assert!(read <= allowed, "the cap came on late, so peers read {read} chats and not {allowed}");
+}
+
+/// Bug 1570.
+#[test]
+#[should_panic(expected = "first tokens came too late")]
+fn drafts_delay_the_first_tokens_of_long_prompts_at_the_peak_no_more_than_the_benchmark_allows() {
+    let ttft_ms = |outcome: Outcome| {
+        [0.5, 0.9, 0.99].map(|share| outcome.quantile(share, |it| Some(it.ttft_ms)))
+    };
+    let requests = Requests { dataset: Some(Dataset::Trace), ..Requests::default() };
+    let mut honest = fleet("fleet-600");
+    honest.peers.truncate(2);
+    for seed in [2, 3] {
+        let plain = Rehearsal { anchors: 1, requests, seed, ..alone(133, 100) };
+        let both = Rehearsal { requests, seed, ..third_of_the_peak(honest.clone(), 100) };
+        let (waits, limits) = (ttft_ms(both.run()), ttft_limits_ms(ttft_ms(plain.run())));
+        assert!(
+            waits.iter().zip(limits).all(|(&wait, limit)| wait <= limit),
+            "first tokens came too late: after {waits:.0?} ms, where the limits are {limits:.0?}"
+        );
+    }
 }

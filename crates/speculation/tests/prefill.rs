@@ -17,6 +17,8 @@ struct Anchor {
     engine: Engine,
     model: Target,
     cost: Cost,
+    /// What each token of a pass also pays, for each cached token that it attends to.
+    attention: Duration,
     now: Instant,
     streams: u128,
     /// When each stream had its first token here, and how many it has had.
@@ -31,9 +33,10 @@ impl Anchor {
         let cache = KvCache::new(model.weights_fingerprint(), model.block_tokens(), cache_tokens);
         let cache = cache.with_host_memory(cache_tokens);
         let engine = Engine::new(Policy::default(), model.tokenizer(), cache, probe_text);
-        let (now, (heard, longest_pass)) = (Instant::now() + 60 * SECOND, Default::default());
+        let (now, (attention, heard, longest_pass)) =
+            (Instant::now() + 60 * SECOND, Default::default());
         let cost = Cost::named("reference").unwrap();
-        Self { engine, model, cost, now, streams: 0, heard, longest_pass }
+        Self { engine, model, cost, attention, now, streams: 0, heard, longest_pass }
     }
 
     /// One that has learned its costs, and is decoding a long reply for account 0.
@@ -85,7 +88,9 @@ impl Anchor {
 
     fn pass(&mut self) {
         let plan = self.engine.plan(self.now).expect("there is work");
-        let time = self.cost.pass(plan.tokens(), plan.context_tokens());
+        let pairs: usize = plan.batch().iter().map(|it| it.tokens.len() * it.cached).sum();
+        let time =
+            self.cost.pass(plan.tokens(), plan.context_tokens()) + self.attention * pairs as u32;
         (self.now, self.longest_pass) = (self.now + time, self.longest_pass.max(time));
         for verified in self
             .engine
@@ -423,4 +428,32 @@ fn a_standbys_prefill_gives_up_its_room_to_a_stream_that_moves_here() {
     anchor.run_for(2 * SECOND);
     assert!(anchor.engine.has_prefilled_as_standby(StreamId(100)));
     assert!(!anchor.heard.contains_key(&StreamId(100)));
+}
+
+/// Bug 1770. A token at the document's end costs 21 times what its first does. A real model needs about 60,000
+/// tokens for that, but the stand-in's context is short. Even the loss of an anchor may pause a reply for only 2 s.
+#[test]
+#[should_panic(expected = "the question paused every reply")]
+fn a_question_on_a_long_cached_document_pauses_no_reply_for_two_seconds() {
+    let mut anchor = Anchor::cold(400_000);
+    anchor.cost = Cost { pass_ms: 100.0, token_ms: 0.1, ..anchor.cost };
+    anchor.attention = Duration::from_nanos(400);
+    let document = anchor.owned(1, 5_000, 1);
+    anchor.engine.take(document.clone(), anchor.now);
+    anchor.time_to_first_token(document.stream);
+
+    // After so many short chats it knows only their prices, as does an anchor that has imported the document.
+    anchor.start(0, 200, 6_000);
+    for _ in 0..1_000 {
+        anchor.start(anchor.streams as u64, 100 + anchor.streams as usize % 7 * 50, 2);
+        (0..3).for_each(|_| anchor.pass());
+    }
+    anchor.longest_pass = Duration::ZERO;
+    let question = OwnedStream { cache_scope: document.cache_scope, ..anchor.owned(1, 8_000, 1) };
+    anchor.engine.take(question.clone(), anchor.now);
+    let backlog = anchor.engine.load().prefill_backlog_tokens;
+    assert!(backlog < 3_100, "the document was no longer cached, and {backlog} tokens were left");
+    anchor.time_to_first_token(question.stream);
+    let pause = anchor.longest_pass;
+    assert!(pause < 2 * SECOND, "the question paused every reply for {pause:?}");
 }

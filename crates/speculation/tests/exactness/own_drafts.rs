@@ -93,3 +93,35 @@ fn a_private_reply_that_repeats_itself_is_drafted_with_no_draft_model_unless_tha
         assert!(counts.own_accepted > REPLY_TOKENS as usize / 4, "{counts:?}");
     }
 }
+
+/// Bug 1781. The sizes are those of Qwen3-30B-A3B with the default cache, and of Qwen3-0.6B. The manual allows 2 GB
+/// for all that is neither weights, the target's cache nor its copies. The engine cannot yet be told a token's size.
+#[test]
+#[should_panic(expected = "the draft model's cache outgrew")]
+fn the_draft_models_cache_fits_in_the_memory_that_the_manual_allows() {
+    let (target_token_bytes, draft_token_bytes) = (98_304, 114_688);
+    let cache_tokens = (4 << 30) / target_token_bytes;
+    let mut anchor = Anchor::new(Policy::default(), cache_tokens, 0).with_draft_model(0.8);
+    for number in 0..32 {
+        let owned = OwnedStream::new(StreamId(number), request(number as i64, 1_000));
+        anchor.engine.take(owned, anchor.now);
+    }
+    let ((mut model, clock), mut most_tokens) = (anchor.draft_model.take().unwrap(), 0);
+    loop {
+        while let Some(plan) = anchor.engine.plan_drafts(anchor.now) {
+            let output = plan.run(&mut model, &clock);
+            most_tokens = most_tokens.max(output.work.context);
+            anchor.now += output.time;
+            anchor.engine.add_drafts(output);
+        }
+        let Some(plan) = anchor.engine.plan(anchor.now) else { break };
+        plan.cache_work().run_on_draft_model(&mut model);
+        let elapsed = (anchor.price)(&plan);
+        anchor.now += elapsed;
+        let output = plan.run(&mut *anchor.model, &Clock::stopped());
+        anchor.engine.advance(output, elapsed, anchor.now);
+    }
+    assert!((1..=cache_tokens).contains(&most_tokens), "a draft pass read {most_tokens} tokens");
+    let mib = (most_tokens * draft_token_bytes) >> 20;
+    assert!(mib <= 2_048, "the draft model's cache outgrew the allowance, with {mib} MiB");
+}
