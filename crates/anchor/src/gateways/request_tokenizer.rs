@@ -91,6 +91,14 @@ impl RequestTokenizer {
         Self { tokenizer, context_tokens, tokenizing, ordinary, ordinary_long, slow, long, trials }
     }
 
+    /// A model that can reason does so when it is asked for an effort, and its replies then have a higher limit.
+    pub(crate) fn highest_default_limit(&self) -> u32 {
+        let question = Chat::new(vec![model::Message::new(model::Role::User, "?")]);
+        let chat = Chat { reasoning_effort: Some("high".into()), ..question };
+        let limit = chat.prompt(&*self.tokenizer).map(|it| chat.settings.default_limit(&it.1));
+        limit.unwrap_or(chat.settings.thinking_max_tokens)
+    }
+
     pub(super) async fn prepare(
         self: &Arc<Self>,
         mut opening: OpenStream,
@@ -99,7 +107,7 @@ impl RequestTokenizer {
         opening.chat.date = PromptDate::today();
         let opening = Arc::new(opening);
         let (mut request, common_tokens, dropped_messages) = self.tokenize(opening.clone()).await?;
-        let scope = StreamRequest::scope_of(&opening);
+        let scope = opening.cache_scope();
         // Simulations in one process share the cache of verdicts, so their order of events must
         // not depend on what it holds.
         let is_settled = |request: &mut Request| {
@@ -174,7 +182,7 @@ impl RequestTokenizer {
         deadline: Instant,
     ) -> Result<Request, Refusal> {
         let (account, tokenizer) = (opening.account, self.tokenizer.clone());
-        let scope = StreamRequest::scope_of(&opening);
+        let scope = opening.cache_scope();
         let trial = move || {
             Ok(request.try_grammar(&opening.chat, account.0, scope, &*tokenizer).map(|()| request))
         };

@@ -80,6 +80,14 @@ pub struct OpenStream {
     /// What the prompt gets from the library's documents. It travels in a message of its own.
     #[serde(skip)]
     pub grounding: Option<Box<Grounding>>,
+    /// The least level that its history allows, which is private if the history is unknown. This too travels in
+    /// a message of its own. It is no part of the request's body, since a repeat may find the history forgotten.
+    #[serde(skip)]
+    pub history_privacy: Privacy,
+    /// For a request that can be repeated, a digest of whatever else its caller has sent that a repeat must not
+    /// change. It travels in a message of its own, and counts from ledger version 23.
+    #[serde(skip)]
+    pub rest_digest: Option<[u8; 16]>,
 }
 
 impl OpenStream {
@@ -101,7 +109,17 @@ impl OpenStream {
             label: Bytes::new(),
             routing: None,
             grounding: None,
+            history_privacy: Privacy::Open,
+            rest_digest: None,
         }
+    }
+
+    /// The id of its [`CacheScope`](crate::CacheScope).
+    pub fn cache_scope(&self) -> u128 {
+        u128::from_le_bytes(crate::digest(
+            "draftmesh cache scope",
+            &(self.caller, &self.cache_salt),
+        ))
     }
 
     /// The messages without the operator's system prompt, which may change at any time. A reply can still

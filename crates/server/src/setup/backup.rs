@@ -11,7 +11,8 @@ use secrets::remote::{read_embedding_models, read_model_settings, with_other_mem
 use secrets::{Folder, SavedUsage};
 
 use super::backup_file::{Backup, Certificates};
-use super::installation::{JOIN_TOKEN, OPERATOR_KEY, SETTINGS};
+use super::histories::Histories;
+use super::installation::{JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, SETTINGS, own_name};
 use super::named_files::{self, SavedFile};
 use super::{earlier_backup, environment, restrictions, saved_usage};
 use crate::doctor::is_doctors_key;
@@ -60,11 +61,24 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
     let links = links(&secrets)?;
     // In a service the directory has the record that counts, and the last answer for a name is kept.
     let keepers = [&given[..], &anchors, &layout.directory_nodes].concat();
-    let (everyone, embedding_models, model_settings) = tokio::join!(
+    // A directory has no model, so a backup on one of its machines takes that of a default cell.
+    let defaults = layout.cells.values().filter(|cell| cell.is_default);
+    let with_models = Vec::from_iter(defaults.flat_map(|cell| cell.description.anchors.clone()));
+    let (own, with_models) =
+        ([&given[..], &anchors].concat(), [&keepers[..], &with_models].concat());
+    let clusters = Vec::from_iter(layout.parts().map(|(_, members)| members).chain([&own[..]]));
+    let (everyone, embedding_models, model_settings, histories) = tokio::join!(
         with_other_members(&links, &listed),
         read_embedding_models(&links, &keepers),
-        read_model_settings(&links, &keepers),
+        read_model_settings(&links, &with_models),
+        Histories::read(&links, &clusters),
     );
+    if model_settings.is_none() {
+        eprintln!(
+            "Warning: no anchor has said how the model is loaded, so a restore may need --weights-format."
+        );
+    }
+    let files = files_beside(&secrets)?;
     let mut backup = Backup {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
@@ -74,12 +88,15 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
         terminals,
         embedding_models,
         model_settings,
+        has_old_model_settings: false,
+        histories,
+        server: fingerprint(&folder, &files),
         rest_of_service: everyone.into_iter().filter(|it| !anchors.contains(it)).collect(),
         anchors,
         former_members: BTreeSet::new(),
         certificates,
         authority_key: SavedFile::read(&folder.authority_path())?.map(|file| file.text),
-        files: files_beside(&secrets)?,
+        files,
     };
     backup.check().context("the backup could not be restored, so it was not written")?;
     if is_piped {
@@ -103,6 +120,12 @@ pub(crate) async fn run(Flags { file, anchors: given, secrets }: Flags) -> Resul
         eprintln!("It also holds the authority's key, which is still on this server.");
     }
     Ok(())
+}
+
+/// That of the server whose settings are among `files`, as its folder has pinned it.
+fn fingerprint(folder: &Folder, files: &BTreeMap<String, SavedFile>) -> Option<String> {
+    let name = own_name(&files.get(SETTINGS)?.text.parse().ok()?)?;
+    Some(folder.pins().ok()?.servers.get(&format!("{name}:{LINK_PORT}"))?.to_string())
 }
 
 fn certificates(folder: &Folder) -> Result<Certificates> {
