@@ -21,7 +21,13 @@ struct Branch {
 
 impl Branch {
     async fn new() -> Self {
-        let (folder, contents) = (tempdir().unwrap(), Vec::from_iter((0..5).flat_map(weights)));
+        Self::with(5, Duration::ZERO).await
+    }
+
+    /// The same with a file of another size, and a link that takes this long to bring each byte.
+    async fn with(megabytes: u8, byte_time: Duration) -> Self {
+        let (folder, contents) =
+            (tempdir().unwrap(), Vec::from_iter((0..megabytes).flat_map(weights)));
         let file = folder.path().join("draft.gguf");
         fs::write(&file, &contents).unwrap();
         fs::create_dir(folder.path().join("shared")).unwrap();
@@ -37,6 +43,7 @@ impl Branch {
                     listener.accept().await.unwrap().0,
                     anchor.clone(),
                     counter.clone(),
+                    byte_time,
                 ));
             }
         });
@@ -60,7 +67,7 @@ impl Branch {
     }
 }
 
-async fn carry(peer: TcpStream, anchor: Address, carried: Arc<AtomicUsize>) {
+async fn carry(peer: TcpStream, anchor: Address, carried: Arc<AtomicUsize>, byte_time: Duration) {
     let anchor = TcpStream::connect(anchor).await.unwrap();
     [&peer, &anchor].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
     let ((mut from_peer, mut to_peer), (mut from_anchor, mut to_anchor)) =
@@ -68,6 +75,9 @@ async fn carry(peer: TcpStream, anchor: Address, carried: Arc<AtomicUsize>) {
     let inward = async {
         let mut buffer = vec![0; BYTES];
         while let Ok(bytes @ 1..) = from_anchor.read(&mut buffer).await {
+            if !byte_time.is_zero() {
+                sleep(byte_time * bytes as u32).await;
+            }
             carried.fetch_add(bytes, Relaxed);
             to_peer.write_all(&buffer[..bytes]).await.ok();
         }
@@ -80,6 +90,35 @@ async fn a_file_crosses_the_link_once_and_on_the_next_morning_not_at_all() {
     let branch = Branch::new().await;
     assert!((1.0..1.1).contains(&branch.morning(6, "shared").await));
     assert!(branch.morning(6, "shared").await < 0.01);
+}
+
+/// Bug 1777. The terminal has one thread for its disk, which is kept busy for as long as the anchor goes on sending.
+#[test]
+#[should_panic(expected = "the terminal fetched again what it had no room for")]
+fn a_file_crosses_the_link_once_although_the_terminals_disk_is_slow() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // At 40 Mbit/s the chunks stay small, so the terminal's queue of them holds under 2 MB.
+    let branch = runtime.block_on(Branch::with(6, Duration::from_nanos(200)));
+    let (carried, whole) = (branch.carried.clone(), branch.contents.len());
+    let stall = async {
+        while carried.load(Relaxed) < PIECE / 4 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        tokio::task::spawn_blocking(move || {
+            let (mut bytes, mut since) = (0, Instant::now());
+            while carried.load(Relaxed) < whole && since.elapsed() < Duration::from_secs(10) {
+                if carried.load(Relaxed) > bytes + 1_000 {
+                    (bytes, since) = (carried.load(Relaxed), Instant::now());
+                }
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+    };
+    let mut terminal = tokio::runtime::Builder::new_current_thread();
+    let terminal = terminal.enable_all().max_blocking_threads(1).build().unwrap();
+    let (copies, ()) =
+        terminal.block_on(async { tokio::join!(branch.morning(1, "shared"), stall) });
+    assert!(copies < 1.1, "the terminal fetched again what it had no room for: {copies:.2} copies");
 }
 
 #[tokio::test]

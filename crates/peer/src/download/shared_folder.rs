@@ -141,22 +141,3 @@ impl SharedFolder {
 fn open_piece(subfolder: &Path, index: u32) -> io::Result<std::fs::File> {
     Subfolder::open(subfolder)?.open_file(&index.to_string())
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Bug 1777. Every terminal of the branch then fetches its own copy.
-    #[tokio::test]
-    #[should_panic(expected = "the piece was not stored")]
-    async fn a_folder_that_is_mounted_during_a_download_gets_the_pieces_that_follow() {
-        let (parent, piece) = (tempfile::tempdir().unwrap(), b"weights".to_vec());
-        let digest = blake3::hash(&piece).into();
-        let file = ModelFile { digest, bytes: piece.len() as u64 };
-        let folder = SharedFolder::new(parent.path().join("drive"));
-        folder.note_use(file).await;
-        fs::create_dir(&folder.path).unwrap();
-        folder.write(file, 0, digest, piece).await;
-        assert!(folder.read(file, 0).await.is_some(), "the piece was not stored");
-    }
-}
