@@ -14,4 +14,4 @@ Bugs 1658 and 1659 may be the same fault, though neither was traced. In 1658 anc
 Follow drift more slowly: a smoothing of 0.05 mended both seeds. Or price drafts from neighbouring passes with and without them, which may also cure [bug 1581](bug-1581-some-drift-is-put-down-to-drafts.md). The tests of true drift must still pass.
 
 ## Test
-`an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain` is expected to fail. It rehearses one anchor with 32 streams and 40 honest peers.
+`an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain` is expected to fail. It rehearses one anchor with 32 streams and 40 honest peers, and compares medians. With the smoothing set to zero, the peers keep their gain in all four of its seeds.

@@ -665,7 +665,7 @@ fn an_anchor_whose_passes_vary_by_chance_keeps_most_of_its_peers_gain() {
     let gain = |noise, seed| {
         let mesh = busy_mixture(noise, seed);
         let own_drafts = Rehearsal { fleet: None, ..mesh.clone() };
-        speed_ups(&own_drafts.run(), &mesh.run())[1] - 1.0
+        speed_ups(&own_drafts.run(), &mesh.run())[0] - 1.0
     };
     let steady = gain(0.0, 1);
     assert!(steady > 0.05, "the peers gained only {steady:.3} on a steady machine");
